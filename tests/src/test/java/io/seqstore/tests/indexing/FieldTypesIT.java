@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -141,6 +142,24 @@ class FieldTypesIT {
         }
         // The view keeps the untyped values, so the client must open another.
         assertThat(client.post("/_search?q=late:7", pointInTimeSearch).status()).isEqualTo(404);
+    }
+
+    @Test
+    void takesTheTypeFromTheFirstItemOfABulkToSeveralShards() {
+        createIndex("first", "{}");
+        // Each pair of items has its own field.  The ids put some second items in the shard that decides first.
+        writeDocuments(
+                "first",
+                IntStream.range(0, 80)
+                        .mapToObj(number -> "{'field%d':%s}".formatted(number / 2, number % 2 == 0 ? "1" : "'text'"))
+                        .toList());
+        JsonNode fields = client.get("/first/_mapping").requireSuccess().at("/first/mappings/properties");
+        assertThat(fields).hasSize(40);
+
+        KnownBug.expectFailure(
+                "known-18",
+                () -> assertThat(fields)
+                        .allMatch(field -> field.path("type").asText().equals("long")));
     }
 
     @Test

@@ -148,6 +148,62 @@ class OpenSearchDifferentialIT {
     }
 
     @Test
+    void bucketsTimesOfEveryNumericTypeAlike() {
+        RandomValues values = new RandomValues(SEED);
+        List<String> types = List.of("long", "unsigned_long", "double", "date", "date_nanos");
+        createIndex(
+                "times",
+                3,
+                types.stream()
+                        .map(type -> "\"%s\":{\"type\":\"%1$s\"}".formatted(type))
+                        .collect(Collectors.joining(",", "{\"properties\":{", "}}")));
+        sendBulk(
+                "times",
+                Stream.generate(() -> values.nextInstant().toEpochMilli())
+                        .limit(ID_COUNT / 4)
+                        .map(millis -> types.stream()
+                                .map(type -> "\"" + type + "\":" + millis)
+                                .collect(Collectors.joining(",", "{\"index\":{}}\n{", "}\n")))
+                        .collect(Collectors.joining()));
+        assertNoDifferences(Stream.generate(() -> {
+                    String type = values.selectOne(types.toArray(String[]::new));
+                    // OpenSearch takes no time zone for numbers, and prints only unsigned ones without a format.
+                    String source = "'field':'%s','calendar_interval':'%s'%s"
+                            .formatted(
+                                    type,
+                                    values.selectOne("day", "week", "month"),
+                                    type.startsWith("date") ? values.nextTimeZone() : "");
+                    return values.isOneIn(2)
+                            ? "{'composite':{'size':100,'sources':[{'time':{'date_histogram':{" + source + "}}}]}}"
+                            : "{'date_histogram':{" + source + ",'min_doc_count':1"
+                                    + (type.startsWith("date") ? "" : ",'format':'0'") + "}}";
+                })
+                .limit(REQUEST_COUNT / 10)
+                .map(aggregation ->
+                        compareResponses("times", ("{'size':0,'aggs':{'a':" + aggregation + "}}").replace('\'', '"'))));
+    }
+
+    @Test
+    void resolvesUnusualPipelinesAlike() {
+        assertNoDifferences(Stream.of("""
+                        'a':{'terms':{'field':'level','size':50},'aggs':{
+                         'having':{'bucket_selector':{'buckets_path':'copy','script':'params._value % 2 == 0'}},
+                         'page':{'bucket_sort':{'size':2}},
+                         'copy':{'bucket_script':{'buckets_path':'_count','script':'params._value'}}}}""", """
+                        'a':{'terms':{'field':'level','size':50},'aggs':{'http.bytes':{'sum':{'field':'count'}}}},
+                        'b':{'sum_bucket':{'buckets_path':'a>http.bytes.value'}}""", """
+                        'a':{'range':{'field':'count','keyed':true,'ranges':[{'key':'a','to':7},{'key':'b','from':7}]},
+                         'aggs':{'page':{'bucket_sort':{'sort':{'_key':'desc'},'size':1}}}}""", """
+                        'a':{'filters':{'filters':[{'term':{'ok':true}},{'match_all':{}}]}},
+                        'b':{'max_bucket':{'buckets_path':'a>_count'}}""", """
+                        'a':{'histogram':{'field':'time','interval':1e12}},'b':{'max_bucket':{'buckets_path':'a>_count'}}""", """
+                        'a':{'terms':{'field':'level','size':50},'aggs':{
+                         'b':{'bucket_script':{'buckets_path':'_count','script':'params._value * 100 / 60 + 1.0 / 2'}}}}""")
+                .map(members ->
+                        compareResponses("explicit", ("{'size':0,'aggs':{" + members + "}}").replace('\'', '"'))));
+    }
+
+    @Test
     void highlightsSameTerms() {
         compareRandomRequests(queries ->
                 "{\"sort\":\"uid\",\"query\":" + queries.createTextQuery().replaceAll(SLOP_OPTION, "")

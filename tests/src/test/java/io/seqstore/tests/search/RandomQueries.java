@@ -144,6 +144,7 @@ record RandomQueries(RandomValues values, boolean isDynamic) {
                                 text,
                                 createFieldsOption()
                                         + options
+                                        + zeroTerms
                                         + values.nextOption("type", "\"most_fields\"", "\"phrase\""));
         };
     }

@@ -73,6 +73,11 @@ class SearchFailoverIT {
                     .hasSize(301);
             assertThat(survivor.get(pinnedCount).status()).isEqualTo(503);
             assertThat(survivor.get("/single/_search").status()).isEqualTo(503);
+            assertThat(survivor.post(
+                                    "/single,replicated/_search?allow_partial_search_results=true",
+                                    "{\"sort\":\"_seq_no\",\"search_after\":[\"none\"]}")
+                            .status())
+                    .isEqualTo(400);
             JsonNode partial = survivor.get("/single,replicated/_search?allow_partial_search_results=true")
                     .requireSuccess();
             assertThat(partial.at("/_shards/failures").findValuesAsText("index"))

@@ -55,6 +55,8 @@ class ValueParsingDifferentialIT {
             "yyyy-MM-dd'T'HH:mm:ss[.SSSSSS][XXX]",
             "yyyyMMddHHmmssSSS",
             "yyyy-DDD kk",
+            "yyyy-MM-dd A",
+            "yyyy-MM-dd N",
             "YYYY-ww",
             "YYYY-ww-e",
             "yyyy-MM-dd HH:mm:ss,SSS VV");
@@ -115,6 +117,9 @@ class ValueParsingDifferentialIT {
             "1_000",
             "NaN",
             " 9007199254740993",
+            "720043534429286.96",
+            "500f",
+            "7d",
             "",
             " ",
             "４２");

@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 
@@ -51,10 +52,17 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                 offer -> handleOffer(offer, CopySharing::addRangeOffer),
                 offer -> handleOffer(offer, CopySharing::addMergeOffer));
         delegation = new RangeDelegation(peers, pool, exchange, settings.threadCount(), this::getIndexer);
+        // A scan has a parser of its own, so the heap holds only as many as it has indexing threads.
+        Semaphore scanPermits = new Semaphore(settings.threadCount(), true);
         fieldTypes = new FieldTypeService(peers, controller, new FieldTypeService.LocalScanner() {
             @Override
             public List<FieldProposal> scanFields(ShardId shardId) {
-                return getIndexer(shardId).scanFields();
+                scanPermits.acquireUninterruptibly();
+                try {
+                    return getIndexer(shardId).scanFields();
+                } finally {
+                    scanPermits.release();
+                }
             }
 
             @Override

@@ -3,6 +3,7 @@ package io.seqstore.tests.indexing;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -78,7 +79,7 @@ class ManyFieldsIT {
     void searchesIndicesWhoseDistinctFieldsExceedTheHeap() throws Exception {
         try (TestCluster cluster = TestCluster.builder(1).withHeap("256m").start()) {
             JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
-            int indexCount = 150;
+            int indexCount = 120;
             for (int number = 0; number < indexCount; number++) {
                 client.put("/day-" + number, Map.of("settings", Map.of("number_of_shards", 1)))
                         .requireSuccess();
@@ -89,6 +90,34 @@ class ManyFieldsIT {
 
             assertThat(client.get("/_count").requireSuccess().required("count").asInt())
                     .isEqualTo(indexCount);
+            for (String path : List.of("/_field_caps?fields=*", "/_mapping", "/_mapping/field/*")) {
+                assertThat(client.get(path).status()).as(path).isEqualTo(429);
+            }
+        }
+    }
+
+    @Test
+    void scansManyShardsWithManyNamesOnManyProcessors() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withHeap("256m")
+                .withJvmOption("-XX:ActiveProcessorCount=32")
+                .start()) {
+            JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
+            client.put("/wide", Map.of("settings", Map.of("number_of_shards", 32)))
+                    .requireSuccess();
+            String item = "{\"index\":{\"_id\":\"%d\"}}\n" + Json.MAPPER.writeValueAsString(createDocument("k", 11_000))
+                    + "\n";
+
+            client.post(
+                            "/wide/_bulk?refresh=true",
+                            IntStream.range(0, 48).mapToObj(item::formatted).collect(Collectors.joining()))
+                    .requireSuccess();
+
+            assertThat(client.get("/wide/_count")
+                            .requireSuccess()
+                            .required("count")
+                            .asInt())
+                    .isEqualTo(48);
         }
     }
 

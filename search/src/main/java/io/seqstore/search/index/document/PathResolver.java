@@ -22,6 +22,9 @@ final class PathResolver {
 
     private static final int NODE_OVERHEAD_BYTES = 400;
 
+    /** The definition, fields and encoders that a path without a type has for each type of value. */
+    private static final int FALLBACK_BYTES = 1600;
+
     final PathNode root = new PathNode("", "");
 
     private final TypeSelector types;
@@ -179,7 +182,11 @@ final class PathResolver {
             return;
         }
         boolean hadField = node.encoder != null;
+        int fallbackCount = node.fallbacks.size();
         values.indexValue(node, value);
+        if (isCaching()) {
+            cachedBytes += FALLBACK_BYTES * (node.fallbacks.size() - fallbackCount);
+        }
         if (!hadField) {
             // A dynamic template can make a scalar a flattened field.
             applyContainers();

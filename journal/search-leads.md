@@ -1,0 +1,20 @@
+# search-leads: Smaller wrong answers
+
+The independent tests of search and indexing listed them as leads. Each fix but the last two has a test in `UnusualInputTest`, `HitRendererTest`, `TypeVerifierTest` or `SearchFailoverIT`.
+
+| Case | Fix |
+|---|---|
+| After a shard failure, an unparsable `search_after` or `missing` counted as absent | An error that no other shard could excuse is thrown. |
+| A numeric `date_range` bound had one meaning per date format | All shards use the format that labels the buckets, which can repeat the query phase. |
+| A key below the alias of a flattened field matched nothing | The alias is resolved. |
+| `fields` and highlights saw only the last value of a repeated key | They see all, as queries do. |
+| Values of a path that became an alias were indexed again after each merge | The verification ignores aliases. |
+| In a case-insensitive `_terms_enum`, a title-case letter did not match itself | It is part of its own character class. |
+| A `StackOverflowError` would have left an indexing task active | It fails the task. |
+
+Not changed:
+
+- `-ALIAS` excludes all indices of the alias. Excluding fewer would make an existing `DELETE` remove more.
+- A JSON number on a `date` field goes through its format, as in OpenSearch. Some versions of Elasticsearch force epoch milliseconds, which would change every query on `epoch_second`.
+- `_terms_enum` does not normalize its prefix.
+- Buckets around the transitions of Lord Howe, Chatham and St. John's were not examined.

@@ -7,4 +7,6 @@ Sharing the JSON definitions made both scripts pass, but only moved the limit: w
 Softening each holder was rejected, because one search opens the views of all indices at once. `DynamicFields` itself now refers only to the compressed metadata
 entries, and decodes them again after the garbage collector has dropped the result.
 
+With those fields, `_field_caps` then filled the heap until the node missed its heartbeats, because its charge per field ignored the length of the name. It now gets 429.
+
 Cost: a node whose fields exceed its heap decodes them repeatedly. `ManyFieldsIT.searchesIndicesWhoseDistinctFieldsExceedTheHeap` shows it.

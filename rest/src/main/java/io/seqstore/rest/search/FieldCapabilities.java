@@ -22,7 +22,7 @@ import java.util.function.LongConsumer;
  * and an index costs one bit per field.
  */
 final class FieldCapabilities {
-    /** An estimate of the heap for one distinct field and its multi-field, apart from the bit sets. */
+    /** An estimate of the heap for one distinct field and its multi-field, apart from their names and bit sets. */
     private static final int FIELD_BYTES = 500;
 
     /** One type of a field, and the indices in which it has that type. */
@@ -97,11 +97,14 @@ final class FieldCapabilities {
                     }
                 }
             }
-            int previousCount = indicesByField.size();
+            long addedBytes = 0;
             for (FieldMapping field : fields) {
-                indicesByField.computeIfAbsent(field, _ -> new BitSet()).set(number);
+                BitSet indices = indicesByField.computeIfAbsent(field, _ -> new BitSet());
+                addedBytes +=
+                        indices.isEmpty() ? FIELD_BYTES + 4L * field.name().length() + catalogs.size() / 2 : 0;
+                indices.set(number);
             }
-            memoryReserver.accept((indicesByField.size() - previousCount) * (FIELD_BYTES + catalogs.size() / 2L));
+            memoryReserver.accept(addedBytes);
         }
         return indicesByField;
     }

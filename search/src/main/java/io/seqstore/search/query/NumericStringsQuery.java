@@ -33,8 +33,8 @@ final class NumericStringsQuery extends MultiTermQuery {
 
     private NumericStringsQuery(SearchField keyword, Predicate<BigDecimal> predicate) {
         super(keyword.getIndexedName(), CONSTANT_SCORE_BLENDED_REWRITE);
-        // The signs, the decimal point and the digits lie in this range.
-        candidates = keyword.newTermRangeQuery(new BytesRef("+"), new BytesRef(":"), true, false);
+        // Padding, the signs, the decimal point and the digits lie in this range.
+        candidates = keyword.newTermRangeQuery(new BytesRef(), new BytesRef(":"), true, false);
         prefixLength = keyword.toIndexedTerm(new BytesRef()).length;
         this.predicate = predicate;
     }

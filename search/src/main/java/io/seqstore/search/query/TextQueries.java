@@ -2,6 +2,7 @@ package io.seqstore.search.query;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -148,7 +149,8 @@ final class TextQueries {
                         tokens.stream().mapToInt(Token::position).toArray(),
                         0,
                         context::reserveBytes)
-                : field.newTermQuery(new BytesRef(QueryStringOptions.normalizeText(field, text)));
+                : field.newTermQuery(new BytesRef(QueryStringOptions.normalizeText(
+                        field, field.getKind() == FieldKind.TEXT ? text.trim() : text)));
         return FieldQueries.addNumericStrings(context, field, List.of(TextNode.valueOf(text)), query);
     }
 

@@ -90,6 +90,13 @@ class UnusualInputTest extends LocalSearchTestBase {
     }
 
     @Test
+    void matchesAPaddedNumberInATextVariant() throws IOException {
+        addShard("{'n':true}", "{'n':1}", "{'n':' 5'}", "{'n':' -6'}");
+        assertThat(countHits("{'match':{'n':' 5'}}")).isOne();
+        assertThat(countHits("{'match':{'n':' -6'}}")).isOne();
+    }
+
+    @Test
     void truncatesADecimalWithoutRoundingIt() throws IOException {
         addShard("{'n':1}", "{'n':'720043534429286.96'}", "{'n':'1e-99999999999999999'}");
         assertThat(countHits("{'term':{'n':720043534429286}}")).isOne();

@@ -91,7 +91,8 @@ class ManyFieldsIT {
             assertThat(client.get("/_count").requireSuccess().required("count").asInt())
                     .isEqualTo(indexCount);
             for (String path : List.of("/_field_caps?fields=*", "/_mapping", "/_mapping/field/*")) {
-                assertThat(client.get(path).status()).as(path).isEqualTo(429);
+                JsonResponse response = client.get(path);
+                assertThat(response.status()).as("%.300s", response.text()).isEqualTo(429);
             }
         }
     }

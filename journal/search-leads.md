@@ -1,6 +1,6 @@
 # search-leads: Smaller wrong answers
 
-The independent tests of search and indexing listed them as leads. Each fix but the last two has a test in `UnusualInputTest`, `HitRendererTest`, `TypeVerifierTest` or `SearchFailoverIT`.
+The independent tests of search and indexing listed them as leads. Each fix but the last has a test in `UnusualInputTest`, `HitRendererTest`, `TypeVerifierTest` or `SearchFailoverIT`.
 
 | Case | Fix |
 |---|---|
@@ -10,7 +10,6 @@ The independent tests of search and indexing listed them as leads. Each fix but 
 | `fields` and highlights saw only the last value of a repeated key | They see all, as queries do. |
 | Values of a path that became an alias were indexed again after each merge | The verification ignores aliases. |
 | In a case-insensitive `_terms_enum`, a title-case letter did not match itself | It is part of its own character class. |
-| A `StackOverflowError` would have left an indexing task active | It fails the task. |
 
 Not changed:
 

@@ -73,6 +73,9 @@ public final class RestClient implements AutoCloseable {
     private record ChannelPool(EventLoop eventLoop, Deque<Channel> idleChannels) {}
 
     public RestClient(URI url, ClientCredentials credentials) throws IOException {
+        if (String.valueOf(url.getRawAuthority()).contains("@")) {
+            throw new IllegalArgumentException("a URL must not contain a user or password; pass --user instead");
+        }
         boolean secure = "https".equals(url.getScheme());
         if (url.getHost() == null || !(secure || "http".equals(url.getScheme()))) {
             throw new IllegalArgumentException("expected a URL such as http://127.0.0.1:9200, found [" + url + "]");

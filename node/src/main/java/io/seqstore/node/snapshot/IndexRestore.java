@@ -1,4 +1,5 @@
 package io.seqstore.node.snapshot;
+import io.seqstore.common.StoreException;
 
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -12,12 +13,27 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Executes a {@link RestorePlan}. Every step can be repeated after an interruption. Blocks. */
 record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tasks, RestorePlan plan) {
-    /** Creates the blocked indices, their aliases and data streams, and the global state. */
+    /** Creates the blocked indices, their aliases and data streams, and the global state. A refusal leaves no new index. */
     ClusterMetadata createMetadata() {
+        ClusterMetadata initial = catalog.checkPlan(planner -> plan.addChanges(planner, Long.MAX_VALUE));
+        try {
+            return commitMetadata();
+        } catch (RuntimeException failure) {
+            // Only the controllers check the limits of the cluster.
+            if (StoreException.from(failure).getStatus() < 500) {
+                catalog.commitPlan(planner -> plan.targetNames().values().stream()
+                        .filter(name -> initial.findIndex(name) == null && plan.isIncomplete(planner.getMetadata().findIndex(name)))
+                        .forEach(name -> planner.deleteIndex(planner.getMetadata().getIndex(name))));
+            }
+            throw failure;
+        }
+    }
+
+    private ClusterMetadata commitMetadata() {
         AtomicBoolean isComplete = new AtomicBoolean();
         ClusterMetadata metadata;
         do {
-            metadata = catalog.commitPlan(planner -> isComplete.set(plan.addChanges(planner)));
+            metadata = catalog.commitPlan(planner -> isComplete.set(plan.addChanges(planner, RestorePlan.MAX_TRANSACTION_BYTES)));
         } while (!isComplete.get());
         plan.planGlobalState()
                 .forEach(changes -> catalog.getMetadataAccess().commitChanges(current -> {
@@ -27,10 +43,10 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         return metadata;
     }
 
-    /** Fills {@code target} and removes its block, unless an earlier attempt did. */
-    ClusterMetadata restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
+    /** Fills {@code target}, removes its block and returns true, unless an earlier attempt did. */
+boolean restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
         if (RestoreBlock.findSource(target) == null) {
-            return catalog.getMetadataAccess().getMetadata();
+            return false;
         }
         if (RestorePlan.hasLargeMapping(source)) {
             catalog.getMetadataAccess()
@@ -45,12 +61,13 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
                 .join();
         // A request for the mapping may have opened a view of the incomplete index.
         searchService.refreshShards(target.getShardIds()).join();
-        return openIndex(source, target);
+        openIndex(source, target);
+return true;
     }
 
     /** One at a time, because concurrent catalog transactions conflict. */
-    private synchronized ClusterMetadata openIndex(Snapshot.Index source, IndexMetadata target) {
-        return catalog.getMetadataAccess()
+    private synchronized void openIndex(Snapshot.Index source, IndexMetadata target) {
+ catalog.getMetadataAccess()
                 .commitChanges(metadata -> plan.planCompletion(metadata, source, metadata.getIndex(target.indexId())));
     }
 }

@@ -40,16 +40,16 @@ import org.jspecify.annotations.Nullable;
 public record RestorePlan(
         Snapshot snapshot, Map<String, String> targetNames, boolean includeAliases, boolean includeGlobalState) {
     /** Half of what a controller accepts, which leaves room for data streams. */
-    private static final int MAX_TRANSACTION_BYTES = 2 << 20;
+    static final int MAX_TRANSACTION_BYTES = 2 << 20;
 
     /** For the name and settings of an index. */
     private static final int INDEX_OVERHEAD_BYTES = 1024;
 
-    /** By snapshot UUID. An entry exists while some indices of that snapshot are complete and others are not. */
-    private static final EntryType<Progress> PROGRESS = new EntryType<>("restore_progress", Progress.class);
-
-    /** @param sourcesByIndexId the value that {@link IndexSettings#RESTORE_SOURCE_KEY} had on each complete index */
-    record Progress(Map<Long, String> sourcesByIndexId) {}
+    /**
+     * By index id, the value that {@link IndexSettings#RESTORE_SOURCE_KEY} had on a complete index. An entry exists while
+     * other indices of its snapshot are incomplete.
+     */
+    private static final EntryType<String> PROGRESS = new EntryType<>("restore_progress", String.class);
 
     public RestorePlan {
         if (snapshot.outcome().state() != Snapshot.State.SUCCESS) {
@@ -86,16 +86,16 @@ public record RestorePlan(
     }
 
     /**
-     * Plans the indices that do not exist yet, with their aliases, as far as they fit one transaction. Returns true if that is
+     * Plans the indices that do not exist yet, with their aliases, as far as they fit {@code maxBytes}. Returns true if that is
      * all of them, in which case it also plans the data streams.
      */
-    boolean addChanges(IndexPlanner planner) {
+    boolean addChanges(IndexPlanner planner, long maxBytes) {
         ClusterMetadata metadata = planner.getMetadata();
         checkGlobalState(metadata);
         Map<String, Snapshot.Index> missingIndices = selectIndices();
         boolean isResumed =
                 missingIndices.keySet().stream().map(metadata::findIndex).anyMatch(this::isIncomplete);
-        Map<Long, String> completeSources = isResumed ? getCompleteSources(metadata) : Map.of();
+        Map<String, String> completeSources = isResumed ? getCompleteSources(metadata) : Map.of();
         missingIndices
                 .entrySet()
                 .removeIf(entry -> isCreated(metadata, entry.getKey(), entry.getValue(), completeSources));
@@ -117,7 +117,7 @@ public record RestorePlan(
                             : 0;
                 }
             }
-            if (plannedBytes > 0 && plannedBytes + indexBytes > MAX_TRANSACTION_BYTES) {
+            if (plannedBytes > 0 && plannedBytes + indexBytes > maxBytes) {
                 return false;
             }
             plannedBytes += indexBytes;
@@ -175,14 +175,13 @@ public record RestorePlan(
                 findRolloverSettings(metadata, source, target),
                 List.of(IndexSettings.RESTORE_SOURCE_KEY)));
         changes.add(AliasFence.createEpochChange(target));
-        Map<Long, String> completeSources = new TreeMap<>(getCompleteSources(metadata));
+        
         boolean isLast =
                 metadata.getIndices().stream().filter(this::isIncomplete).count() == 1;
-        if (isLast && !completeSources.isEmpty()) {
-            changes.add(PROGRESS.createChange(metadata, snapshot.uuid(), null));
-        } else if (!isLast && FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0) {
-            completeSources.put(target.indexId(), getSource(source));
-            changes.add(PROGRESS.createChange(metadata, snapshot.uuid(), new Progress(completeSources)));
+        if (isLast) {
+            getCompleteSources(metadata).keySet().forEach(indexId -> changes.add(PROGRESS.createChange(metadata, indexId, null)));
+        } else if (FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0) {
+            changes.add(PROGRESS.createChange(metadata, Long.toString(target.indexId()), getSource(source)));
         }
         return changes;
     }
@@ -201,12 +200,13 @@ public record RestorePlan(
                 .orElse(Map.of());
     }
 
-    private Map<Long, String> getCompleteSources(ClusterMetadata metadata) {
-        Progress progress = PROGRESS.findValue(metadata, snapshot.uuid());
-        return progress == null ? Map.of() : progress.sourcesByIndexId;
+    private Map<String, String> getCompleteSources(ClusterMetadata metadata) {
+        Map<String, String> sources = PROGRESS.getValues(metadata);
+        sources.values().removeIf(source -> !parseSnapshotUuid(source).equals(snapshot.uuid()));
+        return sources;
     }
 
-    private boolean isIncomplete(@Nullable IndexMetadata index) {
+    boolean isIncomplete(@Nullable IndexMetadata index) {
         String source = index == null ? null : RestoreBlock.findSource(index);
         return source != null && parseSnapshotUuid(source).equals(snapshot.uuid());
     }
@@ -228,11 +228,11 @@ public record RestorePlan(
 
     /** Throws status 400 if something other than this restore uses {@code targetName}. */
     private boolean isCreated(
-            ClusterMetadata metadata, String targetName, Snapshot.Index index, Map<Long, String> completeSources) {
+            ClusterMetadata metadata, String targetName, Snapshot.Index index, Map<String, String> completeSources) {
         IndexMetadata existing = metadata.findIndex(targetName);
         if (existing != null
                 && getSource(index)
-                        .equals(completeSources.getOrDefault(existing.indexId(), RestoreBlock.findSource(existing)))) {
+                        .equals(completeSources.getOrDefault(Long.toString(existing.indexId()), RestoreBlock.findSource(existing)))) {
             return true;
         }
         if (IndexNames.isInUse(metadata, targetName)) {

@@ -1,6 +1,6 @@
 package io.seqstore.node.snapshot;
-import io.seqstore.common.StoreException;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
@@ -22,8 +22,10 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
             // Only the controllers check the limits of the cluster.
             if (StoreException.from(failure).getStatus() < 500) {
                 catalog.commitPlan(planner -> plan.targetNames().values().stream()
-                        .filter(name -> initial.findIndex(name) == null && plan.isIncomplete(planner.getMetadata().findIndex(name)))
-                        .forEach(name -> planner.deleteIndex(planner.getMetadata().getIndex(name))));
+                        .filter(name -> initial.findIndex(name) == null
+                                && plan.isIncomplete(planner.getMetadata().findIndex(name)))
+                        .forEach(name ->
+                                planner.deleteIndex(planner.getMetadata().getIndex(name))));
             }
             throw failure;
         }
@@ -33,7 +35,8 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         AtomicBoolean isComplete = new AtomicBoolean();
         ClusterMetadata metadata;
         do {
-            metadata = catalog.commitPlan(planner -> isComplete.set(plan.addChanges(planner, RestorePlan.MAX_TRANSACTION_BYTES)));
+            metadata = catalog.commitPlan(
+                    planner -> isComplete.set(plan.addChanges(planner, RestorePlan.MAX_TRANSACTION_BYTES)));
         } while (!isComplete.get());
         plan.planGlobalState()
                 .forEach(changes -> catalog.getMetadataAccess().commitChanges(current -> {
@@ -44,7 +47,7 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
     }
 
     /** Fills {@code target}, removes its block and returns true, unless an earlier attempt did. */
-boolean restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
+    boolean restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
         if (RestoreBlock.findSource(target) == null) {
             return false;
         }
@@ -62,12 +65,12 @@ boolean restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata
         // A request for the mapping may have opened a view of the incomplete index.
         searchService.refreshShards(target.getShardIds()).join();
         openIndex(source, target);
-return true;
+        return true;
     }
 
     /** One at a time, because concurrent catalog transactions conflict. */
     private synchronized void openIndex(Snapshot.Index source, IndexMetadata target) {
- catalog.getMetadataAccess()
+        catalog.getMetadataAccess()
                 .commitChanges(metadata -> plan.planCompletion(metadata, source, metadata.getIndex(target.indexId())));
     }
 }

@@ -175,11 +175,13 @@ public record RestorePlan(
                 findRolloverSettings(metadata, source, target),
                 List.of(IndexSettings.RESTORE_SOURCE_KEY)));
         changes.add(AliasFence.createEpochChange(target));
-        
+
         boolean isLast =
                 metadata.getIndices().stream().filter(this::isIncomplete).count() == 1;
         if (isLast) {
-            getCompleteSources(metadata).keySet().forEach(indexId -> changes.add(PROGRESS.createChange(metadata, indexId, null)));
+            getCompleteSources(metadata)
+                    .keySet()
+                    .forEach(indexId -> changes.add(PROGRESS.createChange(metadata, indexId, null)));
         } else if (FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0) {
             changes.add(PROGRESS.createChange(metadata, Long.toString(target.indexId()), getSource(source)));
         }
@@ -232,7 +234,8 @@ public record RestorePlan(
         IndexMetadata existing = metadata.findIndex(targetName);
         if (existing != null
                 && getSource(index)
-                        .equals(completeSources.getOrDefault(Long.toString(existing.indexId()), RestoreBlock.findSource(existing)))) {
+                        .equals(completeSources.getOrDefault(
+                                Long.toString(existing.indexId()), RestoreBlock.findSource(existing)))) {
             return true;
         }
         if (IndexNames.isInUse(metadata, targetName)) {

@@ -1,6 +1,4 @@
 package io.seqstore.tests.snapshot;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 import static io.seqstore.tests.snapshot.SnapshotIT.flipLastByte;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,6 +23,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A successful snapshot is in its repository, holds what the request named, and can be restored. */
 class RestoreIT {
@@ -275,40 +275,55 @@ class RestoreIT {
     @ValueSource(booleans = {true, false})
     void refusedRestoreLeavesNoIndex(boolean exceedsShardLimit) {
         for (int number = 1; number <= 3; number++) {
-            client.put("/app-" + number, Map.of(
-                            "aliases", Map.of("app", Map.of("is_write_index", number == 3)),
-                            "mappings", Map.of("_meta", Map.of("text", "x".repeat(900_000)))))
+            client.put(
+                            "/app-" + number,
+                            Map.of(
+                                    "aliases", Map.of("app", Map.of("is_write_index", number == 3)),
+                                    "mappings", Map.of("_meta", Map.of("text", "x".repeat(900_000)))))
                     .requireSuccess();
         }
         createSnapshot("first", "*");
         client.delete("/app-1,app-2,app-3").requireSuccess();
-        client.put("/app-4", Map.of("aliases", Map.of("app", Map.of("is_write_index", !exceedsShardLimit)))).requireSuccess();
+        client.put("/app-4", Map.of("aliases", Map.of("app", Map.of("is_write_index", !exceedsShardLimit))))
+                .requireSuccess();
         if (exceedsShardLimit) {
-            client.put("/_cluster/settings", Map.of("persistent", Map.of("cluster.max_shards_per_node", 3))).requireSuccess();
+            client.put("/other?wait_for_active_shards=0", Map.of("settings", Map.of("number_of_shards", 997)))
+                    .requireSuccess();
         }
 
         assertThat(restoreSnapshot("first", Map.of()).status()).isEqualTo(400);
-        assertThat(client.get("/_alias/app").requireSuccess().fieldNames()).toIterable().containsExactly("app-4");
+        assertThat(client.get("/_alias/app").requireSuccess().fieldNames())
+                .toIterable()
+                .containsExactly("app-4");
     }
 
     @Test
     void restoreOfManyIndicesFitsASmallHeap() throws Exception {
         String prefix = "n".repeat(240);
-        try (TestCluster small = TestCluster.builder(1).withHeap("192m").withSetting("path.repo", sharedDirectory.toString()).start()) {
+        try (TestCluster small = TestCluster.builder(1)
+                .withHeap("192m")
+                .withSetting("path.repo", sharedDirectory.toString())
+                .start()) {
             client = small.getClient();
             registerRepository(client).requireSuccess();
-            client.post("/_bulk", IntStream.range(0, 900)
-                            .mapToObj(number -> "{\"index\":{\"_index\":\"" + prefix + number + "\"}}\n{}\n")
-                            .collect(Collectors.joining()))
+            client.post(
+                            "/_bulk",
+                            IntStream.range(0, 900)
+                                    .mapToObj(number -> "{\"index\":{\"_index\":\"" + prefix + number + "\"}}\n{}\n")
+                                    .collect(Collectors.joining()))
                     .requireSuccess();
             assertThat(createSnapshot("first", "*")).hasSize(900);
         }
-        try (TestCluster small = TestCluster.builder(1).withHeap("192m").withSetting("path.repo", sharedDirectory.toString()).start()) {
+        try (TestCluster small = TestCluster.builder(1)
+                .withHeap("192m")
+                .withSetting("path.repo", sharedDirectory.toString())
+                .start()) {
             client = small.getClient().withTimeout(Duration.ofMinutes(5));
             registerRepository(client).requireSuccess();
 
             assertThat(restoreSnapshot("first", Map.of()).status()).isEqualTo(200);
-            assertThat(client.get("/_count").requireSuccess().path("count").asInt()).isEqualTo(900);
+            assertThat(client.get("/_count").requireSuccess().path("count").asInt())
+                    .isEqualTo(900);
         }
     }
 

@@ -184,6 +184,11 @@ class ClusterFixtureIT {
     private void verifyContent(TestCluster cluster, JsonNode expected) throws Exception {
         cluster.startAllNodes();
         JsonClient admin = waitForGreen(cluster);
+        // Release 0.3.0 adds the fields of a role that the Java client requires.
+        ObjectNode role =
+                (ObjectNode) expected.required("/_security/role/log-reader").required("log-reader");
+        role.putArray("applications");
+        role.putObject("metadata");
         for (String path : REPORT_PATHS) {
             assertThat(admin.get(path).requireSuccess()).as(path).isEqualTo(expected.required(path));
         }

@@ -4,7 +4,7 @@
 
 **Cause.** The status is served without the Raft thread, and any current directory counted as voting.
 
-**Fix.** A voter counts only if its log reaches the leader's within 500 ms. A disk that blocks while the log is idle shows with the next
+**Fix.** A voter counts only if its log reaches the leader's within 2 s. A disk that blocks while the log is idle shows with the next
 entry.
 
 **Test.** `ControllerClusterTest.voterWithABlockedDiskIsInactive`.

@@ -43,7 +43,10 @@ import org.slf4j.LoggerFactory;
  */
 public final class ControllerCore {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerCore.class);
-    private static final long FOLLOWER_TIMEOUT_MILLIS = 500;
+
+    /** Exceeds the fsync of a slow disk, whose controller still completes a quorum. */
+    private static final long FOLLOWER_TIMEOUT_MILLIS = 2_000;
+
     private static final long FOLLOWER_RETRY_MILLIS = 20;
     private static final int TICKS_PER_SECOND = (int) (1_000 / FailureDetector.TICK_MILLIS);
 

@@ -97,7 +97,12 @@ final class CopyPlanner {
     private boolean isAwaited(
             ShardMetadata shard, AssignedCopy copy, IndexSettings settings, PendingShard pending, long nowMillis) {
         NodeMetadata node = getNode(copy);
-        if (isStarted(shard, copy) || copy.retiring() || copy.extra() || copy.mayBeEmpty() || node.draining()) {
+        // An extra copy stands in for another, and is as valuable until that one is back.
+        boolean superfluous = copy.extra()
+                && filterCopies(shard, other -> !other.extra() && isStarted(shard, other))
+                                .size()
+                        >= settings.getCopyCount();
+        if (isStarted(shard, copy) || copy.retiring() || superfluous || copy.mayBeEmpty() || node.draining()) {
             return false;
         } else if (node.isReachable() && !isReachable(shard, copy)) {
             return isWithinDelay(copy, settings.getDelayedTimeoutMillis(), pending, nowMillis);
@@ -114,7 +119,8 @@ final class CopyPlanner {
                 Comparator.comparing((AssignedCopy copy) ->
                                 getNode(copy).draining() || !getNode(copy).isLive())
                         .thenComparing(copy -> getNode(copy).isAtFloodStage())
-                        .thenComparing(AssignedCopy::extra)
+                        // Of two extra copies, the later one was built for the absence of the earlier one.
+                        .thenComparingLong(copy -> copy.extra() ? copy.copyId() : 0)
                         .thenComparingInt(copy ->
                                 Collections.frequency(racks, getNode(copy).rack()))
                         .thenComparing(copy -> !copy.nodeName().equals(shard.primaryNode()))

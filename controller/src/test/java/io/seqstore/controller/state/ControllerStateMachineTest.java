@@ -256,6 +256,33 @@ class ControllerStateMachineTest {
     }
 
     @Test
+    void absentExtraCopyKeepsItsAssignmentUntilTheCopyThatItReplacesReturns() {
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.settleShards();
+        cluster.advanceTime(Duration.ofHours(1).toMillis());
+        cluster.settleShards();
+        String extraNode = getAssignedNodes().stream()
+                .filter(name -> !holders.contains(name))
+                .findFirst()
+                .orElseThrow();
+
+        cluster.setNodeState(NodeState.ABSENT, List.of(extraNode));
+        cluster.settleShards();
+        cluster.advanceTime(Duration.ofHours(1).toMillis());
+        cluster.settleShards();
+
+        assertThat(getShard().inSyncCopies()).hasSize(3);
+        assertThat(getAssignedNodes()).contains(extraNode);
+        cluster.restartNode(extraNode, "disk", 0);
+        cluster.settleShards();
+        assertThat(getAssignedNodes())
+                .containsExactlyInAnyOrder(primary, replicas.getFirst(), replicas.getLast(), extraNode);
+        cluster.restartNode(primary, "disk", 0);
+        cluster.settleShards();
+        assertThat(getAssignedNodes()).isEqualTo(holders);
+    }
+
+    @Test
     void jumpOfTheClockDoesNotShortenTheRetentionPeriod() {
         cluster.setNodeState(NodeState.ABSENT, List.of(primary));
         cluster.settleShards();

@@ -101,7 +101,7 @@ enum Mutation {
             "AbsentCopyScenarioTest#absentCopiesKeepTheirAssignmentsAndTheExtraCopyIsDropped"),
     KEEP_EXTRA_COPY(
             "state/CopyPlanner",
-            ".thenComparing(AssignedCopy::extra)",
+            ".thenComparingLong(copy -> copy.extra() ? copy.copyId() : 0)",
             "",
             "AbsentCopyScenarioTest#absentCopiesKeepTheirAssignmentsAndTheExtraCopyIsDropped"),
     RETENTION_BY_WALL_CLOCK(

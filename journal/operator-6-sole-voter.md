@@ -8,8 +8,12 @@ name no voters: its own first entry even had the same term and index. So it held
 **Fix.** A sole voter follows nobody. It drops every Raft message, and exits on one from a leader, unless the term precedes its snapshot, as
 that of a removed leader does. With the corrected list, a sole log without metadata counts as an erased directory.
 
-**Not changed.** If the node forms a cluster of its own first, its directory is a foreign one, which the others refuse. A log that 0.2.0 has
+If the node forms a cluster of its own first, the others refuse it. It would keep serving that cluster, so it exits once most of its
+configured controllers have refused it.
+
+**Not changed.** A log that 0.2.0 has
 already mixed ends its node at the leader's first message, and must be erased.
 
-**Test.** `RaftGroupTest.erasedVoterThatStartsAloneStopsAndRejoinsWithTheCorrectVoters` and
+**Test.** `ControllerClusterTest.soleVoterOfAnotherClusterStopsOnceItsListNamesTheControllers`,
+`RaftGroupTest.erasedVoterThatStartsAloneStopsAndRejoinsWithTheCorrectVoters` and
 `soleVoterIgnoresTheRemovedLeaderOfAnEarlierTerm`.

@@ -429,6 +429,21 @@ class ControllerClusterTest {
     }
 
     @Test
+    void soleVoterOfAnotherClusterStopsOnceItsListNamesTheControllers() throws IOException {
+        createForeignDirectory();
+        cluster.killMembers("a");
+        replaceDirectory("a", "foreign/a");
+        eraseRuntimeDirectory("a");
+
+        cluster.startMembers("a");
+
+        waitUntil(cluster.getServer("a").getFailure()::isDone);
+        assertThatThrownBy(cluster.getServer("a").getFailure()::join).hasMessageContaining("belong to another cluster");
+        assertThat(cluster.getClient("b").fetchLatestMetadata().join().getEntries("test"))
+                .hasSize(1);
+    }
+
+    @Test
     void raftLogOfAnotherClusterStopsTheStartAndIsKept() throws IOException {
         createForeignDirectory();
         cluster.killMembers("a");

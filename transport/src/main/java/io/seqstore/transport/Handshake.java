@@ -21,6 +21,9 @@ public record Handshake(
         NodeAddress sender,
         String receiverName,
         Lane lane) {
+    /** Ends the refusal of a node of another cluster, in every release. */
+    public static final String FOREIGN_CLUSTER_REASON = "the clusters differ";
+
     static final int MAX_BYTES = 4096;
 
     private static final int MAGIC = 0x54514553;
@@ -75,7 +78,7 @@ public record Handshake(
         int requiredLevel = Math.max(featureLevel, peer.featureLevel);
         String reason;
         if (!clusterName.equals(peer.clusterName) || peer.hasOtherClusterUuid(clusterUuid)) {
-            reason = "the clusters differ";
+            reason = FOREIGN_CLUSTER_REASON;
         } else if (!release.supportsLevel(requiredLevel) || !peer.release.supportsLevel(requiredLevel)) {
             reason = release + " cannot run with " + peer.release + " at feature level " + requiredLevel;
         } else if (!sender.name().equals(peer.receiverName)) {

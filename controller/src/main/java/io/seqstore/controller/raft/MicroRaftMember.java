@@ -15,13 +15,16 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.Handshake;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
@@ -42,6 +45,7 @@ public final class MicroRaftMember implements Raft {
     private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
     private static final long STATUS_INTERVAL_MILLIS = 100;
     private static final long REOPEN_DELAY_MILLIS = 1_000;
+    private static final long CLUSTER_CHECK_INTERVAL_MILLIS = 1_000;
     private static final long WARNING_INTERVAL_MILLIS = 10_000;
     private static final long STOP_TIMEOUT_MILLIS = 1_500;
 
@@ -112,6 +116,7 @@ public final class MicroRaftMember implements Raft {
     @Override
     public CompletableFuture<?> start() {
         loop.execute(this::openDirectory);
+        loop.execute(this::verifyConfiguredCluster);
         ports.messenger()
                 .registerHandler(
                         MessageTypes.RAFT_MESSAGE,
@@ -333,6 +338,44 @@ public final class MicroRaftMember implements Raft {
                                     + ports.directory().getPath()
                                     + "] names it as the only voter; set cluster.controllers as on that controller, and if this repeats, start with an empty path.data"));
         }
+    }
+
+    /**
+     * A node that once started without {@code cluster.controllers} may have formed a cluster of its own, which it would keep
+     * serving to the clients of the configured one. Repeats for as long as this member is the only voter.
+     */
+    private void verifyConfiguredCluster() {
+        List<NodeAddress> configured = settings.initialVoters();
+        if (session == null || configured.size() == 1 || !getStatus(session).hasOnlyVoter(nodeName)) {
+            return;
+        }
+        Set<String> foreignNames = new TreeSet<>();
+        CompletableFuture.allOf(configured.stream()
+                        .map(voter -> requestStatus(voter)
+                                .whenCompleteAsync(
+                                        (_, failure) -> {
+                                            if (failure != null
+                                                    && StoreException.from(failure)
+                                                            .getReason()
+                                                            .contains(Handshake.FOREIGN_CLUSTER_REASON)) {
+                                                foreignNames.add(voter.name());
+                                            }
+                                        },
+                                        loop))
+                        .toArray(CompletableFuture[]::new))
+                .whenCompleteAsync(
+                        (_, _) -> {
+                            if (foreignNames.size() <= configured.size() / 2) {
+                                loop.schedule(CLUSTER_CHECK_INTERVAL_MILLIS, this::verifyConfiguredCluster);
+                            } else if (!stopped) {
+                                stopAfterFailure(
+                                        new IllegalStateException(
+                                                "controllers " + foreignNames
+                                                        + " of cluster.controllers belong to another cluster than the one that this node has formed alone;"
+                                                        + " to join them, start with an empty path.data, and to read this node's data, start it without cluster.controllers"));
+                            }
+                        },
+                        loop);
     }
 
     private void stopAfterFailure(RuntimeException failure) {

@@ -13,6 +13,7 @@ import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -44,6 +45,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +63,18 @@ public final class Transport implements AutoCloseable {
      * failover waits for the refusal of a ping and every sender has its own retry delay.
      */
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+    /**
+     * An idle connection sends no pings. The probes keep its entry in a firewall, which would otherwise drop the next frames
+     * silently, and close the connection of a peer that lost power. The values are seconds.
+     */
+    private static final Map<ChannelOption<?>, Object> KEEPALIVE_OPTIONS = Map.of(
+            ChannelOption.SO_KEEPALIVE,
+            true,
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
+            30,
+            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
+            10);
 
     private record Route(NodeAddress destination, Lane lane) {}
 
@@ -86,6 +100,9 @@ public final class Transport implements AutoCloseable {
     private final ExecutorService connectExecutor =
             Executors.newCachedThreadPool(new DefaultThreadFactory("connect", true));
 
+    /** The cryptography of hundreds of TLS handshakes would delay heartbeats. A connection has at most one task. */
+    private final ExecutorService handshakeExecutor;
+
     private volatile String clusterUuid = "";
     private volatile int featureLevel;
     private volatile boolean closed;
@@ -105,6 +122,9 @@ public final class Transport implements AutoCloseable {
         busyPolling = new BusyPolling(settings.get(NodeSettings.NODE_PROCESSORS), dataLoopCount);
         dataGroup = createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
         localDeliveryLoop = sharedGroup.next();
+        handshakeExecutor = Executors.newFixedThreadPool(
+                Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 2, 1, 8),
+                new DefaultThreadFactory("tls-handshake", true));
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
         ChannelFuture bound = new ServerBootstrap()
@@ -112,11 +132,9 @@ public final class Transport implements AutoCloseable {
                 .channel(NioServerSocketChannel.class)
                 .option(ChannelOption.SO_REUSEADDR, true)
                 .option(ChannelOption.AUTO_READ, false)
-                // The accepting side sends no pings, so only this closes the connection of a peer that lost power.
-                .childOption(ChannelOption.SO_KEEPALIVE, true)
                 .childHandler(createInitializer(channel -> {
                     if (tls != null) {
-                        channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc()));
+                        channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc(), handshakeExecutor));
                     }
                     channel.pipeline().addLast(new InboundConnection(this, channel));
                 }))
@@ -288,6 +306,7 @@ public final class Transport implements AutoCloseable {
         controlTermination.awaitUninterruptibly();
         dataTermination.awaitUninterruptibly();
         connectExecutor.shutdown();
+        handshakeExecutor.shutdownNow();
         TransportException failure = new TransportException("node [" + nodeName + "] is shutting down", true);
         localRequests.failAll(failure);
         connections
@@ -421,7 +440,8 @@ public final class Transport implements AutoCloseable {
                     if (tls != null) {
                         channel.pipeline()
                                 .addLast(tls.clientContext()
-                                        .newHandler(channel.alloc(), endpoint.host(), endpoint.port()));
+                                        .newHandler(
+                                                channel.alloc(), endpoint.host(), endpoint.port(), handshakeExecutor));
                     }
                     channel.pipeline().addLast(connection);
                 }))
@@ -452,6 +472,7 @@ public final class Transport implements AutoCloseable {
                         .setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 1 << 20))
                         .setRecvByteBufAllocator(
                                 new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 256 << 10).maxMessagesPerRead(16));
+                channel.config().setOptions(KEEPALIVE_OPTIONS);
                 pipelineBuilder.accept(channel);
             }
         };

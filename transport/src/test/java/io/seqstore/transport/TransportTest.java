@@ -1,11 +1,18 @@
 package io.seqstore.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.ClientAuth;
+import io.netty.handler.ssl.DelegatingSslContext;
+import io.netty.handler.ssl.IdentityCipherSuiteFilter;
+import io.netty.handler.ssl.JdkSslContext;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.Release;
@@ -18,10 +25,15 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
@@ -29,8 +41,16 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SNIMatcher;
+import javax.net.ssl.SNIServerName;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLParameters;
+import javax.net.ssl.StandardConstants;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 
 class TransportTest {
     private static final int ECHO = 1;
@@ -86,6 +106,98 @@ class TransportTest {
                 }
                 assertThat(comparisons).allMatch(CompletableFuture::join);
             }
+        }
+    }
+
+    @Test
+    @EnabledOnOs(OS.LINUX)
+    void probesBothEndsOfAnIdleConnectionWithinThirtySeconds() throws Exception {
+        NodeAddress receiver = startTransport("receiver").getLocalAddress();
+        startTransport("sender")
+                .request(receiver, Lane.DATA, ECHO, new WireWriter().writeByteArray(new byte[1]), TIMEOUT)
+                .join();
+
+        List<String> timers;
+        do { // Timer 01 runs until the last segment is acknowledged.
+            Thread.sleep(10);
+            timers = readSocketTimers(receiver.endpoint().port());
+        } while (timers.stream().anyMatch(timer -> timer.startsWith("01:")));
+
+        assertThat(timers).hasSize(2).allSatisfy(timer -> {
+            assertThat(timer).as("keepalive timer").startsWith("02:");
+            assertThat(Long.parseLong(timer.substring(3), 16))
+                    .as("centiseconds")
+                    .isLessThanOrEqualTo(3_000);
+        });
+    }
+
+    /** Returns {@code KIND:REMAINING_TIME} for each established socket with {@code port} at either end. */
+    private static List<String> readSocketTimers(int port) throws IOException {
+        String suffix = ":%04X".formatted(port);
+        Map<String, String> timersByAddresses = new HashMap<>();
+        for (Path table : List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"))) {
+            for (String line : Files.exists(table) ? Files.readAllLines(table) : List.<String>of()) {
+                String[] columns = line.strip().split(" +", -1);
+                if (columns[3].equals("01") && (columns[1].endsWith(suffix) || columns[2].endsWith(suffix))) {
+                    timersByAddresses.put(columns[1] + columns[2], columns[5]);
+                }
+            }
+        }
+        return List.copyOf(timersByAddresses.values());
+    }
+
+    @Test
+    void servesAnotherConnectionDuringASlowTlsHandshake() throws Exception {
+        CountDownLatch handshakeStarted = new CountDownLatch(1);
+        CompletableFuture<Void> handshakeReleased = new CompletableFuture<>();
+        SSLContext jdkContext = SSLContext.getDefault();
+        // The server name is matched in the task that also signs the handshake.
+        SslContext serverContext =
+                new DelegatingSslContext(new JdkSslContext(
+                        jdkContext,
+                        false,
+                        null,
+                        IdentityCipherSuiteFilter.INSTANCE,
+                        null,
+                        ClientAuth.NONE,
+                        null,
+                        false)) {
+                    @Override
+                    protected void initEngine(SSLEngine engine) {
+                        SSLParameters parameters = engine.getSSLParameters();
+                        parameters.setSNIMatchers(List.of(new SNIMatcher(StandardConstants.SNI_HOST_NAME) {
+                            @Override
+                            public boolean matches(SNIServerName serverName) {
+                                handshakeStarted.countDown();
+                                handshakeReleased.join();
+                                return false;
+                            }
+                        }));
+                        engine.setSSLParameters(parameters);
+                    }
+                };
+        Transport receiver = Transport.start(
+                Settings.EMPTY.withValue("node.name", "receiver").withValue("transport.port", 0),
+                new TransportTls(serverContext, SslContextBuilder.forClient().build()));
+        transports.add(receiver);
+        Endpoint endpoint = receiver.getLocalAddress().endpoint();
+        SSLEngine client = jdkContext.createSSLEngine("receiver.example.org", endpoint.port());
+        client.setUseClientMode(true);
+        ByteBuffer clientHello = ByteBuffer.allocate(client.getSession().getPacketBufferSize());
+        client.wrap(ByteBuffer.allocate(0), clientHello);
+
+        try (Socket slowSocket = new Socket(endpoint.host(), endpoint.port());
+                Socket otherSocket = new Socket(endpoint.host(), endpoint.port())) {
+            slowSocket.getOutputStream().write(clientHello.array(), 0, clientHello.position());
+            assertThat(handshakeStarted.await(60, TimeUnit.SECONDS)).isTrue();
+            otherSocket.setSoTimeout(60_000);
+            otherSocket.getOutputStream().write(new byte[16]);
+
+            assertThatCode(() -> otherSocket.getInputStream().readAllBytes())
+                    .as("the control thread closes a connection without TLS")
+                    .doesNotThrowAnyException();
+        } finally {
+            handshakeReleased.complete(null);
         }
     }
 

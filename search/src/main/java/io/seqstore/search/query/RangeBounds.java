@@ -17,17 +17,26 @@ record RangeBounds(
     private static final Pattern NUMBER_OR_DATE_START = Pattern.compile("now($|[-+/])|[-+]?\\.?\\d");
 
     static RangeBounds parse(JsonFields fields) {
-        JsonNode lower = fields.getScalar("from");
-        JsonNode upper = fields.getScalar("to");
-        boolean includesLower = fields.getBoolean("include_lower", true);
-        boolean includesUpper = fields.getBoolean("include_upper", true);
+        JsonNode lower = null;
+        JsonNode upper = null;
+        boolean includesLower = true;
+        boolean includesUpper = true;
+        // A later key overrides an earlier one.
         for (String key : fields.getUnreadKeys()) {
-            if (key.equals("gt") || key.equals("gte")) {
-                lower = fields.getScalar(key);
-                includesLower = key.equals("gte");
-            } else if (key.equals("lt") || key.equals("lte")) {
-                upper = fields.getScalar(key);
-                includesUpper = key.equals("lte");
+            switch (key) {
+                case "from" -> lower = fields.getScalar(key);
+                case "to" -> upper = fields.getScalar(key);
+                case "include_lower" -> includesLower = fields.getBoolean(key, includesLower);
+                case "include_upper" -> includesUpper = fields.getBoolean(key, includesUpper);
+                case "gt", "gte" -> {
+                    lower = fields.getScalar(key);
+                    includesLower = key.equals("gte");
+                }
+                case "lt", "lte" -> {
+                    upper = fields.getScalar(key);
+                    includesUpper = key.equals("lte");
+                }
+                default -> {}
             }
         }
         fields.getChoice("relation", "intersects", "contains", "within");

@@ -132,6 +132,14 @@ public final class ValueSource {
         return new ValueSource(context, variants, format.withType(type), missingValue, assumption);
     }
 
+    /** Returns one source per variant, each with the type in which it is stored. */
+    public List<ValueSource> splitVariants() {
+        return variants.stream()
+                .map(variant ->
+                        new ValueSource(context, List.of(variant), FieldFormat.ofField(variant), null, () -> {}))
+                .toList();
+    }
+
     /** Returns a source that runs {@code recorder} before it reads a segment. */
     public ValueSource withAssumption(Runnable recorder) {
         return new ValueSource(context, variants, format, missingValue, recorder);

@@ -1,5 +1,6 @@
 package io.seqstore.search.execution;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -7,7 +8,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.query.sort.Hit;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
@@ -141,6 +144,41 @@ class UnusualInputTest extends LocalSearchTestBase {
         TestIndex shard = addShard();
         shard.getHistory().addMapping(Mapping.parse(("{'properties':{" + properties + "}}").replace('\'', '"')));
         shard.index("id", source.replace('\'', '"'));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+        'gte':2,'include_lower':false | 1
+        'include_lower':false,'gte':2 | 2
+        'lt':2,'include_upper':true   | 2
+        'gt':0,'from':2               | 1
+        'lte':1,'to':3                | 3
+        """)
+    void appliesTheKeysOfARangeInOrder(String members, long expectedCount) throws IOException {
+        addShard("{'n':1}", "{'n':2}", "{'n':3}");
+        assertThat(countHits("{'range':{'n':{" + members + "}}}")).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"asc", "desc"})
+    void pagesThroughAdjacentIntegersOfSeveralVariants(String order) throws IOException {
+        List<String> numbers = List.of(
+                "-1",
+                "1152921504606846976",
+                "1152921504606846977",
+                "9223372036854775807",
+                "9223372036854775808",
+                "9223372036854775809");
+        addShard(numbers.stream().map("{'n':%s}"::formatted).toArray(String[]::new));
+        List<String> pagedNumbers = new ArrayList<>();
+        for (int page = 0; page <= numbers.size(); page++) {
+            String searchAfter = pagedNumbers.isEmpty() ? "" : ",'search_after':[" + pagedNumbers.getLast() + "]";
+            for (Hit hit : runSearch("{'size':1,'sort':{'n':'" + order + "'}" + searchAfter + "}")
+                    .getHits()) {
+                pagedNumbers.add(requireNonNull(hit.sortValues()[0]).toDecimal().toPlainString());
+            }
+        }
+        assertThat(pagedNumbers).isEqualTo(order.equals("asc") ? numbers : numbers.reversed());
     }
 
     private long countHits(String query) throws IOException {

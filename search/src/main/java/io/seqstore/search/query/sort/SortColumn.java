@@ -36,6 +36,9 @@ final class SortColumn {
 
     private final Column column;
 
+    /** Present if the ranks are doubles that round the integers of several variants. */
+    private final @Nullable VariantExtremes exactValues;
+
     /** False for {@code _score}, {@code _index} and {@code _id}, whose ranks do not come from a column. */
     private final boolean hasStoredValues;
 
@@ -71,6 +74,10 @@ final class SortColumn {
                 assumeSortType();
             }
         }));
+        List<ValueSource> variants = source.splitVariants();
+        this.exactValues = variants.size() > 1 && key.numericType() == null && selectsExtreme()
+                ? new VariantExtremes(variants, key.mode().equals("min"))
+                : null;
         this.hasStoredValues = !key.isScore() && !field.equals("_index") && ids == null;
         this.missingValue =
                 key.missingValue() == null ? null : parseValue(() -> format.parseMissingOption(context.getNowMillis()));
@@ -138,6 +145,9 @@ final class SortColumn {
 
     void openSegment(LeafReaderContext segment) throws IOException {
         column.openSegment(segment);
+        if (exactValues != null) {
+            exactValues.openSegment(segment);
+        }
         if (ids != null) {
             ids.openSegment(segment);
         }
@@ -159,7 +169,7 @@ final class SortColumn {
     }
 
     boolean isComparableByRank(@Nullable TypedValue value) {
-        return hasStoredValues && (value == null || value.type() == type);
+        return hasStoredValues && exactValues == null && (value == null || value.type() == type);
     }
 
     /** Returns the rank of a value of this column's type. For a term that the open segment lacks, it is {@code -insertionPoint - 1}. */
@@ -221,6 +231,9 @@ final class SortColumn {
     void readRanks(DocumentBatch batch) throws IOException {
         if (ids != null) {
             ids.startBatch(batch);
+        }
+        if (exactValues != null) {
+            exactValues.readValues(batch);
         }
         int valueCount = column.readValues(batch);
         Arrays.fill(hasValue, 0, batch.count, column.isDense());
@@ -290,6 +303,9 @@ final class SortColumn {
         }
         if (!hasValue[position]) {
             return missingValue;
+        }
+        if (exactValues != null) {
+            return exactValues.getValue(position).castIfExact(type);
         }
         if (tiesWithMissing(position)) {
             return null;

@@ -121,10 +121,21 @@ public final class CopySalvage {
 
     private void readLog(Disk disk, Path path, long flushedPosition, long lastPosition) {
         WalVisitor visitor = new WalVisitor() {
+            private long allocatedPosition = -1;
+
             @Override
             public void onRecord(WalRecord record, long endPosition) {
-                if (isUnflushedRecord(record, endPosition)) {
+                if (!isUnflushedRecord(record, endPosition)) {
+                    return;
+                }
+                if (record.type() != BaseRecord.TYPE) {
                     LoggedState.replayOperations(record, unflushedBatches);
+                } else if (BaseRecord.readManifestPosition(record) == 0) {
+                    allocatedPosition = endPosition;
+                } else if (BaseRecord.readManifestPosition(record) == allocatedPosition) {
+                    // A creation or a file copy has completed, so the earlier records belong to replaced content.
+                    unflushedBatches.removeThrough(Long.MAX_VALUE);
+                    allocatedPosition = -1;
                 }
             }
 

@@ -68,6 +68,18 @@ class CopySalvageTest {
     }
 
     @Test
+    void lostManifestDoesNotReviveTheLogRecordsOfAnEarlierCopy() throws IOException {
+        StoredCopy successor = test.storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+        CopyModel model = new CopyModel();
+        model.writeStableBatches(test.storage, successor, 1, test.random);
+        Path manifestPath = TestStorage.ROOT.resolve("copies/1-0/manifest");
+        test.disk.deleteRecursively(manifestPath);
+        test.disk.syncDirectory(TestStorage.ROOT.resolve("copies/1-0"));
+
+        assertThat(salvageOperations()).hasSize((int) model.checkpoint + 1);
+    }
+
+    @Test
     void startKeepsTheLogRecordsOfACopyThatLostItsOnlyFile() throws IOException {
         StoredCopy unflushedCopy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
         CopyModel model = new CopyModel();

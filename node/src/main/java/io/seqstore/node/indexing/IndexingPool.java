@@ -19,6 +19,10 @@ final class IndexingPool implements AutoCloseable {
 
     private static final long MAX_RECOVERY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
 
+    /** Shared by all pools: after a restart within the process, a task of the closed pool can still run. */
+    private static final List<Object> DIRECTORY_LOCKS =
+            Stream.generate(Object::new).limit(64).toList();
+
     enum Priority {
         /** A search waits for the task. */
         REFRESH,
@@ -42,8 +46,7 @@ final class IndexingPool implements AutoCloseable {
     private final Executor backgroundExecutor = action -> submitTask(REFRESH_ADVANTAGE_NANOS, action);
     private final Executor mergeExecutor;
     private final LimitedExecutor recoveryExecutor;
-    private final List<Object> directoryLocks =
-            Stream.generate(Object::new).limit(64).toList();
+
     private final ThreadPoolExecutor executor;
     private final ExecutorService fileExecutor;
     private final Semaphore heapBudget;
@@ -113,7 +116,7 @@ final class IndexingPool implements AutoCloseable {
 
     /** Returns a monitor that is the same for equal paths. */
     Object getDirectoryLock(Path directory) {
-        return directoryLocks.get(Math.floorMod(directory.hashCode(), directoryLocks.size()));
+        return DIRECTORY_LOCKS.get(Math.floorMod(directory.hashCode(), DIRECTORY_LOCKS.size()));
     }
 
     /** Does not wait: the running tasks belong to closed indices, which refuse further changes. */

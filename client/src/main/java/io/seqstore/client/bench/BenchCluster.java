@@ -3,6 +3,7 @@ package io.seqstore.client.bench;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.client.ClientResponse;
+import io.seqstore.client.ResponseException;
 import io.seqstore.client.RestClient;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
@@ -12,10 +13,13 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 
 /** The nodes under test, with the administrative requests of a run. */
 final class BenchCluster {
     private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(15);
+    private static final Duration RETRY_TIMEOUT = Duration.ofMinutes(1);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(100);
 
     /** Totals over all nodes. CPU time is by node, so that a restart is noticed. */
     record Usage(Map<String, Long> cpuMillisByNode, long pendingWork, long storeBytes) {}
@@ -23,6 +27,9 @@ final class BenchCluster {
     private final List<RestClient> clients;
     private final BenchOptions options;
     private final AtomicInteger nextClientIndex = new AtomicInteger();
+
+    /** Until then, a failed connection most likely means a wrong URL or certificate. */
+    private volatile boolean hasReachedCluster;
 
     BenchCluster(List<RestClient> clients, BenchOptions options) {
         this.clients = clients;
@@ -38,8 +45,24 @@ final class BenchCluster {
         return "/" + options.indexPrefix + "-*";
     }
 
+    /** Repeats the request after a broken connection or status 503, so that a failing node does not discard the run's report. */
     JsonNode requestJson(String method, String path, Object body) throws IOException {
-        return requestSuccess(method, path, body).parseJson();
+        long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
+        while (true) {
+            try {
+                JsonNode response = requestSuccess(method, path, body).parseJson();
+                hasReachedCluster = true;
+                return response;
+            } catch (IOException e) {
+                boolean isTransient =
+                        e instanceof ResponseException response ? response.getStatus() == 503 : hasReachedCluster;
+                if (!isTransient || Thread.currentThread().isInterrupted() || System.nanoTime() - deadlineNanos > 0) {
+                    throw e;
+                }
+                nextClientIndex.incrementAndGet();
+                LockSupport.parkNanos(RETRY_DELAY.toNanos());
+            }
+        }
     }
 
     /** Sends the request to the first node that accepts a connection. Throws unless its status is 2xx. */
@@ -88,7 +111,7 @@ final class BenchCluster {
 
     void deleteIndices() throws IOException {
         for (int indexNumber = 0; indexNumber < options.indexCount; indexNumber++) {
-            requestJson("DELETE", "/" + options.getIndexName(indexNumber), "");
+            requestJson("DELETE", "/" + options.getIndexName(indexNumber) + "?ignore_unavailable=true", "");
         }
     }
 

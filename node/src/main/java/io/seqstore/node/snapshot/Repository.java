@@ -30,6 +30,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -294,6 +295,21 @@ public final class Repository {
                 return lock;
             }
         });
+    }
+
+    /** As {@link #acquireLock}, but returns null if the lock is held or the mount is read-only. */
+    @Nullable
+    DirectoryLock tryAcquireLock() throws IOException {
+        return callBlocking(() -> {
+                    synchronized (monitors.lockAttempts) {
+                        try {
+                            return Optional.ofNullable(DirectoryLock.tryAcquire(directory));
+                        } catch (FileSystemException _) {
+                            return Optional.<DirectoryLock>empty();
+                        }
+                    }
+                })
+                .orElse(null);
     }
 
     /** The caller holds the lock, so a snapshot that is still marked as in progress has failed. */

@@ -10,6 +10,7 @@ import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.storage.io.DirectoryLock;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,9 +35,20 @@ final class RepositoryIdentities {
         peers.registerHandler(MessageTypes.VERIFY_REPOSITORY, request -> {
             String location = request.readString();
             String id = request.readString();
+            boolean isLocked = request.readBoolean();
             return CompletableFuture.supplyAsync(
                     () -> SnapshotService.callRepository(() -> {
-                        Repository.open(allowedRoots, location).verifyId(id);
+                        Repository repository = Repository.open(allowedRoots, location);
+                        repository.verifyId(id);
+                        try (DirectoryLock lock = isLocked ? repository.tryAcquireLock() : null) {
+                            if (lock != null) {
+                                throw new StoreException(
+                                        500,
+                                        "repository_verification_exception",
+                                        "location [" + location
+                                                + "] does not share file locks between nodes; mount it without nolock or local_lock");
+                            }
+                        }
                         return new WireWriter();
                     }),
                     Thread::startVirtualThread);
@@ -48,7 +60,7 @@ final class RepositoryIdentities {
         return identity == null ? null : identity.id;
     }
 
-    /** Returns the identity to store, or null below its feature level. Fails if a data node sees another directory. Blocks. */
+    /** Returns the identity to store, or null below its feature level. Fails if a data node sees another directory or other locks. Blocks. */
     @Nullable
     Identity createIdentity(Repository repository) throws IOException {
         ClusterMetadata metadata = peers.getMetadata();
@@ -56,6 +68,13 @@ final class RepositoryIdentities {
             return null;
         }
         String id = repository.initializeId();
+        try (DirectoryLock lock = repository.tryAcquireLock()) {
+            verifyPeers(metadata, repository, id, lock != null);
+        }
+        return new Identity(id);
+    }
+
+    private void verifyPeers(ClusterMetadata metadata, Repository repository, String id, boolean isLocked) {
         Futures.collectResults(
                         metadata.getNodes().stream()
                                 .filter(node -> node.descriptor().hasDataRole())
@@ -68,7 +87,8 @@ final class RepositoryIdentities {
                                         MessageTypes.VERIFY_REPOSITORY,
                                         new WireWriter()
                                                 .writeString(repository.getLocation())
-                                                .writeString(id),
+                                                .writeString(id)
+                                                .writeBoolean(isLocked),
                                         PEER_TIMEOUT)
                                 .handle((_, failure) -> {
                                     StoreException error = failure == null ? null : StoreException.from(failure);
@@ -82,6 +102,5 @@ final class RepositoryIdentities {
                                     return nodeName;
                                 }))
                 .join();
-        return new Identity(id);
     }
 }

@@ -124,13 +124,18 @@ public record Snapshot(
                 .filter(increment -> !reusableIncrements.contains(increment))
                 .mapToLong(Increment::sizeBytes)
                 .sum();
-        Set<String> omittedNames = indices.stream().map(Index::name).collect(Collectors.toCollection(TreeSet::new));
-        storedIndices.forEach(index -> omittedNames.remove(index.name));
+        Set<String> omittedNames = listOmittedNames(storedIndices);
         String reason = omittedNames.isEmpty()
                 ? null
                 : "indices " + omittedNames + " were deleted during the snapshot, and are not part of it";
         return withOutcome(
                 new Outcome(State.SUCCESS, FaultPoints.getWallClockMillis(), addedBytes, reason), storedIndices);
+    }
+
+    Set<String> listOmittedNames(List<Index> storedIndices) {
+        Set<String> omittedNames = indices.stream().map(Index::name).collect(Collectors.toCollection(TreeSet::new));
+        storedIndices.forEach(index -> omittedNames.remove(index.name));
+        return omittedNames;
     }
 
     private Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
@@ -164,12 +165,14 @@ public final class SnapshotService implements AutoCloseable {
     /**
      * Starts a snapshot of the indices that {@code indexSelector} chooses from current metadata.
      *
+     * @param requiredNames the indices whose deletion fails the snapshot, which omits any other
      * @param verifiesReusedFiles false saves reading the earlier increments, but lets a damaged one spoil this snapshot too
      */
     public CompletableFuture<Snapshot> startSnapshot(
             Repository repository,
             String name,
             Function<ClusterMetadata, List<IndexMetadata>> indexSelector,
+            Set<String> requiredNames,
             boolean includeGlobalState,
             boolean verifiesReusedFiles)
             throws IOException {
@@ -188,7 +191,7 @@ public final class SnapshotService implements AutoCloseable {
             repository.writeSnapshot(started);
             return runInBackground("snapshot [" + name + "]", () -> {
                 try (lock) {
-                    return completeSnapshot(repository, started, previousShards, verifiesReusedFiles);
+                    return completeSnapshot(repository, started, requiredNames, previousShards, verifiesReusedFiles);
                 }
             });
         } catch (IOException | RuntimeException e) {
@@ -297,6 +300,7 @@ public final class SnapshotService implements AutoCloseable {
     private Snapshot completeSnapshot(
             Repository repository,
             Snapshot started,
+            Set<String> requiredNames,
             Map<ShardId, Snapshot.Shard> previousShards,
             boolean verifiesReusedFiles)
             throws IOException {
@@ -305,6 +309,14 @@ public final class SnapshotService implements AutoCloseable {
             indices = callUntilClosed(() -> CompletableFuture.supplyAsync(
                     () -> storeIndices(repository, started, previousShards, verifiesReusedFiles),
                     Thread::startVirtualThread));
+            Set<String> omittedNames = started.listOmittedNames(indices);
+            omittedNames.retainAll(requiredNames);
+            if (!omittedNames.isEmpty()) {
+                throw new StoreException(
+                        404,
+                        "index_not_found_exception",
+                        "indices " + omittedNames + " were deleted during the snapshot");
+            }
         } catch (RuntimeException e) {
             repository.recordFailure(started, StoreException.from(e).getReason());
             throw e;

@@ -25,6 +25,7 @@ import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -116,6 +117,10 @@ public final class SnapshotEndpoints {
                 service.openRepositoryForSnapshot(getRepositoryName(request)),
                 IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
                 metadata -> selectSources(metadata, fields, request),
+                fields.getStrings("indices").stream()
+                        .flatMap(expression -> Arrays.stream(expression.split(",")))
+                        .map(name -> IndexNames.resolveDateMath(name.strip()))
+                        .collect(Collectors.toSet()),
                 fields.getBoolean(GLOBAL_STATE_FIELD, true),
                 fields.getBoolean(VERIFY_FIELD, true));
         return respondToStart(request, () -> renderSnapshot(completion.join()));

@@ -12,6 +12,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -23,6 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The locks of a repository last as long as the work that needs them, and no longer. */
 class RepositoryLockIT {
     private static final String REPOSITORY = "/_snapshot/backups";
+    private static final Map<String, Object> REGISTRATION =
+            Map.of("type", "fs", "settings", Map.of("location", "cluster"));
     private static final String NODE_NAME = "node-1";
     private static final String WAIT = "?wait_for_completion=true";
 
@@ -96,17 +100,13 @@ class RepositoryLockIT {
             JsonClient client = cluster.getClient(dataNode.equals("node-1") ? "node-2" : "node-1");
             client.put("/logs/_doc/1", "{}").requireSuccess();
             client.put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
-            Process tracer = new ProcessBuilder(
-                            System.getenv("SEQSTORE_TEST_TOOLS") + "/strace/bin/strace",
-                            "--follow-forks",
-                            "--output=" + sharedDirectory.resolve("strace.log"),
-                            "--attach=" + cluster.getProcessId(dataNode),
-                            "--trace-path=" + findIncrement(),
-                            "--trace-path=" + sharedDirectory.resolve("cluster/snapshots"),
-                            "--inject=%file:delay_enter=600s")
-                    .start();
+            Process tracer = injectFault(
+                    cluster,
+                    dataNode,
+                    "%file:delay_enter=600s",
+                    findIncrement(),
+                    sharedDirectory.resolve("cluster/snapshots"));
             try {
-                assertThat(tracer.errorReader().readLine()).contains("attached");
                 client.put(REPOSITORY + "/second", null).requireSuccess();
 
                 waitUntil(
@@ -121,6 +121,39 @@ class RepositoryLockIT {
                 tracer.destroyForcibly().waitFor();
             }
         }
+    }
+
+    /** strace makes each lock call of one node succeed, as on a mount whose locks are local. */
+    @Test
+    @Tag("external")
+    @EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
+    void refusesAMountWhoseLocksAreLocal() throws Exception {
+        try (TestCluster cluster = startCluster(3)) {
+            JsonClient client = cluster.getClient("node-1");
+            client.delete(REPOSITORY).requireSuccess();
+            Process tracer =
+                    injectFault(cluster, "node-2", "fcntl:retval=0", sharedDirectory.resolve("cluster/node.lock"));
+            try {
+                assertThat(client.put(REPOSITORY, REGISTRATION).text())
+                        .contains("[node-2]", "does not share file locks");
+            } finally {
+                tracer.destroyForcibly().waitFor();
+            }
+        }
+    }
+
+    private Process injectFault(TestCluster cluster, String nodeName, String injection, Path... paths)
+            throws IOException {
+        List<String> command = new ArrayList<>(List.of(
+                System.getenv("SEQSTORE_TEST_TOOLS") + "/strace/bin/strace",
+                "--follow-forks",
+                "--output=" + sharedDirectory.resolve("strace.log"),
+                "--attach=" + cluster.getProcessId(nodeName),
+                "--inject=" + injection));
+        Arrays.stream(paths).forEach(path -> command.add("--trace-path=" + path));
+        Process tracer = new ProcessBuilder(command).start();
+        assertThat(tracer.errorReader().readLine()).contains("attached");
+        return tracer;
     }
 
     private static JsonClient connectClient(Server server) {
@@ -151,7 +184,6 @@ class RepositoryLockIT {
     }
 
     private static void registerRepository(JsonClient client) {
-        client.put(REPOSITORY, Map.of("type", "fs", "settings", Map.of("location", "cluster")))
-                .requireSuccess();
+        client.put(REPOSITORY, REGISTRATION).requireSuccess();
     }
 }

@@ -327,6 +327,21 @@ class RestoreIT {
         }
     }
 
+    @Test
+    void snapshotFailsIfAnIndexThatItNamesIsDeleted() {
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        // The snapshot waits for the shard, which has no node.
+        client.put("/_cluster/drain/node-1", null).requireSuccess();
+        client.put("/orders?wait_for_active_shards=0", null).requireSuccess();
+        client.put(REPOSITORY + "/first", Map.of("indices", "logs,orders")).requireSuccess();
+        client.delete("/orders").requireSuccess();
+        Polling.waitUntil(
+                "the snapshot ends",
+                () -> !client.get(REPOSITORY + "/first").text().contains("IN_PROGRESS"));
+
+        assertThat(client.get(REPOSITORY + "/first").text()).contains("FAILED", "[orders] were deleted");
+    }
+
     private List<Path> listIncrements() throws IOException {
         try (Stream<Path> files = Files.list(sharedDirectory.resolve("cluster/increments"))) {
             return files.toList();

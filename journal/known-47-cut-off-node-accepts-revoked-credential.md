@@ -21,7 +21,8 @@ deletion of keys by name announces the name, because its repetition finds no ids
 then unavailable there anyway. With a node down, a revocation takes 5 to 11 s, and with most data nodes down it is stored
 but gets 503. A busy node asks the leader every 1.5 s, and the first request after 5 s of silence waits for it.
 
-**Remains.** The majorities need not overlap if the set of data nodes changed during the partition. Below feature level 2
+**Remains.** The majorities need not overlap if the set of data nodes changed during the partition: the metadata does not
+record which nodes an absent node knows. Counting only nodes that started before it would fail revocations after any restart. Below feature level 2
 nothing is announced, and a node that was cut off before the finalization has no lease.
 
-**Test.** `CredentialPartitionIT`; `CredentialVersionsTest`.
+**Test.** `CredentialPartitionIT`, whose second test is expected to fail; `CredentialVersionsTest`.

@@ -1,4 +1,6 @@
 package io.seqstore.tests.security;
+import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.harness.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -24,22 +26,11 @@ class CredentialPartitionIT {
     @Test
     void judgesNoChangedCredentialByOldMetadata(@TempDir Path directory) throws Exception {
         Path securityDirectory = directory.resolve("security");
-        try (TestCluster cluster = TestCluster.builder(3)
-                        .withDedicatedControllers()
-                        .withHeap("256m")
-                        .withSetting("security.directory", securityDirectory + "/{node}")
-                        .withSetting("network.publish_host", "{node}" + ProxyNetwork.HOST_SUFFIX)
-                        .withJvmOption("-Djdk.net.hosts.file=" + directory.resolve("{node}.hosts"))
-                        .create();
+        try (TestCluster cluster = createCluster(3, directory);
                 ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
             List<String> names =
                     cluster.getNodes().stream().map(node -> node.name()).toList();
-            assertThat(SecuredClusterIT.runSecurityInit(
-                            securityDirectory,
-                            names.stream()
-                                    .map(name -> name + "=127.0.0.1," + name + ProxyNetwork.HOST_SUFFIX)
-                                    .toArray(String[]::new)))
-                    .isZero();
+            
             cluster.startNodes(names.toArray(String[]::new));
             SecuredClients clients = new SecuredClients(cluster, securityDirectory);
             JsonClient admin = clients.connectAdmin("node-1");
@@ -78,5 +69,47 @@ class CredentialPartitionIT {
             network.blockOneWay("node-1", "node-3");
             assertThat(admin.delete("/_security/user/new").text()).contains("the change is stored, but nodes");
         }
+    }
+
+    /** The cut-off node is the only data node that it knows, so it renews its own lease. */
+    @Test
+    void revokesOnANodeThatWasCutOffBeforeAnotherJoined(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = createCluster(2, directory);
+                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-2");
+            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            JsonClient user = clients.connectUser("node-2", "revoked:password");
+            Polling.waitUntil(
+                    "the user is stored",
+                    () -> clients.connectAdmin("node-2").put("/_security/user/revoked", USER).isSuccessful());
+            Polling.waitUntil("node-2 has joined", () -> clients.connectAdmin("node-2").get("/_count").isSuccessful());
+user.get("/").requireSuccess();
+            List.of("controller-1", "controller-2", "controller-3", "node-1")
+                    .forEach(name -> network.blockOneWay(name, "node-2"));
+            cluster.startNodes("node-1");
+            JsonClient admin = clients.connectAdmin("node-1");
+            Polling.waitUntil("node-1 has joined", () -> admin.get("/_count").isSuccessful());
+
+            JsonResponse deletion = admin.delete("/_security/user/revoked");
+            int status = user.get("/").status();
+
+            KnownBug.expectFailure("known-47", () -> assertThat(deletion.isSuccessful() && status == 200).isFalse());
+        }
+    }
+
+    private static TestCluster createCluster(int dataNodeCount, Path directory) throws Exception {
+        Path securityDirectory = directory.resolve("security");
+        TestCluster cluster = TestCluster.builder(dataNodeCount)
+                .withDedicatedControllers()
+                .withHeap("256m")
+                .withSetting("security.directory", securityDirectory + "/{node}")
+                .withSetting("network.publish_host", "{node}" + ProxyNetwork.HOST_SUFFIX)
+                .withJvmOption("-Djdk.net.hosts.file=" + directory.resolve("{node}.hosts"))
+                .create();
+        String[] identities = cluster.getNodes().stream()
+                .map(node -> node.name() + "=127.0.0.1," + node.name() + ProxyNetwork.HOST_SUFFIX)
+                .toArray(String[]::new);
+        assertThat(SecuredClusterIT.runSecurityInit(securityDirectory, identities)).isZero();
+        return cluster;
     }
 }

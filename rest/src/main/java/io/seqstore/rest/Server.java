@@ -105,7 +105,10 @@ public final class Server implements AutoCloseable {
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
         lifecycle = new LifecycleService(settings, catalog, rollover);
-        node.joinCluster(getHttpEndpoint()).thenRun(() -> membership.complete(true));
+        node.joinCluster(getHttpEndpoint()).thenRun(() -> {
+            revocations.startAnswering();
+            membership.complete(true);
+        });
         LOGGER.info("node [{}] serves HTTP on {}", node.getName(), getHttpEndpoint());
     }
 

@@ -21,12 +21,21 @@ record MetadataSizeLimit(long maxBytes) {
     /** Changes up to this size, such as of a setting or password, may exceed the limit by a quarter. */
     private static final int MAX_SMALL_GROWTH_BYTES = 1_024;
 
-    /** The dynamic fields of acknowledged writes, which could not be searched without them. */
-    private static final Set<String> FIELD_KINDS = Set.of("index_fields", "field_set");
+    /** What clients define. The other kinds serve deletions, or are the dynamic fields of acknowledged writes. */
+    private static final Set<String> LIMITED_KINDS = Set.of(
+            "index_group",
+            "index_template",
+            "component_template",
+            "legacy_template",
+            "lifecycle_policy",
+            "snapshot_repository");
+
+    /** A change of an existing entry can be a revocation. */
+    private static final String CREDENTIAL_KIND_PREFIX = "security_";
 
     /** Throws a status 400 error unless {@code changes} may turn {@code before} into {@code after}. A deletion always may. */
     void checkTransaction(ClusterMetadata before, ClusterMetadata after, List<MetadataChange> changes) {
-        if (after.getRecordBytes() <= maxBytes || changes.stream().noneMatch(MetadataSizeLimit::isLimited)) {
+        if (after.getRecordBytes() <= maxBytes || changes.stream().noneMatch(change -> isLimited(before, change))) {
             return;
         }
         long sizeBytes = computeSizeBytes(after);
@@ -46,9 +55,12 @@ record MetadataSizeLimit(long maxBytes) {
         }
     }
 
-    private static boolean isLimited(MetadataChange change) {
+    private static boolean isLimited(ClusterMetadata before, MetadataChange change) {
         return switch (change) {
-            case MetadataChange.PutEntry put -> !FIELD_KINDS.contains(put.kind());
+            case MetadataChange.PutEntry put ->
+                LIMITED_KINDS.contains(put.kind())
+                        || (put.kind().startsWith(CREDENTIAL_KIND_PREFIX)
+                                && before.findEntry(put.kind(), put.name()) == null);
             case MetadataChange.CreateIndex _, MetadataChange.PutMapping _, MetadataChange.UpdateSettings _ -> true;
             default -> false;
         };

@@ -159,13 +159,18 @@ public record AliasEndpoints(Catalog catalog) {
         List<String> parts = Stream.of(expression.split(","))
                 .map(IndexNames::resolveDateMath)
                 .toList();
+        IndexResolver resolver = IndexParameters.createResolver(metadata, request);
+        List<IndexMetadata> selected = resolver.resolveIndices(expression);
         List<String> indexNames = new ArrayList<>();
-        for (String name : IndexParameters.createResolver(metadata, request).resolveNames(expression)) {
+        for (String name : resolver.resolveNames(expression)) {
             IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
             if (group == null) {
                 indexNames.add(name);
             } else if (group.isDataStream() || (parts.contains(name) && !type.equals("add"))) {
-                indexNames.addAll(group.listIndexNames());
+                selected.stream()
+                        .map(IndexMetadata::name)
+                        .filter(member -> group.findMember(member) != null)
+                        .forEach(indexNames::add);
             } else if (parts.contains(name)) {
                 throw StoreException.ofIllegalArgument("[" + name + "] is an alias; name its indices instead");
             }

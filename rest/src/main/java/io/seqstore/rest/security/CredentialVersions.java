@@ -37,8 +37,10 @@ final class CredentialVersions {
     private final Object fileLock = new Object();
     private final Map<EntryKey, Long> minimumVersions = new ConcurrentHashMap<>();
     private String clusterUuid = "";
-    /** Announcements up to this version may be missing. */
-    private long floorVersion = Long.MAX_VALUE;
+    /** Announcements up to either version may be missing. */
+    private long joinVersion = Long.MAX_VALUE;
+
+    private long floorVersion;
 
     CredentialVersions(Disk disk, Path path) {
         this.disk = disk;
@@ -47,7 +49,7 @@ final class CredentialVersions {
             if (disk.exists(path)) {
                 WireReader reader = FileFormat.CLUSTER_STATE.readFile(disk, path);
                 clusterUuid = reader.readString();
-                floorVersion = reader.readLong();
+
                 minimumVersions.putAll(EntryConditions.readFrom(reader).versions());
             }
         } catch (IOException | CorruptDataException failure) {
@@ -84,15 +86,23 @@ final class CredentialVersions {
                 .name());
     }
 
-    /** Forgets the changes of another cluster, and starts the record of a new directory. */
+    /** Forgets the changes of another cluster. */
     synchronized void adoptCluster(ClusterMetadata metadata) {
         if (!clusterUuid.equals(metadata.getClusterUuid())) {
             if (!clusterUuid.isEmpty()) {
                 minimumVersions.clear();
             }
             clusterUuid = metadata.getClusterUuid();
-            floorVersion = metadata.getVersion();
         }
+    }
+
+    /**
+     * The file can be old or incomplete, so only what this process has recorded is complete.
+     *
+     * @param joinVersion a metadata version that was committed after this process started
+     */
+    synchronized void startAnswering(long joinVersion) {
+        this.joinVersion = joinVersion;
     }
 
     /** Returns whether {@code metadata} lacks an announced change of the entry {@code key}. */
@@ -119,7 +129,7 @@ final class CredentialVersions {
 
     /** Returns the changes after {@code metadataVersion}, or null if some may be missing. */
     synchronized @Nullable Map<EntryKey, Long> findVersionsAfter(long metadataVersion) {
-        return metadataVersion < floorVersion
+        return metadataVersion < Math.max(joinVersion, floorVersion)
                 ? null
                 : minimumVersions.entrySet().stream()
                         .filter(entry -> entry.getValue() > metadataVersion)
@@ -134,7 +144,7 @@ final class CredentialVersions {
     }
 
     private synchronized byte[] encodeFile() {
-        return FileFormat.CLUSTER_STATE.encodeContent(writer -> new EntryConditions(minimumVersions)
-                .writeTo(writer.writeString(clusterUuid).writeLong(floorVersion)));
+        return FileFormat.CLUSTER_STATE.encodeContent(
+                writer -> new EntryConditions(minimumVersions).writeTo(writer.writeString(clusterUuid)));
     }
 }

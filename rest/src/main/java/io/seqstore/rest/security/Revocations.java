@@ -81,6 +81,11 @@ public final class Revocations {
         });
     }
 
+    /** Must be called once this process has joined the cluster. Until then it renews no lease. */
+    public void startAnswering() {
+        versions.startAnswering(metadataAccess.getMetadata().getVersion());
+    }
+
     /** Completes once the node knows every revocation that has been reported as in force, or fails with status 503. */
     CompletableFuture<?> confirmLease() {
         return isEnabled(metadataAccess.getMetadata()) ? lease.confirmLease() : CompletableFuture.completedFuture(true);

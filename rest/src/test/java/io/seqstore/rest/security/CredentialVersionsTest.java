@@ -8,7 +8,6 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +36,7 @@ class CredentialVersionsTest {
 
         ClusterMetadata recovered = createMetadata("uuid", 10_000, new MetadataEntry(USER, 5, "{}"));
         assertThat(reopenVersions(recovered).isOutdated(recovered, USER)).isTrue();
-        assertThat(reopenVersions(recovered).findVersionsAfter(10)).containsOnlyKeys(USER);
+
         ClusterMetadata foreign = createMetadata("other", 10, new MetadataEntry(USER, 5, "{}"));
         assertThat(reopenVersions(foreign).isOutdated(foreign, USER)).isFalse();
     }
@@ -51,9 +50,14 @@ class CredentialVersionsTest {
         assertThat(versions.findVersionsAfter(10)).isNull();
         assertThat(versions.findVersionsAfter(11)).hasSize(CredentialVersions.MAX_RECORD_COUNT);
 
-        Files.writeString(path, "corrupt content of the file");
-        assertThat(reopenVersions(createMetadata("uuid", 20)).findVersionsAfter(19))
-                .isNull();
+        // The file can be from an old image, or lack a change because the disk was full.
+        versions.persistVersions();
+        var restarted = new CredentialVersions(new LocalDisk(), path);
+        restarted.adoptCluster(createMetadata("uuid", 20_000));
+        assertThat(restarted.findVersionsAfter(20_000)).isNull();
+        restarted.startAnswering(20_001);
+        assertThat(restarted.findVersionsAfter(20_000)).isNull();
+        assertThat(restarted.findVersionsAfter(20_001)).isEmpty();
     }
 
     @Test
@@ -73,6 +77,7 @@ class CredentialVersionsTest {
     private CredentialVersions reopenVersions(ClusterMetadata firstMetadata) {
         var opened = new CredentialVersions(new LocalDisk(), path);
         opened.adoptCluster(firstMetadata);
+        opened.startAnswering(firstMetadata.getVersion());
         return opened;
     }
 

@@ -124,6 +124,17 @@ class AliasApiIT extends SharedCluster {
     }
 
     @Test
+    void keepsTheAliasOnAnIndexThatARemovalExcludes() {
+        first.sendRequest("PUT /spared-1 {'aliases':{'spared':{}}}");
+        first.sendRequest("PUT /spared-2 {'aliases':{'spared':{}}}");
+
+        first.sendRequest(
+                "POST /_aliases {'actions':[{'remove':{'indices':['spared','-spared-2'],'alias':'spared'}}]}");
+
+        first.checkText("GET /_cat/aliases/spared?h=index", "spared-2\n");
+    }
+
+    @Test
     void requiresEachAliasOfARemovalToExist() {
         first.sendRequest("PUT /partly {'aliases':{'present':{}}}");
 

@@ -1,14 +1,14 @@
 package io.seqstore.tests.security;
-import io.seqstore.tests.http.JsonResponse;
-import io.seqstore.tests.harness.KnownBug;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.ProxyNetwork;
 import java.nio.file.Path;
 import java.util.List;
@@ -30,7 +30,7 @@ class CredentialPartitionIT {
                 ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
             List<String> names =
                     cluster.getNodes().stream().map(node -> node.name()).toList();
-            
+
             cluster.startNodes(names.toArray(String[]::new));
             SecuredClients clients = new SecuredClients(cluster, securityDirectory);
             JsonClient admin = clients.connectAdmin("node-1");
@@ -81,9 +81,13 @@ class CredentialPartitionIT {
             JsonClient user = clients.connectUser("node-2", "revoked:password");
             Polling.waitUntil(
                     "the user is stored",
-                    () -> clients.connectAdmin("node-2").put("/_security/user/revoked", USER).isSuccessful());
-            Polling.waitUntil("node-2 has joined", () -> clients.connectAdmin("node-2").get("/_count").isSuccessful());
-user.get("/").requireSuccess();
+                    () -> clients.connectAdmin("node-2")
+                            .put("/_security/user/revoked", USER)
+                            .isSuccessful());
+            Polling.waitUntil(
+                    "node-2 has joined",
+                    () -> clients.connectAdmin("node-2").get("/_count").isSuccessful());
+            user.get("/").requireSuccess();
             List.of("controller-1", "controller-2", "controller-3", "node-1")
                     .forEach(name -> network.blockOneWay(name, "node-2"));
             cluster.startNodes("node-1");
@@ -93,7 +97,9 @@ user.get("/").requireSuccess();
             JsonResponse deletion = admin.delete("/_security/user/revoked");
             int status = user.get("/").status();
 
-            KnownBug.expectFailure("known-47", () -> assertThat(deletion.isSuccessful() && status == 200).isFalse());
+            KnownBug.expectFailure(
+                    "known-47",
+                    () -> assertThat(deletion.isSuccessful() && status == 200).isFalse());
         }
     }
 
@@ -109,7 +115,8 @@ user.get("/").requireSuccess();
         String[] identities = cluster.getNodes().stream()
                 .map(node -> node.name() + "=127.0.0.1," + node.name() + ProxyNetwork.HOST_SUFFIX)
                 .toArray(String[]::new);
-        assertThat(SecuredClusterIT.runSecurityInit(securityDirectory, identities)).isZero();
+        assertThat(SecuredClusterIT.runSecurityInit(securityDirectory, identities))
+                .isZero();
         return cluster;
     }
 }

@@ -117,6 +117,10 @@ public final class ControllerClient implements AutoCloseable {
                 MessageTypes.READ_WITNESS,
                 (_, _) -> CompletableFuture.supplyAsync(
                         () -> witnessStore.getExactWitness().writeTo(new WireWriter().writeString(nodeName)), loop));
+        network.registerHandler(MessageTypes.KNOWN_LOG_POSITION, (_, payload) -> {
+            verifyLogPosition(payload.readVarLong(), payload.readLong());
+            return CompletableFuture.completedFuture(new WireWriter(0));
+        });
         loop.execute(subscription::pollControllers);
         heartbeatLoop.scheduleRepeated(Heartbeat.INTERVAL_MILLIS, this::sendHeartbeats);
         diskLoop.scheduleRepeated(USAGE_INTERVAL_MILLIS, this::reportUsage);
@@ -178,7 +182,7 @@ public final class ControllerClient implements AutoCloseable {
         return leader == null ? null : leader.name();
     }
 
-    /** Completes if the node is removed, another process takes its name, or its metadata diverges. The process must exit. */
+    /** Completes if the node is removed, another process takes its name, its metadata diverges, or it has lost writes. The process must exit. */
     public CompletableFuture<StoreException> getEviction() {
         return eviction;
     }
@@ -310,6 +314,17 @@ public final class ControllerClient implements AutoCloseable {
                         "node [" + nodeName
                                 + "] was removed from the cluster, or another process registered with its name")));
         return registeredIncarnation;
+    }
+
+    private void verifyLogPosition(long reportedIncarnation, long reportedPosition) {
+        long position = durableLogPosition.getAsLong();
+        if (reportedIncarnation == incarnation && position < reportedPosition) {
+            eviction.complete(new StoreException(
+                    503,
+                    "node_closed_exception",
+                    "node [" + nodeName + "] has reported logPosition=" + reportedPosition + ", but is at logPosition="
+                            + position + ", so its machine was resumed from a snapshot"));
+        }
     }
 
     private CompletableFuture<Committed> commitCommand(Command command, Duration timeout) {

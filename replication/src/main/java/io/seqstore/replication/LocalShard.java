@@ -255,7 +255,7 @@ final class LocalShard implements CopyExecutor {
         boolean newSession = message.term() > term
                 || (message.term() == term
                         && message.sessionId() > failed.copy().getSessionId());
-        if (!failed.corrupt() && payload instanceof ToReplica.TailRequest request) {
+        if (payload instanceof ToReplica.TailRequest request && isRecoverable()) {
             // The tail is in memory.
             MergeRole.answerRequest(failed.copy().getContext(), senderNode, request);
         } else if (failed.corrupt()
@@ -346,6 +346,12 @@ final class LocalShard implements CopyExecutor {
                 });
     }
 
+    /** Returns whether a restart may find the files intact. After a read error that holds although a primary would rebuild them. */
+    private boolean isRecoverable() {
+        return (state instanceof Failed failed && !failed.corrupt())
+                || host.getPorts().storage().isUnreadable(shardId);
+    }
+
     private boolean isAbsent() {
         return state instanceof Missing || state instanceof Deleted;
     }
@@ -359,9 +365,7 @@ final class LocalShard implements CopyExecutor {
 
         boolean awaitingRemoval = current.findCandidate(config.nodeName()) != null
                 && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
-        boolean recoverable = state instanceof Failed failed
-                ? !failed.corrupt()
-                : host.getPorts().storage().isUnreadable(shardId);
+        boolean recoverable = isRecoverable();
         // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
         boolean awaitingRestart = current.primaryTerm() == 0 && recoverable;
         if (awaitingRestart

@@ -80,7 +80,8 @@ public final class NodeStorage implements CopyStorage, Closeable {
 
     @Override
     public boolean isUnreadable(ShardId shardId) {
-        return context.unreadableShards.contains(shardId);
+        StoredCopy copy = copies.get(shardId);
+        return copy == null ? context.unreadableShards.contains(shardId) : copy.guard.hasIoFailure();
     }
 
     /** Returns the shards that have files but no open copy. */
@@ -223,6 +224,12 @@ public final class NodeStorage implements CopyStorage, Closeable {
         forEachCopy(StoredCopy::flush);
         trimLog();
         context.wal.deleteSpareFiles();
+    }
+
+    /** As {@link #flushAll}, after which the log holds no earlier record of a usable or deleted copy. */
+    public void eraseLog() throws IOException {
+        flushAll();
+        context.wal.eraseRetainedFiles();
     }
 
     void runFlushes(long nowMillis) throws IOException {

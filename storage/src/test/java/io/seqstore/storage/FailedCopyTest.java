@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -45,6 +46,26 @@ class FailedCopyTest {
         assertThat(computeLogFileBytes(test)).isLessThan(WAL_BYTES / 2);
         test.restartAfterPowerLoss();
         failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
+    }
+
+    @Test
+    void erasureRemovesOtherSourcesFromTheLogFilesOfAFailedCopy() throws IOException {
+        TestStorage test = new TestStorage(1);
+        StoredCopy failedCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
+        failedModel.writeStableBatches(test.storage, failedCopy, 5, test.random);
+        test.writeDocuments(10, "secret");
+        failedModel.writeStableBatches(test.storage, failedCopy, 5, test.random);
+        var _ = failedCopy.guard.failCopy(new IOException("injected"));
+        test.storage.flushAll();
+        assertThat(readLogText(test)).contains("secret");
+
+        test.storage.eraseLog();
+        assertThat(readLogText(test)).doesNotContain("secret");
+
+        test.restartAfterPowerLoss();
+        failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
+        assertThat(test.copy.findVersion("secret")).isNotNull();
+        assertThat(test.storage.listCorruptCopies()).isEmpty();
     }
 
     @Test
@@ -293,6 +314,18 @@ class FailedCopyTest {
                         throw e.getCause();
                     }
                 });
+    }
+
+    /** Returns the content of the log files without the stamps of their sectors. */
+    private static String readLogText(TestStorage test) throws IOException {
+        StringBuilder text = new StringBuilder();
+        for (Path path : test.findFiles(".wal")) {
+            DiskFile file = test.disk.openForRead(path);
+            for (int offset = 0; offset + SECTOR_BYTES <= file.getSize(); offset += SECTOR_BYTES) {
+                text.append(new String(file.readBytes(offset + Long.BYTES, SECTOR_BYTES - 2 * Long.BYTES), ISO_8859_1));
+            }
+        }
+        return text.toString();
     }
 
     private static long computeLogFileBytes(TestStorage test) throws IOException {

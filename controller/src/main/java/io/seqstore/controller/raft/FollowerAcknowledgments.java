@@ -55,15 +55,16 @@ final class FollowerAcknowledgments {
     /**
      * MicroRaft steps back by one entry per refusal and round trip. Returns refusals that double its distance from the first
      * one. Only the last ends the request's backoff, so that one request follows.
- *
- * <p>No step passes {@code snapshotIndex} before the follower has refused that entry, because a follower does not answer the offer of
- * a snapshot that is older than its commit index.
- */
+     *
+     * <p>No step passes {@code snapshotIndex} before the follower has refused that entry, because a follower does not answer the offer of
+     * a snapshot that is older than its commit index.
+     */
     List<AppendEntriesFailureResponse> multiplyRefusal(AppendEntriesFailureResponse response, long snapshotIndex) {
         long refusedIndex = response.getExpectedNextIndex();
         long distance = firstRefusedIndexes.merge(response.getSender(), refusedIndex, Math::max) - refusedIndex;
-        long minPreviousIndex = Math.max(indexes.getOrDefault(response.getSender(), 0L), refusedIndex > snapshotIndex + 1 ? snapshotIndex : 0);
-long lastIndex = Math.min(refusedIndex, Math.max(refusedIndex - distance, minPreviousIndex + 2));
+        long minPreviousIndex = Math.max(
+                indexes.getOrDefault(response.getSender(), 0L), refusedIndex > snapshotIndex + 1 ? snapshotIndex : 0);
+        long lastIndex = Math.min(refusedIndex, Math.max(refusedIndex - distance, minPreviousIndex + 2));
         List<AppendEntriesFailureResponse> refusals = new ArrayList<>();
         for (long index = refusedIndex; index >= lastIndex; index--) {
             refusals.add(MODEL.createAppendEntriesFailureResponseBuilder()

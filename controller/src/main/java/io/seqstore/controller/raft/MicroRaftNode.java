@@ -172,7 +172,10 @@ final class MicroRaftNode implements Transport {
             if (acknowledgments.showsLostEntry(response)) {
                 startElection();
             } else {
-                acknowledgments.multiplyRefusal(response, store.getLog().snapshot().lastEntry().index()).forEach(node::handle);
+                acknowledgments
+                        .multiplyRefusal(
+                                response, store.getLog().snapshot().lastEntry().index())
+                        .forEach(node::handle);
             }
         } else if (message instanceof PreVoteResponse && message.getTerm() > term + 1 && getLeaderName() == null) {
             // MicroRaft takes no term from a pre-vote, so the only voter that can be elected could be refused for ever.

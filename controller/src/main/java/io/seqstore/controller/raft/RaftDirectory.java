@@ -14,6 +14,7 @@ import io.seqstore.storage.io.BadSectors;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.LocalDisk;
+import io.seqstore.storage.wal.PositionMarker;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +60,9 @@ public final class RaftDirectory {
     private long sequenceNumber;
     private long fileBytes;
     private int fileCount;
+
+    /** The sequence number of the last synced frame, which tells a frame that the disk has zeroed from a torn one. */
+    private @Nullable PositionMarker syncMarker;
 
     public RaftDirectory(Disk disk, Path dataDirectory, RuntimeRecord progressRecord, FileIdentifier identifier) {
         this.disk = disk;
@@ -98,7 +103,10 @@ public final class RaftDirectory {
             writeFile(file.getKey(), file.getValue());
         }
         corruptFiles.clear();
-        long newSequenceNumber = sequenceNumber + log.entries().size() + 1;
+        syncMarker = new PositionMarker(disk, directory);
+        long newSequenceNumber = Math.max(sequenceNumber, syncMarker.getPosition())
+                + log.entries().size()
+                + 1;
         String markerName = MARKER_PREFIX + newSequenceNumber;
         String fingerprint = "";
         if (newState != DirectoryState.REPLACED) {
@@ -147,11 +155,12 @@ public final class RaftDirectory {
             }
         }
         recordedEntry = EntryId.NONE;
+        long syncedNumber = disk.exists(directory) ? new PositionMarker(disk, directory).getPosition() : 0;
         sequenceNumber = best.sequenceNumber();
         configuration =
                 initialVoters.stream().map(NodeAddress::name).sorted().toList().toString();
         recordedConfiguration = best.configuration();
-        state = classifyContent(best);
+        state = best.sequenceNumber() < syncedNumber ? DirectoryState.REPLACED : classifyContent(best);
         RaftLog log = best.log();
         // A start without cluster.controllers made it current without any report, and its entries are Raft's own.
         boolean startedAlone = log.snapshot().lastEntry().equals(EntryId.NONE)
@@ -183,6 +192,7 @@ public final class RaftDirectory {
         }
         fileBytes += frame.length;
         sequenceNumber++;
+        requireNonNull(syncMarker).advanceLazily(sequenceNumber);
         recordProgress(log.term(), log.getLastEntry());
     }
 

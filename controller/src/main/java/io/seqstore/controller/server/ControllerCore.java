@@ -1,6 +1,7 @@
 package io.seqstore.controller.server;
 
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
@@ -197,6 +198,17 @@ public final class ControllerCore {
         recordWitness(sender.name(), heartbeat.witness());
         publisher.recordHeartbeat(sender, ports.getMonotonicMillis());
         NodeMetadata node = state.metadata().findNode(sender.name());
+        long knownPosition = failureDetector.getHighestLogPosition(sender.name(), heartbeat.incarnation());
+        if (heartbeat.logPosition() < knownPosition
+                && node != null
+                && node.descriptor().release().supportsLevel(Release.FEATURE_LEVEL_0_3_0)) {
+            // Only the sender can tell a delayed heartbeat from a process that was resumed from a snapshot.
+            network.send(
+                    sender,
+                    MessageTypes.KNOWN_LOG_POSITION,
+                    new WireWriter().writeVarLong(heartbeat.incarnation()).writeLong(knownPosition));
+            return CompletableFuture.completedFuture(new WireWriter(0));
+        }
         // A process at another address can register only once its predecessor is absent.
         if (heartbeat.incarnation() > 0 || node == null || node.getAddress().equals(sender)) {
             failureDetector.recordHeartbeat(sender.name(), heartbeat);

@@ -29,6 +29,7 @@ public final class FailureDetector {
         @Nullable
         Heartbeat heartbeat;
 
+        long highestLogPosition;
         long submittedLogPosition;
 
         Observation(long incarnation, long nowMillis) {
@@ -49,12 +50,21 @@ public final class FailureDetector {
         nowMillis += TICK_MILLIS;
     }
 
+    /** Returns the highest log position that this incarnation has sent, or 0. */
+    public long getHighestLogPosition(String nodeName, long incarnation) {
+        Observation observation = observations.get(nodeName);
+        return observation != null && observation.incarnation == incarnation && incarnation > 0
+                ? observation.highestLogPosition
+                : 0;
+    }
+
     public void recordHeartbeat(String nodeName, Heartbeat heartbeat) {
         Observation observation = getObservation(nodeName, heartbeat.incarnation());
         if (observation.incarnation == heartbeat.incarnation()) {
             observation.heardAtMillis = nowMillis;
             observation.disconnected = false;
             observation.heartbeat = heartbeat;
+            observation.highestLogPosition = Math.max(observation.highestLogPosition, heartbeat.logPosition());
         } else if (heartbeat.incarnation() == 0 && observation.heartbeat == null) {
             // The node has not yet learned the result of its registration.
             observation.heardAtMillis = nowMillis;

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
@@ -51,7 +52,24 @@ class RaftDirectoryTest {
     }
 
     @Test
+    void zeroedLastFrameIsCorruptionOnceItsSyncIsRecorded() throws IOException {
+        assertThat(readState(Arrays.copyOf(Arrays.copyOf(bytes, lastFrameOffset), bytes.length), bytes.length))
+                .isEqualTo(DirectoryState.REPLACED);
+
+        RaftDirectory directory = openAfterReboot(disk);
+        directory.writeLog(directory.readLog(VOTERS), DirectoryState.CURRENT);
+        RaftDirectory reopened = openAfterReboot(disk);
+        reopened.readLog(VOTERS);
+        assertThat(reopened.getState()).isEqualTo(DirectoryState.UNVERIFIED);
+    }
+
+    @Test
     void everyPartOfTheLastFrameIsTorn() throws IOException {
+        // The last frame's sync has not returned.
+        disk.rename(
+                LOG_PATH.resolveSibling("durable-0000000000000004"),
+                LOG_PATH.resolveSibling("durable-0000000000000003"));
+
         for (int end = lastFrameOffset; end <= bytes.length; end++) {
             for (int start = lastFrameOffset; start <= end; start++) {
                 byte[] torn = new byte[bytes.length];

@@ -75,6 +75,33 @@ class RaftGroupTest {
     }
 
     @Test
+    void newLeaderCatchesUpAFollowerThatHasPassedTheSnapshot() {
+        for (int missedCount = 1; missedCount < 24; missedCount++) {
+            SimulatedGroup group = new SimulatedGroup(1, "a", "b", "c");
+            group.snapshotInterval = 64;
+            for (String name : List.of("a", "b", "c")) {
+                group.killMember(name, false);
+                group.startMember(name);
+            }
+            IntStream.range(0, 66).forEach(_ -> group.commitEntry(8));
+            group.runFor(1_000);
+            String follower = group.findFollowers().getFirst();
+            group.isolateMembers(List.of(follower));
+            IntStream.range(0, missedCount).forEach(_ -> group.commitEntry(8));
+            String leaderName = group.waitForLeader().name;
+            group.killMember(leaderName, true);
+            group.startMember(leaderName);
+            group.commitEntry(8);
+
+            group.blockedLinks.clear();
+            group.runFor(10_000);
+            assertThat(group.getMember(follower).appliedIndex)
+                    .as("missedCount=%d", missedCount)
+                    .isEqualTo(group.getCommittedIndex());
+        }
+    }
+
+    @Test
     void returningFollowerDoesNotDeposeTheLeader() {
         SimulatedGroup group = createGroup(1, 3);
         Member leader = group.waitForLeader();

@@ -115,7 +115,7 @@ final class CopyMaintenance {
     /** The log files, also the recycled ones, still hold the versions that compaction dropped. */
     private void eraseLog() {
         try {
-            storage.flushAll();
+            storage.eraseLog();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -13,7 +13,7 @@ public interface CopyStorage {
     /** Returns the shards that had files at process start, but no intact copy. */
     List<ShardId> getUnrecoveredShards();
 
-    /** Returns whether an I/O error kept recovery from opening the shard's files, which a restart may find intact. */
+    /** Returns whether an I/O error has failed the shard's copy or kept recovery from opening it, whose files a restart may find intact. */
     boolean isUnreadable(ShardId shardId);
 
     /** Background. Durably creates an empty copy, replacing any files of {@code shardId}. No store of it is open. */

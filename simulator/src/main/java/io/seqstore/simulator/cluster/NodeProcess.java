@@ -76,6 +76,16 @@ public final class NodeProcess {
         });
     }
 
+    /** Has the process see the log position 0 from now on, as after its machine was resumed from an early snapshot. */
+    public void rewindLogPosition() {
+        node.setWithholdingLogPositions(true);
+        heartbeatPosition = 0;
+    }
+
+    NodeStorage getStorage() {
+        return storage;
+    }
+
     public boolean isPaused() {
         return paused;
     }

@@ -2,6 +2,8 @@ package io.seqstore.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.controller.port.RuntimeRecord;
@@ -10,6 +12,7 @@ import io.seqstore.replication.ShardHost;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageConfig;
+import io.seqstore.storage.StoredCopy;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
@@ -230,6 +233,22 @@ public final class SimulatedNode {
                 throw new IOException("injected failure of " + operation + " on " + path);
             }
         });
+    }
+
+    /** Flushes a copy that the running process has recovered, and fails it with a read error. */
+    public void failRead(ShardId shardId) {
+        StoredCopy copy =
+                requireNonNull(getProcess().getStorage().getRecoveredCopies().get(shardId));
+        getProcess().expectFailures();
+        copy.flush();
+        disk.setReadsFailing(true);
+        try {
+            var _ = copy.readBatches(0, Long.MAX_VALUE, 1);
+        } catch (CorruptDataException failure) {
+            scheduler.traceEvent(name, "fails to read", shardId);
+        } finally {
+            disk.setReadsFailing(false);
+        }
     }
 
     /** Removes all disk faults. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ToReplica;
+import io.seqstore.simulator.cluster.NodeProcess;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
@@ -140,6 +141,45 @@ class EvidenceScenarioTest extends Scenario {
         assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
         indexDocument("b");
         assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
+    }
+
+    @Test
+    void processThatIsResumedFromASnapshotIsNotPromotedAndExits() {
+        indexDocument("a");
+        scheduler.runFor(1_000);
+        NodeProcess resumed = replicaA.getProcess();
+        resumed.setPaused(true);
+        List.of(primary, replicaB).forEach(SimulatedNode::cutPower);
+        waitUntilAbsent(primary, replicaA, replicaB);
+        long term = getShard().primaryTerm();
+
+        resumed.rewindLogPosition();
+        resumed.setPaused(false);
+        assertThat(scheduler.runUntil(() -> !resumed.equals(replicaA.findProcess()), 5_000))
+                .as("the process exits")
+                .isTrue();
+
+        assertThat(getShard().primaryTerm()).isEqualTo(term);
+    }
+
+    @Test
+    void recentImageWaitsForACopyWithAReadError() {
+        replicaA.setWithholdingLogPositions(true);
+        Runnable restoreImage = replicaA.captureDiskImage();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(1_000);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        restoreImage.run();
+        replicaB.startProcess();
+        scheduler.runFor(1_000);
+        replicaB.failRead(shardId);
+        primary.eraseDisk();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+
+        replicaB.killProcess();
+        replicaB.startProcess();
+        assertSeqNoOnAllCopies("a", seqNo);
     }
 
     @Test

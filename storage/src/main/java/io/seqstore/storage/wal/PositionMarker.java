@@ -7,10 +7,10 @@ import java.util.HexFormat;
 import java.util.regex.Pattern;
 
 /**
- * An empty file whose name is a position through which the log was durable. A later log file proves that an earlier one
- * existed, and this marker proves it of the newest. It advances by a rename, which needs no free space. Not thread-safe.
+ * An empty file whose name is a position through which a log was durable. Later content of a log proves that earlier
+ * content existed, and this marker proves it of the newest. It advances by a rename, which needs no free space. Not thread-safe.
  */
-final class PositionMarker {
+public final class PositionMarker {
     private static final String PREFIX = "durable-";
     private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "[0-7][0-9a-f]{15}");
 
@@ -18,7 +18,7 @@ final class PositionMarker {
     private final Path directory;
     private long position;
 
-    PositionMarker(Disk disk, Path directory) throws IOException {
+    public PositionMarker(Disk disk, Path directory) throws IOException {
         this.disk = disk;
         this.directory = directory;
         position = disk.listNames(directory).stream()
@@ -29,12 +29,20 @@ final class PositionMarker {
     }
 
     /** Returns 0 if there is no marker, as in a directory of release 0.2.0. */
-    long getPosition() {
+    public long getPosition() {
         return position;
     }
 
     /** Durably raises the marker. The log must be durable through {@code newPosition}. */
     void advanceTo(long newPosition) throws IOException {
+        if (newPosition > position) {
+            advanceLazily(newPosition);
+            disk.syncDirectory(directory);
+        }
+    }
+
+    /** As {@link #advanceTo}, but the marker becomes durable only with the file system's next commit. */
+    public void advanceLazily(long newPosition) throws IOException {
         if (newPosition <= position) {
             return;
         }
@@ -43,7 +51,6 @@ final class PositionMarker {
         } else {
             disk.openForWrite(getPath(newPosition)).close();
         }
-        disk.syncDirectory(directory);
         position = newPosition;
     }
 

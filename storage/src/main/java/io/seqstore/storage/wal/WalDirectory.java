@@ -163,6 +163,16 @@ final class WalDirectory {
         }
     }
 
+    /** The thread that trims calls it. */
+    void eraseRetainedFiles() throws IOException {
+        for (RetainedFile file : retainedFiles) {
+            if (liveFiles.contains(file.startPosition())) {
+                RetainedFileEraser.eraseOtherRecords(disk, getPath(file.startPosition()), format, file);
+                disk.syncDirectory(directory);
+            }
+        }
+    }
+
     void stopRecyclingBefore(long position) {
         firstRecyclablePosition = position;
     }

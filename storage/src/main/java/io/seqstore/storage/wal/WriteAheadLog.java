@@ -247,6 +247,13 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
+    /** Removes everything from the retained files that the copies which retain them do not need. */
+    public void eraseRetainedFiles() throws IOException {
+        synchronized (trimLock) {
+            directory.eraseRetainedFiles();
+        }
+    }
+
     /** Has each later {@link #trimTo} store that the shard's copy has a durable manifest at {@code position}. */
     public void recordFlush(ShardId shardId, long position) {
         directory.getFlushedPositions().merge(shardId, position, Math::max);

@@ -1,0 +1,13 @@
+# known-1: An image from a node's last second passes as current
+
+**Found by** the design of the promotion rules (320), as their remainder. **Not fixed.**
+
+**Why no fix is possible.** Take two runs that are equal until the image is taken. In the first, the power fails at that moment. In the second, one more
+write is acknowledged, the power fails, the image is restored and the other copies are erased. Afterwards every disk and every controller holds the same
+bytes in both. P1 requires the promotion in the first run, and it loses a write in the second. Only a record of each acknowledgment outside the copies tells
+them apart. That is one more replica, and on the controllers it would put them on the write path and end writes without a quorum.
+
+**What was narrowed.** The case needs every other candidate to be gone. A copy with a read error no longer counts as gone (known-36), and a lost newest log
+file no longer makes a disk such an image (core-3).
+
+**Test.** `EvidenceScenarioTest` covers each case in which some evidence survives.

@@ -4,10 +4,10 @@
 
 **Cause.** The metadata had no state for it.
 
-**Fix.** A node reports an I/O failure, or a log that has completed no write for 8 s, from its heartbeat thread, since the regular report
+**Fix.** A node reports a log that has failed, or has completed no write for 8 s, from its heartbeat thread, since the regular report
 reads the disk. The leader publishes `DiskState.FAILED`, which has the effects of impaired links. Below feature level 2 it publishes those
 instead.
 
-**Cost.** One failed copy keeps new copies off its node until the node restarts itself.
+**Wrong guess.** At first one failed copy counted as a failed disk; see control-2.
 
 **Test.** `ControllerStateMachineTest.shardThatRefusesWritesGetsAnExtraCopyBesideOneOnAFailedDisk`, `LogStallDetectorTest`.

@@ -176,6 +176,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
         return context.wal.getAppendedPosition();
     }
 
+    /** Returns whether no copy can take a write, not even a new one, until the storage is opened again. */
+    public boolean hasLogFailure() {
+        return context.threadFailed.get();
+    }
+
     /** Returns whether the log or an intact copy is unusable until the storage is opened again. */
     public boolean hasIoFailure() {
         return context.threadFailed.get()

@@ -167,7 +167,7 @@ public final class ShardRuntime implements Closeable {
         controller.setWriteCounters(this::collectWriteCounters);
         controller.setFloodStage(pressure::isAtFloodStage);
         LogStallDetector logStallDetector = new LogStallDetector();
-        controller.setDiskFailed(() -> storage.hasIoFailure()
+        controller.setDiskFailed(() -> storage.hasLogFailure()
                 || logStallDetector.isStalled(
                         storage.getDurablePosition(), storage.getAppendedPosition(), ShardLoop.getMonotonicMillis()));
         controller.setImpairedPeers(conditionMonitor::getImpairedPeers);

@@ -32,6 +32,26 @@ class SelfRecoveryIT {
     }
 
     @Test
+    void nodeWithOneFailedCopyReceivesNewCopies() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            String node = scenario.findPrimaryNode();
+            String otherNode = scenario.getDataNodesExcept(node)[0];
+            scenario.triggerFault(new Fault.FailedFsync(".*\\.seg"), node, () -> scenario.requestCompaction(node));
+            // A report of a failed disk would be published within this time.
+            scenario.runWorkload(2_500);
+            var client = scenario.cluster.getClient(otherNode);
+
+            client.put(
+                            "/created?wait_for_active_shards=0",
+                            "{\"settings\":{\"number_of_replicas\":" + (scenario.getDataNodesExcept().length - 1)
+                                    + "}}")
+                    .requireSuccess();
+
+            assertThat(client.get("/_cat/shards/created?h=node").text()).contains(node);
+        }
+    }
+
+    @Test
     void exitsAfterAClassFailedToInitialize() throws Exception {
         try (FaultScenario scenario = FaultScenario.start()) {
             scenario.stopWorkload();

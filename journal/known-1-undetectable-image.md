@@ -10,4 +10,5 @@ them apart. That is one more replica, and on the controllers it would put them o
 **What was narrowed.** The case needs every other candidate to be gone. A copy with a read error no longer counts as gone (known-36), and a lost newest log
 file no longer makes a disk such an image (core-3).
 
-**Test.** `EvidenceScenarioTest` covers each case in which some evidence survives.
+**Test.** `KnownLimitScenarioTest#imageThatIsTheOnlyCandidateLeftIsNotPromoted` is expected to fail.
+`EvidenceScenarioTest` covers each case in which some evidence survives.

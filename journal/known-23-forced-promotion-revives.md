@@ -8,4 +8,5 @@ operation loses an acknowledged write in the first run, and keeping it revives o
 effect, so keeping it is the lesser error. Recording each rollback at the controllers would tell them apart, but only for a history that the operator has
 just given up, and would add a commit to every failover.
 
-**Test.** The simulator checks the new history for the requests that begin in it.
+**Test.** `KnownLimitScenarioTest#forcedPromotionRevivesNoRolledBackWrite` is expected to fail.
+The simulator checks the new history for the requests that begin in it.

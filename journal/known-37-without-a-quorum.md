@@ -11,4 +11,5 @@
 
 leads-8, which stopped a shard whose in-sync copies were all reachable, was avoidable and is fixed.
 
-**Test.** `EligibleCopyScenarioTest#cutOffPrimaryAnswersNoReadAfterAnEligibleCopyHasSucceededIt`, whose mutation serves the stale read.
+**Test.** `KnownLimitScenarioTest#shardWithAnEligibleCopyServesReadsWithoutAQuorum` is expected to fail.
+`EligibleCopyScenarioTest#cutOffPrimaryAnswersNoReadAfterAnEligibleCopyHasSucceededIt`, whose mutation serves the stale read.

@@ -9,4 +9,5 @@ restore it. The redundancy against that is a replica or a snapshot.
 all other damage, and salvage would then export a wrong document as intact. Disks lose sectors rather than bits, so the safe variant would
 repair almost nothing. Parity blocks would be a new format, and a second kind of replication.
 
-**Test.** `CopySalvageTest` checks that every loss is reported, with its ids where the metadata survives.
+**Test.** `CopySalvageTest#flippedByteInASegmentLosesNoOperation` is expected to fail.
+`CopySalvageTest` checks that every loss is reported, with its ids where the metadata survives.

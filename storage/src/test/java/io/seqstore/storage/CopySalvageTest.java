@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
@@ -207,6 +208,19 @@ class CopySalvageTest {
 
         salvageOperations();
         assertThat(damageReports).singleElement().asString().contains(".wal is missing");
+    }
+
+    @Test
+    void flippedByteInASegmentLosesNoOperation() throws IOException {
+        test.disk.corruptByte(test.findFiles(".seg").getFirst(), 20);
+
+        List<String> operations = salvageOperations();
+
+        assertThat(damageReports).isNotEmpty();
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(operations).isEqualTo(expectedOperations),
+                "known bug known-7 no longer shows");
     }
 
     @Test

@@ -1,0 +1,84 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.controller.state.Command;
+import io.seqstore.replication.message.ToReplica;
+import io.seqstore.replication.port.PeerConditions;
+import io.seqstore.simulator.check.EveryCandidateLost;
+import io.seqstore.simulator.cluster.Reply;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
+
+/** Each main assertion is expected to fail, for a limit that the journal entry of its id explains. */
+class KnownLimitScenarioTest extends Scenario {
+    @Test
+    void imageThatIsTheOnlyCandidateLeftIsNotPromoted() {
+        replicaA.setWithholdingLogPositions(true);
+        Runnable restoreImage = replicaA.captureDiskImage();
+        indexDocument("a");
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        restoreImage.run();
+        List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+        assertThrows(EveryCandidateLost.class, () -> scheduler.runFor(20_000), "known bug known-1 no longer shows");
+    }
+
+    @Test
+    void forcedPromotionRevivesNoRolledBackWrite() {
+        network.holdMessages(envelope ->
+                envelope.message().term() == 1 && envelope.message().payload() instanceof ToReplica.Replicate);
+        startWrite(WriteAction.INDEX, "a");
+        blockClients();
+        stopAndAwaitRemoval(primary);
+        scheduler.runFor(70_000);
+        network.unblockAllLinks();
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
+        List.of(replicaA, replicaB).forEach(SimulatedNode::eraseDisk);
+        primary.startProcess();
+        scheduler.runFor(10_000);
+
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, primary.getName()));
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        cluster.runUntilConverged();
+
+        long seqNo = readSeqNo(primary, "a");
+        expectFailure("known-23", () -> assertThat(seqNo).isEqualTo(-1));
+    }
+
+    @Test
+    void shardWithAnEligibleCopyServesReadsWithoutAQuorum() {
+        indexDocument("a");
+        List.of(replicaA, replicaB).forEach(this::stopAndAwaitRemoval);
+        waitForMetadata(primary);
+        controller.setQuorum(false);
+
+        Reply<?> reply = sendGet(primary, "a");
+        cluster.runUntil("the get is answered", reply::isDone);
+
+        expectFailure("known-37", () -> assertThat(reply.getFailure()).isNull());
+    }
+
+    @Test
+    void overloadDoesNotDelayTheRemovalOfACutOffReplica() {
+        primary.getProcess().runOnHost(host -> host.setPeerConditions(new PeerConditions(true, Set.of(), Set.of())));
+        network.blockLink(primary.getName(), replicaA.getName());
+
+        startWrite(WriteAction.INDEX, "a");
+        long durationMillis =
+                measureMillis(() -> cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaA)));
+
+        expectFailure("known-40", () -> assertThat(durationMillis).isLessThan(2_500));
+    }
+
+    private static void expectFailure(String bugId, Executable mainAssertion) {
+        assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
+    }
+}

@@ -4,7 +4,8 @@ Found by the independent test of clients. 1799443200123456789 became 17994432001
 
 **Cause.** elasticdump parses numbers as doubles.
 
-**Fix.** The manual has a script for opensearch-py that reads numbers as decimals, and stops at a failed item.
+**Fix.** The manual has a script for opensearch-py that keeps the text of each number, and reports each document that it could not copy. Its first version used
+`Decimal`, which wrote `1.5e1` as `15`, and took every 409 for "already copied"; the independent check of the fix found both (api-3).
 
 **Rejected.** `--support-big-int` turns a string of 32 digits into a number.
 

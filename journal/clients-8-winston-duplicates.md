@@ -6,7 +6,8 @@ Found by the independent test of clients: 20 lines became 7,620 documents.
 lines.
 
 **Fix.** The manual has a configuration whose client assigns ids, and resends only the items that got 429 or a server error. The
-default configuration keeps the bug.
+default configuration keeps the bug. The first version retried a batch with an unserializable line without end (api-1, found by the
+independent check of the fix).
 
 **Rejected.** `retryLimit: 0` discards every line of a failed bulk.
 

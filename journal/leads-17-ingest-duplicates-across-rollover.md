@@ -7,7 +7,7 @@ Found by the independent test of open leads. A response was lost, the stream rol
 **Fix.** After an attempt with an unknown outcome, the command refreshes the target, searches it for the ids, and resends the
 others.
 
-**Cost.** Such a retry waits until the whole target can be searched. A credential that may not read the target resends everything,
-as before.
+**Cost.** A refresh and a search per such retry. Lines in an index that is unavailable, or that the credential may not read, are resent
+as before. The first fix waited for the whole target, so one red old index stopped the load (api-4).
 
 **Test.** `LostResponseIT.ingestStoresNoDuplicateAcrossARollover`.

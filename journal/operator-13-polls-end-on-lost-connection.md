@@ -6,6 +6,7 @@ Found by the independent test of the operator's tools: `status --watch` exited 1
 **Cause.** Only a refused connection counted as transient.
 
 **Fix.** `PollingClient` repeats a poll, on any URL that answers, after a network failure, an overload, an outage or a lost scroll. A failed poll of
-`search --follow` forgets no printed line.
+`search --follow` forgets no printed line. Each retry starts at the next URL, because the first fix stayed on a cut-off node
+(api-5).
 
 **Test.** `LostResponseIT.statusWatchesThroughALostConnection` and `followContinuesAfterAFailedPollAndRepeatsNoLine`.

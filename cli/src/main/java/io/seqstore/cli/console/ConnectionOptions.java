@@ -1,4 +1,5 @@
 package io.seqstore.cli.console;
+import java.util.Collections;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -43,7 +44,14 @@ public final class ConnectionOptions {
 
     /** Returns a client for the first URL whose node answers, or else for the last. */
     public RestClient openClient() throws IOException {
-        for (URI url : urls.subList(0, urls.size() - 1)) {
+        return openClient(0);
+    }
+
+    /** As {@link #openClient()}, but starts at {@code firstIndex} of the URLs, because a node that answers may be cut off. */
+    RestClient openClient(int firstIndex) throws IOException {
+        List<URI> candidates = new ArrayList<>(urls);
+        Collections.rotate(candidates, -firstIndex);
+        for (URI url : candidates.subList(0, candidates.size() - 1)) {
             RestClient client = new RestClient(url, createCredentials());
             try {
                 client.sendRequest("GET", "/_health/live", Unpooled.EMPTY_BUFFER, false, Duration.ofSeconds(5));
@@ -52,7 +60,7 @@ public final class ConnectionOptions {
                 client.close();
             }
         }
-        return new RestClient(urls.getLast(), createCredentials());
+        return new RestClient(candidates.getLast(), createCredentials());
     }
 
     /** Returns a client for each URL. Their connections end with the process. */

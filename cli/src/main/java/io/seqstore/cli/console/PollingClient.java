@@ -17,6 +17,7 @@ public final class PollingClient implements AutoCloseable {
 
     private final ConnectionOptions connection;
     private RestClient client;
+private int failureCount;
 
     public PollingClient(ConnectionOptions connection) throws IOException {
         this.connection = connection;
@@ -44,7 +45,7 @@ public final class PollingClient implements AutoCloseable {
                 System.err.println(Terminal.escapeText("waiting: " + failure.getMessage()));
                 Thread.sleep(1000);
                 client.close();
-                client = connection.openClient();
+client = connection.openClient(++failureCount);
             }
         }
     }

@@ -132,7 +132,7 @@ final class BulkUploader {
 
     /**
      * Finds the items that an earlier attempt stored. After a rollover their ids would not conflict. Returns null unless the
-     * look-up must be repeated; it finds nothing if the target does not exist or the credential may not read it.
+     * look-up must be repeated; it skips what cannot be searched, which must not stop writes to a healthy index.
      */
     private @Nullable Retry removeStoredItems(List<Item> remaining) {
         ObjectNode body = RestClient.MAPPER
@@ -142,11 +142,9 @@ final class BulkUploader {
         remaining.forEach(item -> body.withArray("/query/ids/values").add(item.id));
         RestClient client = selectClient();
         try {
-            ClientResponse response = sendRequest(client, "/_refresh", "");
-            if (!isRetryable(response.status())) {
-                response = sendRequest(client, "/_search?filter_path=hits.hits._id", body.toString());
-            }
-            if (isRetryable(response.status())) {
+            sendRequest(client, "/_refresh", "");
+            ClientResponse response = sendRequest(client, "/_search?allow_partial_search_results=true&filter_path=hits.hits._id", body.toString());
+            if (response.status() == 429) {
                 return new Retry(response.describeError(), true);
             }
             Set<String> storedIds =

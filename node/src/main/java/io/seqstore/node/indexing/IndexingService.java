@@ -1,4 +1,5 @@
 package io.seqstore.node.indexing;
+import java.util.Collection;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -124,7 +125,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         closeIndexer(copy.shardId());
         Path directory = copy.store().getDirectory().resolve("search").resolve(Long.toHexString(copy.historyId()));
         HistorySource source =
-                new HistorySource(copy.history(), copy.shardId().indexId(), peers::getMetadata, fieldTypes);
+                createSource(copy);
         CopySharing sharing = new CopySharing(copy.shardId(), peers, exchange, delegation, settings.shareSegments());
         sharing.updateRole(copy.history().getStableCheckpoint());
         CopyIndexer indexer = new CopyIndexer(directory, source, settings, pool, sharing);
@@ -208,5 +209,15 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
             throw StoreException.ofUnavailableShard("this node has no open copy of shard " + shardId);
         }
         return indexer;
+    }
+
+
+    /** See {@link io.seqstore.search.index.OperationSource#findSeqNos}. Blocks. */
+    public long[] findSeqNos(LocalCopy copy, Collection<String> ids, long maxSeqNo) {
+        return createSource(copy).findSeqNos(ids, maxSeqNo);
+    }
+
+    private HistorySource createSource(LocalCopy copy) {
+        return new HistorySource(copy.history(), copy.shardId().indexId(), peers::getMetadata, fieldTypes);
     }
 }

@@ -45,10 +45,12 @@ record LocalViews(
             view.thenAccept(SearchView::close);
             throw StoreException.ofUnavailableShard("the copy of shard " + shardId + " changed during the search");
         }
+        SearchView openView = view.join();
+        openView.wrapIdResolver(local -> ids -> RemoteSources.readWithFallback(
+                () -> local.apply(ids), () -> remoteSources.findSeqNos(copy, ids, openView.getMaxSeqNo())));
         // Few queries need the names. They are kept, so that all pages of a scroll see the same aliases.
         AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
-        return new ShardView(
-                view.join(),
+        return new ShardView(openView,
                 index,
                 () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(shardId.indexId()) : names),
                 copy,

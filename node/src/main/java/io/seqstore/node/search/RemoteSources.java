@@ -1,4 +1,10 @@
 package io.seqstore.node.search;
+import java.util.function.BiFunction;
+import java.util.Collection;
+import io.seqstore.storage.History;
+import io.seqstore.node.indexing.IndexingService;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
@@ -21,7 +27,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Reads the hits of a view from another copy once its own has closed, as after a move. A stable sequence number names the
+ * Reads the hits and ids of a view from another copy once its own has closed, as after a move. A stable sequence number names the
  * same operation on all copies with the same {@code historyId}. Thread-safe.
  */
 final class RemoteSources {
@@ -30,44 +36,53 @@ final class RemoteSources {
 
     private final Peers peers;
     private final LocalCopies copies;
+private final IndexingService indexing;
 
-    RemoteSources(Peers peers, LocalCopies copies) {
+    RemoteSources(Peers peers, LocalCopies copies, IndexingService indexing) {
+this.indexing = indexing;
         this.peers = peers;
         this.copies = copies;
-        SearchMessage.READ_SOURCES.registerHandler(peers, message -> {
-            WireReader payload = message.getPayload();
-            ShardId shardId = payload.readShardId();
-            long historyId = payload.readLong();
+        registerHandler(SearchMessage.READ_SOURCES, (copy, payload) -> {
             List<Long> seqNos = payload.readList(WireReader::readVarLong);
-            // Not on a search thread, because those of two nodes could wait for each other.
-            message.respondWhenComplete(copies.passReadBarrier(shardId)
-                    .thenApplyAsync(_ -> encodeDocuments(shardId, historyId, seqNos), Thread::startVirtualThread));
+            return () -> encodeDocuments(copy.get(), seqNos);
+        });
+        registerHandler(SearchMessage.FIND_SEQ_NOS, (copy, payload) -> {
+            long maxSeqNo = payload.readLong();
+            List<String> ids = payload.readList(WireReader::readString);
+            return () -> encodeSeqNos(copy.get(), ids, maxSeqNo);
         });
     }
 
-    /** Blocks. Throws status 404 if the shard no longer has one of the operations. */
-    List<StoredDocument> loadDocuments(ShardId shardId, long historyId, long[] seqNos) {
-        if (FeatureLevels.getClusterLevel(peers.getMetadata()) < Release.FEATURE_LEVEL_0_3_0) {
-            throw SearchContexts.createMissingError(shardId);
+    /** Returns the result of {@code localRead}, or that of {@code remoteRead} if the local copy has closed. */
+    static <T> T readWithFallback(Supplier<T> localRead, Supplier<T> remoteRead) {
+        try {
+            return localRead.get();
+        } catch (StoreException failure) {
+            if (failure.getStatus() != 503 || failure.getType().equals(History.REPLACED_ERROR_TYPE)) {
+                throw failure;
+            }
+            return remoteRead.get();
         }
-        List<StoredDocument> documents = new ArrayList<>(seqNos.length);
+    }
+
+    /** Blocks. Throws status 404 if the shard has compacted operations above {@code maxSeqNo}. */
+    long[] findSeqNos(LocalCopy closedCopy, Collection<String> ids, long maxSeqNo) {
+        return sendRequest(SearchMessage.FIND_SEQ_NOS, closedCopy,
+                        request -> request.writeLong(maxSeqNo).writeCollection(ids, (id, writer) -> writer.writeString(id)))
+                .readList(WireReader::readVarLong)
+                .stream()
+                .mapToLong(Long::longValue)
+                .toArray();
+    }
+
+    /** Blocks. Throws status 404 if the shard no longer has one of the operations. */
+    List<StoredDocument> loadDocuments(LocalCopy closedCopy, long[] seqNos) {
+List<StoredDocument> documents = new ArrayList<>(seqNos.length);
         while (documents.size() < seqNos.length) {
             List<Long> remaining = Arrays.stream(seqNos, documents.size(), seqNos.length)
                     .boxed()
                     .toList();
-            WireReader response = new ReadRouter(peers)
-                    .routeRead(
-                            shardId,
-                            null,
-                            nodeName -> SearchMessage.READ_SOURCES.sendRequest(
-                                    peers,
-                                    nodeName,
-                                    new WireWriter()
-                                            .writeShardId(shardId)
-                                            .writeLong(historyId)
-                                            .writeCollection(remaining, (seqNo, writer) -> writer.writeVarLong(seqNo)),
-                                    READ_TIMEOUT))
-                    .join();
+            WireReader response = sendRequest(SearchMessage.READ_SOURCES, closedCopy, request -> request.writeCollection(remaining, (seqNo, writer) -> writer.writeVarLong(seqNo)));
             while (response.hasRemaining()) {
                 documents.add(decodeDocument(seqNos[documents.size()], response));
             }
@@ -75,19 +90,62 @@ final class RemoteSources {
         return documents;
     }
 
-    /** Encodes a non-empty prefix of {@code seqNos}. */
-    private WireWriter encodeDocuments(ShardId shardId, long historyId, List<Long> seqNos) {
+    private WireReader sendRequest(SearchMessage type, LocalCopy closedCopy, UnaryOperator<WireWriter> payloadWriter) {
+        ShardId shardId = closedCopy.shardId();
+        if (FeatureLevels.getClusterLevel(peers.getMetadata()) < Release.FEATURE_LEVEL_0_3_0) {
+            throw SearchContexts.createMissingError(shardId);
+        }
+        return new ReadRouter(peers)
+                .routeRead(shardId, null, nodeName -> type.sendRequest(
+                        peers, nodeName, payloadWriter.apply(new WireWriter().writeShardId(shardId).writeLong(closedCopy.historyId())), READ_TIMEOUT))
+                .join();
+    }
+
+    /** {@code decoder} returns the work, which does not run on a search thread, because those of two nodes could wait for each other. */
+    private void registerHandler(SearchMessage type, BiFunction<Supplier<LocalCopy>, WireReader, Supplier<WireWriter>> decoder) {
+        type.registerHandler(peers, message -> {
+            WireReader payload = message.getPayload();
+            ShardId shardId = payload.readShardId();
+            long historyId = payload.readLong();
+            Supplier<WireWriter> work = decoder.apply(() -> getCopy(shardId, historyId), payload);
+            message.respondWhenComplete(copies.passReadBarrier(shardId).thenApplyAsync(_ -> work.get(), Thread::startVirtualThread));
+        });
+    }
+
+    private LocalCopy getCopy(ShardId shardId, long historyId) {
         LocalCopy copy = copies.getCopy(shardId);
+        if (copy.historyId() != historyId) {
+            throw SearchContexts.createMissingError(shardId);
+        }
+        return copy;
+    }
+
+    private static void requireStable(LocalCopy copy, long seqNo) {
+        if (seqNo > copy.history().getStableCheckpoint()) {
+            throw StoreException.ofUnavailableShard("the copy of shard " + copy.shardId() + " is behind the view");
+        }
+    }
+
+    private WireWriter encodeSeqNos(LocalCopy copy, List<String> ids, long maxSeqNo) {
+        requireStable(copy, maxSeqNo);
+        try (var _ = copy.history().acquireLease(maxSeqNo)) {
+            if (copy.history().getCompactedSeqNo() > maxSeqNo) {
+                throw SearchContexts.createMissingError(copy.shardId());
+            }
+            return new WireWriter().writeCollection(
+                    Arrays.stream(indexing.findSeqNos(copy, ids, maxSeqNo)).boxed().toList(), (seqNo, writer) -> writer.writeVarLong(seqNo));
+        }
+    }
+
+    /** Encodes a non-empty prefix of {@code seqNos}. */
+    private static WireWriter encodeDocuments(LocalCopy copy, List<Long> seqNos) {
         WireWriter writer = new WireWriter();
         long byteCount = 0;
         for (int index = 0; index < seqNos.size() && byteCount < MAX_RESPONSE_BYTES; index++) {
-            StoredOperation stored =
-                    copy.historyId() == historyId ? copy.history().readOperation(seqNos.get(index)) : null;
+            requireStable(copy, seqNos.get(index));
+            StoredOperation stored = copy.history().readOperation(seqNos.get(index));
             if (stored == null) {
-                throw copy.historyId() == historyId
-                                && seqNos.get(index) > copy.history().getStableCheckpoint()
-                        ? StoreException.ofUnavailableShard("the copy of shard " + shardId + " is behind the view")
-                        : SearchContexts.createMissingError(shardId);
+                throw SearchContexts.createMissingError(copy.shardId());
             }
             Operation operation = stored.operation();
             writer.writeString(operation.getId())

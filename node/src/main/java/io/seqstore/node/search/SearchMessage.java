@@ -22,7 +22,8 @@ enum SearchMessage {
     REPORT_LOST_PAGE,
     OPEN_POINT_IN_TIME,
     CLOSE_POINT_IN_TIME,
-    READ_SOURCES;
+    READ_SOURCES,
+FIND_SEQ_NOS;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

@@ -20,14 +20,7 @@ record ShardView(
         RemoteSources remoteSources)
         implements AutoCloseable {
     List<StoredDocument> loadDocuments(long[] seqNos) {
-        try {
-            return loadLocalDocuments(seqNos);
-        } catch (StoreException failure) {
-            if (failure.getStatus() != 503 || failure.getType().equals(History.REPLACED_ERROR_TYPE)) {
-                throw failure;
-            }
-            return remoteSources.loadDocuments(copy.shardId(), copy.historyId(), seqNos);
-        }
+        return RemoteSources.readWithFallback(() -> loadLocalDocuments(seqNos), () -> remoteSources.loadDocuments(copy, seqNos));
     }
 
     private List<StoredDocument> loadLocalDocuments(long[] seqNos) {

@@ -1,4 +1,5 @@
 package io.seqstore.search.index;
+import java.util.function.UnaryOperator;
 
 import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -26,7 +27,7 @@ public final class SearchView implements AutoCloseable {
     private final IndexSearcher searcher;
     private final ViewFields fields;
     private final long maxSeqNo;
-    private final Function<Collection<String>, long[]> idResolver;
+    private Function<Collection<String>, long[]> idResolver;
 
     /**
      * Takes over one reference to {@code reader}.
@@ -39,6 +40,11 @@ public final class SearchView implements AutoCloseable {
         this.idResolver = idResolver;
         searcher = new IndexSearcher(reader);
         searcher.setQueryCache(null);
+    }
+
+    /** Call before the view is shared with other threads. */
+    public void wrapIdResolver(UnaryOperator<Function<Collection<String>, long[]>> wrapper) {
+        idResolver = wrapper.apply(idResolver);
     }
 
     public IndexSearcher getSearcher() {

@@ -71,6 +71,22 @@ class LostResponseIT {
     }
 
     @Test
+    void ingestResendsBesideAnUnavailableIndex() throws Exception {
+        client.put("/app-2", Map.of("aliases", Map.of("app", Map.of("is_write_index", true)))).requireSuccess();
+        client.put("/_cluster/drain/node-1", null).requireSuccess();
+        try {
+            client.put("/app-1?wait_for_active_shards=0", Map.of("aliases", Map.of("app", Map.of()))).requireSuccess();
+            Path file = Files.writeString(directory.resolve("app.log"), "login\n");
+
+            assertThat(runSeqstore("ingest", startProxy(_ -> true), "--index=app", "--retry-timeout=20s", file.toString()).requireStatus(0))
+                    .contains("1 documents stored");
+        } finally {
+            client.delete("/_cluster/drain/node-1").requireSuccess();
+            cluster.waitForGreen();
+        }
+    }
+
+    @Test
     void statusWatchesThroughALostConnection() throws Exception {
         assertThat(runSeqstore("status", "--watch", startProxy(_ -> true)).requireStatus(0))
                 .contains("is green");

@@ -151,7 +151,7 @@ class ExternalClientsIT extends SharedCluster {
     @Test
     void documentedMigrationKeepsEverySource() throws Exception {
         Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("python"));
-        String source = "{\"@timestamp\": \"2026-01-01T00:00:00Z\", \"id\": 1799443200123456789, \"ratio\": 2.0,"
+        String source = "{\"@timestamp\": \"2026-01-01T00:00:00Z\", \"id\": 1799443200123456789, \"ratio\": 2.0, \"rate\": 1.2345678E7,"
                 + " \"price\": 0.12345678901234567890, \"trace\": \"12345678901234567890123456789012\"}";
         try (OpenSearchServer openSearch = OpenSearchServer.start()) {
             JsonClient oldClient = openSearch.getClient();
@@ -176,6 +176,11 @@ class ExternalClientsIT extends SharedCluster {
                 assertThat(second.client().get("/" + name + "/_search").text()).contains(source);
             }
             assertThat(second.client().get("/exact/_search").text()).contains("\"_routing\":\"a\"");
+
+            oldClient.post("/logs-exact-default/_rollover").requireSuccess();
+            oldClient.put("/logs-exact-default/_create/1?refresh", Map.of("@timestamp", 1)).requireSuccess();
+            assertThat(CommandResult.runCommand(List.of(TOOLS + "/python-8/bin/python", script.toString(), oldClient.getBaseUrl(), first.client().getBaseUrl(), "logs-exact-default")).requireStatus(1))
+                    .containsOnlyOnce("not copied");
         }
     }
 
@@ -188,7 +193,10 @@ class ExternalClientsIT extends SharedCluster {
                                 .replace("logs-app-", "logs-rejected-")
                         + """
                 const logger = require("winston").createLogger({ transports: [transport] });
-                for (let number = 0; number < 20; number++) logger.info("short");
+                for (let number = 0; number < 19; number++) logger.info("short");
+                const circular = { count: 1n };
+                circular.self = circular;
+                logger.info("circular", { circular });
                 logger.info("rejected", { nested: JSON.parse("[".repeat(1500) + "]".repeat(1500)) });
                 setTimeout(() => logger.info("last"), 8000);
                 """);

@@ -32,7 +32,9 @@ class ScrollRetryIT {
                         "/large",
                         "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0},\"mappings\":{\"enabled\":false}}")
                 .requireSuccess();
-        String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(100_000) + "\"}\n";
+        // Indented, a page of these exceeds the memory for responses.
+String nested = "{\"a\":".repeat(600) + "1" + "}".repeat(600);
+String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(100_000) + "\",\"nested\":" + nested + "}\n";
         for (int bulk = 0; bulk < 2 * PAGE_COUNT; bulk++) {
             client.post("/large/_bulk?refresh=true", item.repeat(PAGE_SIZE / 2)).requireSuccess();
         }
@@ -60,9 +62,7 @@ class ScrollRetryIT {
     void repeatsAPageOfTheFirstIdThatCannotBeFormatted() {
         String firstId = openScroll();
         for (int pageIndex = 1; pageIndex < PAGE_COUNT; pageIndex++) {
-            assertThat(client.get(createPath(firstId) + "?filter_path=hits.hits._id")
-                            .status())
-                    .isEqualTo(413);
+            assertThat(client.get(createPath(firstId) + "?pretty").status()).isEqualTo(429);
             readPage(firstId, pageIndex);
         }
     }

@@ -17,7 +17,7 @@ public final class PollingClient implements AutoCloseable {
 
     private final ConnectionOptions connection;
     private RestClient client;
-private int failureCount;
+    private int failureCount;
 
     public PollingClient(ConnectionOptions connection) throws IOException {
         this.connection = connection;
@@ -45,7 +45,7 @@ private int failureCount;
                 System.err.println(Terminal.escapeText("waiting: " + failure.getMessage()));
                 Thread.sleep(1000);
                 client.close();
-client = connection.openClient(++failureCount);
+                client = connection.openClient(++failureCount);
             }
         }
     }

@@ -143,7 +143,8 @@ final class BulkUploader {
         RestClient client = selectClient();
         try {
             sendRequest(client, "/_refresh", "");
-            ClientResponse response = sendRequest(client, "/_search?allow_partial_search_results=true&filter_path=hits.hits._id", body.toString());
+            ClientResponse response = sendRequest(
+                    client, "/_search?allow_partial_search_results=true&filter_path=hits.hits._id", body.toString());
             if (response.status() == 429) {
                 return new Retry(response.describeError(), true);
             }

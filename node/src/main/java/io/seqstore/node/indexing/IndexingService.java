@@ -1,5 +1,4 @@
 package io.seqstore.node.indexing;
-import java.util.Collection;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -18,6 +17,7 @@ import io.seqstore.search.index.SearchView;
 import io.seqstore.search.mapping.FieldProposal;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.Map;
@@ -124,8 +124,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         timer.recordActivity();
         closeIndexer(copy.shardId());
         Path directory = copy.store().getDirectory().resolve("search").resolve(Long.toHexString(copy.historyId()));
-        HistorySource source =
-                createSource(copy);
+        HistorySource source = createSource(copy);
         CopySharing sharing = new CopySharing(copy.shardId(), peers, exchange, delegation, settings.shareSegments());
         sharing.updateRole(copy.history().getStableCheckpoint());
         CopyIndexer indexer = new CopyIndexer(directory, source, settings, pool, sharing);
@@ -210,7 +209,6 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         }
         return indexer;
     }
-
 
     /** See {@link io.seqstore.search.index.OperationSource#findSeqNos}. Blocks. */
     public long[] findSeqNos(LocalCopy copy, Collection<String> ids, long maxSeqNo) {

@@ -346,8 +346,8 @@ public final class DistributedSearch implements AutoCloseable {
             } catch (StoreException error) {
                 boolean isCopyLost = error.getStatus() == 404 || error.getStatus() == 500 || error.getStatus() == 503;
                 // A point in time has no other copy to start again on, and its 404 is final.
-boolean isFinal = scrollTotalHits >= 0 || (request.pointInTime() != null && error.getStatus() == 404);
-throw isCopyLost && !isFinal ? new FetchFailedException(exchange.nodeName(), error) : error;
+                boolean isFinal = scrollTotalHits >= 0 || (request.pointInTime() != null && error.getStatus() == 404);
+                throw isCopyLost && !isFinal ? new FetchFailedException(exchange.nodeName(), error) : error;
             }
         }
     }

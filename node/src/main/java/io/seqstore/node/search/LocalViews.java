@@ -50,7 +50,8 @@ record LocalViews(
                 () -> local.apply(ids), () -> remoteSources.findSeqNos(copy, ids, openView.getMaxSeqNo())));
         // Few queries need the names. They are kept, so that all pages of a scroll see the same aliases.
         AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
-        return new ShardView(openView,
+        return new ShardView(
+                openView,
                 index,
                 () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(shardId.indexId()) : names),
                 copy,

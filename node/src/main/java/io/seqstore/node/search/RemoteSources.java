@@ -1,10 +1,4 @@
 package io.seqstore.node.search;
-import java.util.function.BiFunction;
-import java.util.Collection;
-import io.seqstore.storage.History;
-import io.seqstore.node.indexing.IndexingService;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
@@ -15,16 +9,22 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.read.ReadRouter;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /**
  * Reads the hits and ids of a view from another copy once its own has closed, as after a move. A stable sequence number names the
@@ -36,10 +36,10 @@ final class RemoteSources {
 
     private final Peers peers;
     private final LocalCopies copies;
-private final IndexingService indexing;
+    private final IndexingService indexing;
 
     RemoteSources(Peers peers, LocalCopies copies, IndexingService indexing) {
-this.indexing = indexing;
+        this.indexing = indexing;
         this.peers = peers;
         this.copies = copies;
         registerHandler(SearchMessage.READ_SOURCES, (copy, payload) -> {
@@ -67,8 +67,11 @@ this.indexing = indexing;
 
     /** Blocks. Throws status 404 if the shard has compacted operations above {@code maxSeqNo}. */
     long[] findSeqNos(LocalCopy closedCopy, Collection<String> ids, long maxSeqNo) {
-        return sendRequest(SearchMessage.FIND_SEQ_NOS, closedCopy,
-                        request -> request.writeLong(maxSeqNo).writeCollection(ids, (id, writer) -> writer.writeString(id)))
+        return sendRequest(
+                        SearchMessage.FIND_SEQ_NOS,
+                        closedCopy,
+                        request -> request.writeLong(maxSeqNo)
+                                .writeCollection(ids, (id, writer) -> writer.writeString(id)))
                 .readList(WireReader::readVarLong)
                 .stream()
                 .mapToLong(Long::longValue)
@@ -77,12 +80,15 @@ this.indexing = indexing;
 
     /** Blocks. Throws status 404 if the shard no longer has one of the operations. */
     List<StoredDocument> loadDocuments(LocalCopy closedCopy, long[] seqNos) {
-List<StoredDocument> documents = new ArrayList<>(seqNos.length);
+        List<StoredDocument> documents = new ArrayList<>(seqNos.length);
         while (documents.size() < seqNos.length) {
             List<Long> remaining = Arrays.stream(seqNos, documents.size(), seqNos.length)
                     .boxed()
                     .toList();
-            WireReader response = sendRequest(SearchMessage.READ_SOURCES, closedCopy, request -> request.writeCollection(remaining, (seqNo, writer) -> writer.writeVarLong(seqNo)));
+            WireReader response = sendRequest(
+                    SearchMessage.READ_SOURCES,
+                    closedCopy,
+                    request -> request.writeCollection(remaining, (seqNo, writer) -> writer.writeVarLong(seqNo)));
             while (response.hasRemaining()) {
                 documents.add(decodeDocument(seqNos[documents.size()], response));
             }
@@ -96,19 +102,28 @@ List<StoredDocument> documents = new ArrayList<>(seqNos.length);
             throw SearchContexts.createMissingError(shardId);
         }
         return new ReadRouter(peers)
-                .routeRead(shardId, null, nodeName -> type.sendRequest(
-                        peers, nodeName, payloadWriter.apply(new WireWriter().writeShardId(shardId).writeLong(closedCopy.historyId())), READ_TIMEOUT))
+                .routeRead(
+                        shardId,
+                        null,
+                        nodeName -> type.sendRequest(
+                                peers,
+                                nodeName,
+                                payloadWriter.apply(
+                                        new WireWriter().writeShardId(shardId).writeLong(closedCopy.historyId())),
+                                READ_TIMEOUT))
                 .join();
     }
 
     /** {@code decoder} returns the work, which does not run on a search thread, because those of two nodes could wait for each other. */
-    private void registerHandler(SearchMessage type, BiFunction<Supplier<LocalCopy>, WireReader, Supplier<WireWriter>> decoder) {
+    private void registerHandler(
+            SearchMessage type, BiFunction<Supplier<LocalCopy>, WireReader, Supplier<WireWriter>> decoder) {
         type.registerHandler(peers, message -> {
             WireReader payload = message.getPayload();
             ShardId shardId = payload.readShardId();
             long historyId = payload.readLong();
             Supplier<WireWriter> work = decoder.apply(() -> getCopy(shardId, historyId), payload);
-            message.respondWhenComplete(copies.passReadBarrier(shardId).thenApplyAsync(_ -> work.get(), Thread::startVirtualThread));
+            message.respondWhenComplete(
+                    copies.passReadBarrier(shardId).thenApplyAsync(_ -> work.get(), Thread::startVirtualThread));
         });
     }
 
@@ -132,8 +147,12 @@ List<StoredDocument> documents = new ArrayList<>(seqNos.length);
             if (copy.history().getCompactedSeqNo() > maxSeqNo) {
                 throw SearchContexts.createMissingError(copy.shardId());
             }
-            return new WireWriter().writeCollection(
-                    Arrays.stream(indexing.findSeqNos(copy, ids, maxSeqNo)).boxed().toList(), (seqNo, writer) -> writer.writeVarLong(seqNo));
+            return new WireWriter()
+                    .writeCollection(
+                            Arrays.stream(indexing.findSeqNos(copy, ids, maxSeqNo))
+                                    .boxed()
+                                    .toList(),
+                            (seqNo, writer) -> writer.writeVarLong(seqNo));
         }
     }
 

@@ -77,7 +77,8 @@ public final class SearchService implements AutoCloseable {
                 MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount,
                 new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
         scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
-        LocalViews views = new LocalViews(peers::getMetadata, copies, indexing, new RemoteSources(peers, copies, indexing));
+        LocalViews views =
+                new LocalViews(peers::getMetadata, copies, indexing, new RemoteSources(peers, copies, indexing));
         ViewRenewer renewer =
                 new ViewRenewer(views, System::nanoTime, System::currentTimeMillis, new CoalescingTimer(timer));
         fieldTypes = indexing.getFieldTypes();

@@ -5,7 +5,6 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
-import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,8 @@ record ShardView(
         RemoteSources remoteSources)
         implements AutoCloseable {
     List<StoredDocument> loadDocuments(long[] seqNos) {
-        return RemoteSources.readWithFallback(() -> loadLocalDocuments(seqNos), () -> remoteSources.loadDocuments(copy, seqNos));
+        return RemoteSources.readWithFallback(
+                () -> loadLocalDocuments(seqNos), () -> remoteSources.loadDocuments(copy, seqNos));
     }
 
     private List<StoredDocument> loadLocalDocuments(long[] seqNos) {

@@ -1,5 +1,4 @@
 package io.seqstore.search.index;
-import java.util.function.UnaryOperator;
 
 import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -8,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;

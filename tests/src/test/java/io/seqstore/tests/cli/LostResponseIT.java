@@ -72,13 +72,21 @@ class LostResponseIT {
 
     @Test
     void ingestResendsBesideAnUnavailableIndex() throws Exception {
-        client.put("/app-2", Map.of("aliases", Map.of("app", Map.of("is_write_index", true)))).requireSuccess();
+        client.put("/app-2", Map.of("aliases", Map.of("app", Map.of("is_write_index", true))))
+                .requireSuccess();
         client.put("/_cluster/drain/node-1", null).requireSuccess();
         try {
-            client.put("/app-1?wait_for_active_shards=0", Map.of("aliases", Map.of("app", Map.of()))).requireSuccess();
+            client.put("/app-1?wait_for_active_shards=0", Map.of("aliases", Map.of("app", Map.of())))
+                    .requireSuccess();
             Path file = Files.writeString(directory.resolve("app.log"), "login\n");
 
-            assertThat(runSeqstore("ingest", startProxy(_ -> true), "--index=app", "--retry-timeout=20s", file.toString()).requireStatus(0))
+            assertThat(runSeqstore(
+                                    "ingest",
+                                    startProxy(_ -> true),
+                                    "--index=app",
+                                    "--retry-timeout=20s",
+                                    file.toString())
+                            .requireStatus(0))
                     .contains("1 documents stored");
         } finally {
             client.delete("/_cluster/drain/node-1").requireSuccess();

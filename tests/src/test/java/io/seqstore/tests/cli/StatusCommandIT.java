@@ -32,15 +32,16 @@ class StatusCommandIT {
         }
     }
 
-
     @Test
     void watchLeavesANodeThatHasNoQuorum() throws Exception {
         try (TestCluster isolated = TestCluster.builder(3).create();
                 TestCluster healthy = TestCluster.start(1)) {
             isolated.startNodes("node-1");
-            String urls = isolated.getNode("node-1").getHttpUrl() + "," + healthy.getNode("node-1").getHttpUrl();
+            String urls = isolated.getNode("node-1").getHttpUrl() + ","
+                    + healthy.getNode("node-1").getHttpUrl();
 
-            assertThat(runSeqstore("status", "--watch", "--url=" + urls).requireStatus(0)).contains("HTTP 503", "is green");
+            assertThat(runSeqstore("status", "--watch", "--url=" + urls).requireStatus(0))
+                    .contains("HTTP 503", "is green");
         }
     }
 }

@@ -151,8 +151,9 @@ class ExternalClientsIT extends SharedCluster {
     @Test
     void documentedMigrationKeepsEverySource() throws Exception {
         Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("python"));
-        String source = "{\"@timestamp\": \"2026-01-01T00:00:00Z\", \"id\": 1799443200123456789, \"ratio\": 2.0, \"rate\": 1.2345678E7,"
-                + " \"price\": 0.12345678901234567890, \"trace\": \"12345678901234567890123456789012\"}";
+        String source =
+                "{\"@timestamp\": \"2026-01-01T00:00:00Z\", \"id\": 1799443200123456789, \"ratio\": 2.0, \"rate\": 1.2345678E7,"
+                        + " \"price\": 0.12345678901234567890, \"trace\": \"12345678901234567890123456789012\"}";
         try (OpenSearchServer openSearch = OpenSearchServer.start()) {
             JsonClient oldClient = openSearch.getClient();
             oldClient
@@ -178,8 +179,16 @@ class ExternalClientsIT extends SharedCluster {
             assertThat(second.client().get("/exact/_search").text()).contains("\"_routing\":\"a\"");
 
             oldClient.post("/logs-exact-default/_rollover").requireSuccess();
-            oldClient.put("/logs-exact-default/_create/1?refresh", Map.of("@timestamp", 1)).requireSuccess();
-            assertThat(CommandResult.runCommand(List.of(TOOLS + "/python-8/bin/python", script.toString(), oldClient.getBaseUrl(), first.client().getBaseUrl(), "logs-exact-default")).requireStatus(1))
+            oldClient
+                    .put("/logs-exact-default/_create/1?refresh", Map.of("@timestamp", 1))
+                    .requireSuccess();
+            assertThat(CommandResult.runCommand(List.of(
+                                    TOOLS + "/python-8/bin/python",
+                                    script.toString(),
+                                    oldClient.getBaseUrl(),
+                                    first.client().getBaseUrl(),
+                                    "logs-exact-default"))
+                            .requireStatus(1))
                     .containsOnlyOnce("not copied");
         }
     }

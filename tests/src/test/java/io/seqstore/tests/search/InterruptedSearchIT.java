@@ -113,8 +113,13 @@ class InterruptedSearchIT {
             client.put("/logs", Map.of("settings", Map.of("number_of_replicas", 0)))
                     .requireSuccess();
             Map<String, String> scroll = openScroll(client);
-            Map<String, String> pointInTime = Map.of("id", client.post("/logs/_pit?keep_alive=10m").requireSuccess().path("id").asText());
-String source = cluster.findPrimaryNode("logs", 0);
+            Map<String, String> pointInTime = Map.of(
+                    "id",
+                    client.post("/logs/_pit?keep_alive=10m")
+                            .requireSuccess()
+                            .path("id")
+                            .asText());
+            String source = cluster.findPrimaryNode("logs", 0);
             client.post("/_cluster/reroute", """
        {"commands": [{"move": {"index": "logs", "shard": 0, "from_node": "%s", "to_node": "%s"}}]}""".formatted(source, source.equals("node-1") ? "node-2" : "node-1"))
                     .requireSuccess();
@@ -131,11 +136,16 @@ String source = cluster.findPrimaryNode("logs", 0);
 
             assertThat(page.requireSuccess().at("/hits/hits/0/_id").asText()).isEqualTo("2");
             client.put("/logs/_doc/1", Map.of("isLater", true)).requireSuccess();
-            Map<String, Object> byId = Map.of("pit", pointInTime, "query", Map.of("ids", Map.of("values", List.of("1"))));
-            assertThat(client.post("/_search", byId).requireSuccess().findValues("_source")).singleElement().hasToString("{}");
+            Map<String, Object> byId =
+                    Map.of("pit", pointInTime, "query", Map.of("ids", Map.of("values", List.of("1"))));
+            assertThat(client.post("/_search", byId).requireSuccess().findValues("_source"))
+                    .singleElement()
+                    .hasToString("{}");
             waitUntil("compaction ends the point in time", () -> {
                 client.post("/logs/_forcemerge").requireSuccess();
-                return client.post("/_search", Map.of("pit", pointInTime, "timeout", "1m")).status() == 404;
+                return client.post("/_search", Map.of("pit", pointInTime, "timeout", "1m"))
+                                .status()
+                        == 404;
             });
             assertThat(client.post("/_search", byId).status()).isEqualTo(404);
         }

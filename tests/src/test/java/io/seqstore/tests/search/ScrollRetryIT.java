@@ -33,8 +33,8 @@ class ScrollRetryIT {
                         "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0},\"mappings\":{\"enabled\":false}}")
                 .requireSuccess();
         // Indented, a page of these exceeds the memory for responses.
-String nested = "{\"a\":".repeat(600) + "1" + "}".repeat(600);
-String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(100_000) + "\",\"nested\":" + nested + "}\n";
+        String nested = "{\"a\":".repeat(90) + "[" + "{\"a\":1},".repeat(1200) + "1]" + "}".repeat(90);
+        String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(90_000) + "\",\"nested\":" + nested + "}\n";
         for (int bulk = 0; bulk < 2 * PAGE_COUNT; bulk++) {
             client.post("/large/_bulk?refresh=true", item.repeat(PAGE_SIZE / 2)).requireSuccess();
         }

@@ -24,7 +24,7 @@ class ScrollRetryIT {
     @BeforeAll
     static void startCluster() throws Exception {
         cluster = TestCluster.builder(3)
-                .withSetting("http.max_in_flight_read_bytes", "32mb")
+                .withSetting("http.max_in_flight_read_bytes", "12mb")
                 .withSetting("search.memory_limit", "128mb")
                 .start();
         client = cluster.getClient("node-2");
@@ -32,9 +32,7 @@ class ScrollRetryIT {
                         "/large",
                         "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0},\"mappings\":{\"enabled\":false}}")
                 .requireSuccess();
-        // Indented, a page of these exceeds the memory for responses.
-        String nested = "{\"a\":".repeat(90) + "[" + "{\"a\":1},".repeat(1200) + "1]" + "}".repeat(90);
-        String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(90_000) + "\",\"nested\":" + nested + "}\n";
+        String item = "{\"index\":{}}\n{\"text\":\"" + "x".repeat(100_000) + "\"}\n";
         for (int bulk = 0; bulk < 2 * PAGE_COUNT; bulk++) {
             client.post("/large/_bulk?refresh=true", item.repeat(PAGE_SIZE / 2)).requireSuccess();
         }
@@ -62,7 +60,9 @@ class ScrollRetryIT {
     void repeatsAPageOfTheFirstIdThatCannotBeFormatted() {
         String firstId = openScroll();
         for (int pageIndex = 1; pageIndex < PAGE_COUNT; pageIndex++) {
-            assertThat(client.get(createPath(firstId) + "?pretty").status()).isEqualTo(429);
+            assertThat(client.get(createPath(firstId) + "?filter_path=hits.hits._source")
+                            .status())
+                    .isEqualTo(413);
             readPage(firstId, pageIndex);
         }
     }

@@ -24,8 +24,10 @@ import io.seqstore.rest.http.HttpLimits;
 import io.seqstore.rest.http.HttpServer;
 import io.seqstore.rest.http.HttpServices;
 import io.seqstore.rest.http.HttpStatistics;
+import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.rest.http.RequestResources;
+import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.indices.AliasEndpoints;
 import io.seqstore.rest.indices.DataStreamEndpoints;
@@ -41,6 +43,7 @@ import io.seqstore.rest.snapshot.SnapshotEndpoints;
 import io.seqstore.storage.NodeStorage;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -60,7 +63,7 @@ public final class Server implements AutoCloseable {
             .toList();
 
     private static final Logger LOGGER = LoggerFactory.getLogger(Server.class);
-    private static final long JOIN_WAIT_SECONDS = 3;
+    private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final Node node;
     private final HttpServices services;
@@ -117,7 +120,9 @@ public final class Server implements AutoCloseable {
         MetadataAccess metadataAccess = catalog.getMetadataAccess();
         NodeStatistics nodeStatistics = new NodeStatistics(node, services.statistics());
         HealthEndpoint health = new HealthEndpoint(
-                node.getSettings().get(NodeSettings.CLUSTER_NAME), metadataAccess, this::waitForMembership);
+                node.getSettings().get(NodeSettings.CLUSTER_NAME),
+                metadataAccess,
+                () -> waitForMembership(JOIN_TIMEOUT));
         health.register(router);
         FeatureLevelEndpoints.register(router, node.getController());
         AllocationEndpoints.register(router, node.getController(), node.getAdminService());
@@ -151,22 +156,32 @@ public final class Server implements AutoCloseable {
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */
     private RequestFilter requireMembership(RequestFilter next) {
         return (request, privilege) -> privilege.isIndexPrivilege()
-                ? waitForMembership().thenCompose(joined -> next.authenticate(request, privilege))
+                ? waitForMembership(request, privilege).thenCompose(joined -> next.authenticate(request, privilege))
                 : next.authenticate(request, privilege);
     }
 
-    private CompletableFuture<?> waitForMembership() {
-        return membership.isDone()
-                ? membership
-                : membership
-                        .copy()
-                        .orTimeout(JOIN_WAIT_SECONDS, TimeUnit.SECONDS)
-                        .exceptionally(timeout -> {
-                            throw new StoreException(
-                                    503,
-                                    "master_not_discovered_exception",
-                                    "node [" + node.getName() + "] has not joined its cluster");
-                        });
+    /** The wait of a document write counts toward its {@code timeout}. */
+    private CompletableFuture<?> waitForMembership(RestRequest request, Privilege privilege) {
+        if (membership.isDone()) {
+            return membership;
+        }
+        long startNanos = System.nanoTime();
+        return waitForMembership(
+                        privilege == Privilege.CREATE_DOC ? request.getRemainingTimeout(JOIN_TIMEOUT) : JOIN_TIMEOUT)
+                .thenRun(() -> request.setWaitTime(Duration.ofNanos(System.nanoTime() - startNanos)));
+    }
+
+    private CompletableFuture<?> waitForMembership(Duration requestedTimeout) {
+        if (membership.isDone()) {
+            return membership;
+        }
+        long timeoutMillis = Math.min(requestedTimeout.toMillis(), JOIN_TIMEOUT.toMillis());
+        return membership.copy().orTimeout(timeoutMillis, TimeUnit.MILLISECONDS).exceptionally(timeout -> {
+            throw new StoreException(
+                    503,
+                    "master_not_discovered_exception",
+                    "node [" + node.getName() + "] has not joined its cluster within " + timeoutMillis + " ms");
+        });
     }
 
     public NodeStorage getStorage() {

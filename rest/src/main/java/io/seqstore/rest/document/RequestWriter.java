@@ -46,7 +46,7 @@ final class RequestWriter {
         this.services = services;
         this.request = request;
         this.isBulk = isBulk;
-        timeout = request.getDurationParameter("timeout", DEFAULT_TIMEOUT);
+        timeout = request.getRemainingTimeout(DEFAULT_TIMEOUT);
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         request.getChoiceParameter("_source", "false");

@@ -45,6 +45,7 @@ public final class RestRequest {
     private final CompletableFuture<Boolean> disconnect = new CompletableFuture<>();
     private Supplier<CompletableFuture<?>> responseLossListener = () -> CompletableFuture.completedFuture(true);
     private Privilege privilege = Privilege.ADMIN;
+    private volatile Duration waitTime = Duration.ZERO;
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
 
     RestRequest(HttpRequest head, RequestBody body, Executor eventLoop) {
@@ -113,6 +114,17 @@ public final class RestRequest {
 
     public Duration getDurationParameter(String name, Duration defaultValue) {
         return parseParameter(name, defaultValue, Quantities::parseDuration);
+    }
+
+    /** Records how long the request was held back before its handler. */
+    public void setWaitTime(Duration duration) {
+        waitTime = duration;
+    }
+
+    /** Returns what the {@link #setWaitTime wait} has left of the parameter {@code timeout}. */
+    public Duration getRemainingTimeout(Duration defaultValue) {
+        Duration remaining = getDurationParameter("timeout", defaultValue).minus(waitTime);
+        return remaining.isNegative() ? Duration.ZERO : remaining;
     }
 
     /** Returns one of {@code choices}; the first is the default. */

@@ -54,6 +54,10 @@ class ReleaseRefusalIT {
             assertThat(levels.findValuesAsText("release")).containsExactly(NextRelease.RELEASE.version());
             assertThat(cluster.getClient("node-4").get("/_health/ready").status())
                     .isEqualTo(503);
+            assertThat(cluster.getClient("node-4")
+                            .post("/logs/_doc?timeout=200ms", "{}")
+                            .text())
+                    .contains("has not joined its cluster within 200 ms");
         }
     }
 

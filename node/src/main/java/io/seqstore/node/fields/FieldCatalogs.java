@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class FieldCatalogs {
     private static final int MAX_CACHED_MAPPING_CHARACTERS = 8 << 20;
 
-    private record CachedCatalog(@Nullable IndexEntry entry, FieldCatalog catalog) {}
+    private record CachedCatalog(@Nullable IndexEntry entry, int fieldLimit, FieldCatalog catalog) {}
 
     /** Keyed by JSON, so that the indices of one template share one parsed mapping. */
     private static final LoadingCache<String, Mapping> MAPPINGS = Caffeine.newBuilder()
@@ -49,11 +49,13 @@ public final class FieldCatalogs {
     public static FieldCatalog getCatalog(ClusterMetadata metadata, IndexMetadata index) {
         IndexEntry entry = FieldEntries.findEntry(metadata, index.indexId());
         CachedCatalog cached = CATALOGS.getIfPresent(index);
-        if (cached == null || cached.entry != entry) {
+        int fieldLimit =
+                FieldEntries.isFull(metadata) ? 0 : index.mappings().getLast().fieldLimit();
+        if (cached == null || cached.entry != entry || cached.fieldLimit != fieldLimit) {
             DynamicFields fields = entry == null || entry.omitted() == null
                     ? readRestoredFields(index, getMapping(index, 0))
                     : FieldEntries.readFields(metadata, entry);
-            cached = new CachedCatalog(entry, createCatalog(index, fields));
+            cached = new CachedCatalog(entry, fieldLimit, createCatalog(index, fields, fieldLimit));
             CATALOGS.put(index, cached);
         }
         return cached.catalog;
@@ -93,15 +95,12 @@ public final class FieldCatalogs {
     }
 
     private static DynamicFields readRestoredFields(IndexMetadata index, Mapping restoredMapping) {
-        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(createCatalog(index, DynamicFields.EMPTY));
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(createCatalog(index, DynamicFields.EMPTY, 0));
         restoredMapping.getRestoredFields().forEach(fields::addRecordedField);
         return fields.build();
     }
 
-    private static FieldCatalog createCatalog(IndexMetadata index, DynamicFields fields) {
-        return new FieldCatalog(
-                getMapping(index, index.getMappingVersion()),
-                fields,
-                index.mappings().getLast().fieldLimit());
+    private static FieldCatalog createCatalog(IndexMetadata index, DynamicFields fields, int fieldLimit) {
+        return new FieldCatalog(getMapping(index, index.getMappingVersion()), fields, fieldLimit);
     }
 }

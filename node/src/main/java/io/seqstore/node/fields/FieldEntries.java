@@ -69,7 +69,24 @@ final class FieldEntries {
     private static final LoadingCache<FieldSet, DynamicFields> DECODED_SETS =
             Caffeine.newBuilder().weakKeys().softValues().build(set -> decodeFields(set.fields));
 
+    /** The controllers accept these entries at any size of the metadata, because they belong to acknowledged writes. */
+    private static final long MAX_TOTAL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 64L << 20);
+
+    /** Keyed by identity. */
+    private static final LoadingCache<ClusterMetadata, Long> TOTAL_BYTES = Caffeine.newBuilder()
+            .weakKeys()
+            .executor(Runnable::run)
+            .build(metadata -> Stream.of(INDEX_ENTRIES.getKind(), FIELD_SETS.getKind())
+                    .flatMap(kind -> metadata.getEntries(kind).stream())
+                    .mapToLong(entry -> entry.json().length())
+                    .sum());
+
     private FieldEntries() {}
+
+    /** Returns whether the fields of all indices take so much metadata that no further path may get a type. */
+    static boolean isFull(ClusterMetadata metadata) {
+        return TOTAL_BYTES.get(metadata) >= MAX_TOTAL_BYTES;
+    }
 
     static @Nullable IndexEntry findEntry(ClusterMetadata metadata, long indexId) {
         return INDEX_ENTRIES.findValue(metadata, Long.toString(indexId));

@@ -57,7 +57,7 @@ public final class ValueSource {
             throw createTypeError(
                     first,
                     first.isUntyped()
-                            ? "is past [index.mapping.total_fields.limit], so it cannot be sorted or aggregated; raise the limit or map the field"
+                            ? "is past [index.mapping.total_fields.limit] or the number of fields that the heap allows, so it cannot be sorted or aggregated; raise the limit or map the field"
                             : "has no doc values for sorting or aggregations; use a keyword field instead");
         }
         List<SearchField> variants = isNumber(first)

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -119,6 +122,39 @@ class ManyFieldsIT {
                             .required("count")
                             .asInt())
                     .isEqualTo(48);
+        }
+    }
+
+    @Test
+    void searchesIndicesWhoseFieldNamesExceedTheMetadataLimit() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1).withHeap("256m").start()) {
+            JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
+            int indexCount = 60;
+            // The limit on the metadata refuses new indices, so they all exist before their fields.
+            sendConcurrently(
+                    indexCount,
+                    number -> client.put("/day-" + number, Map.of("settings", Map.of("number_of_shards", 1))));
+            Random random = new Random(1);
+            for (int number = 0; number < indexCount; number++) {
+                Map<String, Integer> document = new TreeMap<>(Map.of("size", 7));
+                while (document.size() < 1000) {
+                    document.put(
+                            random.ints(1000, '0', 'z')
+                                    .collect(StringBuilder::new, StringBuilder::appendCodePoint, StringBuilder::append)
+                                    .toString(),
+                            1);
+                }
+                client.put("/day-" + number + "/_doc/1", document).requireSuccess();
+                client.get("/day-" + number + "/_count").requireSuccess();
+            }
+
+            cluster.stopNodes("node-1");
+            cluster.startNodes("node-1");
+
+            JsonNode response = Polling.retryUntilSuccess(
+                    "a count after the restart",
+                    () -> client.get("/_count?q=size:7").requireSuccess());
+            assertThat(response.required("count").asInt()).isEqualTo(indexCount);
         }
     }
 

@@ -66,8 +66,12 @@ final class FieldEntries {
     private static final int MAX_COMPARED_SET_COUNT = 16;
 
     /** Keyed by identity: a value lives at most as long as some metadata version holds its entry. */
-    private static final LoadingCache<FieldSet, DynamicFields> DECODED_SETS =
-            Caffeine.newBuilder().weakKeys().softValues().build(set -> decodeFields(set.fields));
+    private static final LoadingCache<FieldSet, DynamicFields> DECODED_SETS = Caffeine.newBuilder()
+            .weakKeys()
+            .build(set -> {
+                byte[] bytes = set.fields; // The value must not refer to its weak key.
+                return new DynamicFields(() -> decodeFields(bytes).getFields());
+            });
 
     /** The controllers accept these entries at any size of the metadata, because they belong to acknowledged writes. */
     private static final long MAX_TOTAL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 64L << 20);

@@ -3,7 +3,8 @@ package io.seqstore.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import java.lang.ref.SoftReference;
+import java.lang.ref.WeakReference;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.apache.lucene.util.UnicodeUtil;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,11 @@ public final class DynamicFields {
     public static final DynamicFields EMPTY = new DynamicFields(List.of());
 
     private record Content(List<DynamicField> fields, List<FieldMapping> containers, long pathBytes) {
+        /** A path is also in the name of its multi-field. */
+        long estimateBytes() {
+            return 128 + 256L * fields.size() + 2 * pathBytes;
+        }
+
         static Content of(Collection<DynamicField> fields) {
             List<DynamicField> sorted = fields.stream()
                     .sorted(Comparator.comparing(DynamicField::getPath))
@@ -36,8 +43,15 @@ public final class DynamicFields {
         }
     }
 
+    private static final long MAX_RETAINED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+    /** The most recently decoded fields of all indices. Guarded by the class. */
+    private static final Queue<Content> RETAINED_CONTENTS = new ArrayDeque<>();
+
+    private static long retainedBytes;
+
     private final Supplier<Content> loader;
-    private volatile SoftReference<@Nullable Content> cachedContent = new SoftReference<>(null);
+    private volatile WeakReference<@Nullable Content> cachedContent = new WeakReference<>(null);
 
     /** The paths of {@code fields} must be distinct. */
     public DynamicFields(Collection<DynamicField> fields) {
@@ -50,14 +64,24 @@ public final class DynamicFields {
      * of indices fit the heap. {@code decoder} must always return equal fields.
      */
     public DynamicFields(Supplier<Collection<DynamicField>> decoder) {
-        loader = () -> Content.of(decoder.get());
+        loader = () -> retainContent(Content.of(decoder.get()));
+    }
+
+    /** Soft references alone would fill the heap before they are cleared, and the full collections stall the node. */
+    private static synchronized Content retainContent(Content content) {
+        while (!RETAINED_CONTENTS.isEmpty() && retainedBytes + content.estimateBytes() > MAX_RETAINED_BYTES) {
+            retainedBytes -= RETAINED_CONTENTS.remove().estimateBytes();
+        }
+        RETAINED_CONTENTS.add(content);
+        retainedBytes += content.estimateBytes();
+        return content;
     }
 
     private Content getContent() {
         Content content = cachedContent.get();
         if (content == null) {
             content = loader.get();
-            cachedContent = new SoftReference<>(content);
+            cachedContent = new WeakReference<>(content);
         }
         return content;
     }

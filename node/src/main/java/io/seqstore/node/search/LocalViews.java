@@ -33,7 +33,11 @@ record LocalViews(
 
     @Override
     public CompletableFuture<?> prepareView(ShardId shardId, long seqNo) {
-        return indexing.acquireView(shardId, seqNo).thenAccept(SearchView::close);
+        // A barrier completes on a shard thread, and a view may have to decode the fields of its index.
+        return CompletableFuture.completedFuture(shardId)
+                .thenComposeAsync(
+                        _ -> indexing.acquireView(shardId, seqNo).thenAccept(SearchView::close),
+                        Thread::startVirtualThread);
     }
 
     /** Opens a prepared view without waiting. Throws status 503 if the copy or its search index was replaced since. */

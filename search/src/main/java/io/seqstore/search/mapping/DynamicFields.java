@@ -67,7 +67,7 @@ public final class DynamicFields {
         loader = () -> retainContent(Content.of(decoder.get()));
     }
 
-    /** Soft references alone would fill the heap before they are cleared, and the full collections stall the node. */
+    /** Soft references alone would fill the heap before they are cleared, and each full collection pauses the node. */
     private static synchronized Content retainContent(Content content) {
         while (!RETAINED_CONTENTS.isEmpty() && retainedBytes + content.estimateBytes() > MAX_RETAINED_BYTES) {
             retainedBytes -= RETAINED_CONTENTS.remove().estimateBytes();

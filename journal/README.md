@@ -131,36 +131,189 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [backup-3: A hung repository mount stopped unrelated requests](backup-3-hung-repository.md)
 - [backup-4: A search after a restore returned part of the documents](backup-4-partial-search-after-restore.md)
 - [backup-5: A snapshot omitted indices that its pattern named](backup-5-snapshot-selection.md)
+- [backup-6: After a power loss, the controllers waited for a removed one](backup-6-removed-controller.md)
 - [backup-7: A snapshot with over 4 MiB of templates or fields could not be restored](backup-7-large-restore.md)
 - [backup-8: A stale restore task revived deleted documents](backup-8-stale-restore-task.md)
+- [backup-9: One wrong clock during a restore made a policy delete the index early](backup-9-restore-under-wrong-clock.md)
+- [backup-10: An upgrade used the conversion of an earlier, refused start](backup-10-stale-conversion.md)
+- [backup-11: A snapshot was deleted during its restore](backup-11-deletion-during-restore.md)
 - [backup-12: One failed or damaged snapshot disabled its repository](backup-12-bad-snapshot.md)
 - [backup-13: A repeated restore applied its aliases again](backup-13-repeated-aliases.md)
 - [backup-14: A restore dropped settings that decide behavior](backup-14-restored-settings.md)
+- [backup-15: A spare controller never became a voter](backup-15-spare-controller.md)
+- [backup-16: The upgrade changed dates of release 0.1.0](backup-16-dates-of-0-1-0.md)
+- [catalog-1: One removed node confirmed a deletion for its whole in-sync set](catalog-1-removed-node-confirms-deletion.md)
 - [clients-1: ingest exited 0 after an OutOfMemoryError](clients-1-ingest-after-error.md)
+- [clients-2: One request-level 429 stopped pino](clients-2-request-level-429.md)
+- [clients-3: A request ignored what followed a compressed stream](clients-3-bytes-after-compressed-request.md)
 - [clients-3: ingest ignored what followed a gzip member](clients-3-bytes-after-gzip.md)
+- [clients-4: The documented migration changed numbers](clients-4-migration-changes-numbers.md)
 - [clients-5: search --follow omitted lines that were not late](clients-5-follow-omits-lines.md)
 - [clients-6: search --follow printed one line every second](clients-6-follow-repeats-line.md)
 - [clients-7: search printed wrong results](clients-7-search-output.md)
+- [clients-8: One rejected line made winston store the others hundreds of times](clients-8-winston-duplicates.md)
+- [clients-9: Seven document requests were answered differently from what they asked](clients-9-document-api.md)
 - [clients-10: ingest misread U+FFFF and UTF-32](clients-10-rare-encodings.md)
+- [connectors-1: A repeated JSON key dropped a clause of a deletion](connectors-1-repeated-json-key.md)
+- [connectors-2: The Java client could not decode several responses](connectors-2-java-client-responses.md)
+- [connectors-3: `DELETE /INDEX` with a query deleted the index](connectors-3-ignored-body.md)
+- [connectors-4: An excluded alias dropped indices that the pattern selected](connectors-4-excluded-alias.md)
+- [connectors-5: The Java client resent a corrupted bulk](connectors-5-java-client-resends-corrupt-body.md)
+- [connectors-6: A deleted user drained a node through a paused node](connectors-6-commands-of-deleted-user.md)
+- [connectors-7: Six wrong answers on mixed or coerced values](connectors-7-mixed-values.md)
+- [connectors-9: A null setting did not override a template, whose policy then deleted the index](connectors-9-null-setting-ignored.md)
+- [connectors-10: An alias move that added before it removed dropped the alias](connectors-10-moved-alias-dropped.md)
+- [connectors-11: Large index settings exhausted the controllers' heap](connectors-11-large-settings.md)
+- [contradictions-5-to-7: Three statements of the API manual](contradictions-5-to-7-document-api.md)
+- [control-1: A node that had lost an announcement renewed a cut-off node's lease](control-1-lost-announcement-renews-lease.md)
+- [control-2: One unreadable sector kept every new index off its node](control-2-one-failed-copy.md)
+- [control-3: Above the metadata limit, concurrent deletions got 400](control-3-deletion-refused-above-limit.md)
+- [control-4: An alias removal ignored an excluded index](control-4-alias-removal-ignores-exclusion.md)
 - [controller-1: A lifecycle deletion committed after a change that forbade it](controller-1-deletion-after-policy-change.md)
 - [controller-2: One wrong clock deleted a new index](controller-2-one-clock-deletes.md)
 - [controller-3: An alias took the name of an unconfirmed deletion](controller-3-alias-takes-deleted-name.md)
 - [controller-4: Accepted lifecycle input deleted an index that the user meant to keep](controller-4-lifecycle-input.md)
+- [controller-5: Replacing a lost controller ended the quorum](controller-5-voter-addition.md)
+- [controller-6: Each elected controller ran out of memory](controller-6-metadata-fan-out.md)
+- [controller-7: Accepted index creations exhausted the controllers' heap](controller-7-metadata-exhausts-heap.md)
 - [controller-8: A rollover adopted the new index of another alias](controller-8-rollover-adopts-foreign-successor.md)
+- [controller-9: Only one node could reach a name that was reused at a new address](controller-9-reused-name.md)
 - [controller-10: Concurrent catalog changes were not serializable](controller-10-catalog-not-serializable.md)
+- [controller-11: A controller that did not vote counted toward the quorum](controller-11-nonvoting-controller.md)
+- [controller-12: A spare controller never became a voter](controller-12-spare-controller.md)
+- [controller-13: A node that missed `recover-metadata` blocked every election](controller-13-stale-witness.md)
+- [controller-14: A disk from before `recover-metadata` stopped the recovered cluster](controller-14-disk-from-before-recovery.md)
+- [controller-15: A voter removal got 400 but took effect](controller-15-repeated-voter-change.md)
+- [controller-16: A move left the copy on its source](controller-16-move-kept-source.md)
+- [controller-17: Catalog requests had silently different results](controller-17-silently-different-results.md)
 - [controller-18: A copy that had left the in-sync set confirmed a deletion](controller-18-deletion-confirmed-by-former-copy.md)
+- [core-1: A timed-out part of a bulk overwrote a later item](core-1-deferred-items-overtaken.md)
+- [core-2: An I/O error in one copy ends the node at every start](core-2-io-error-at-start.md)
+- [core-3: A deleted newest log file goes undetected](core-3-newest-log-file-deleted.md)
+- [core-4: A catch-up restarts without end on a slow link](core-4-catch-up-on-a-slow-link.md)
+- [core-5: One bulk of updates on a cold disk deposes healthy primaries](core-5-cold-updates-depose-primaries.md)
+- [core-6: `safe_to_stop` counted a controller with a blocked disk](core-6-blocked-controller.md)
+- [core-7: A get through a node with a blocked disk never returned](core-7-local-get-without-timeout.md)
+- [core-8: Writes through a node with a stalled shard thread ignored their timeout](core-8-writes-on-a-stalled-loop.md)
+- [core-9: One unreadable sector prevents every start](core-9-bad-sector-at-start.md)
+- [core-10: Retained history blocks its own compaction if the live data exceeds the free space](core-10-compaction-in-steps.md)
+- [core-11: Writes for one stuck shard made healthy shards answer 429](core-11-stuck-shard-takes-all-memory.md)
+- [core-12: A stalled file copy holds the retention floor without a limit](core-12-stalled-file-copy.md)
+- [core-13: A failover forgets the window of an interrupted catch-up](core-13-window-lost-at-failover.md)
+- [core-14: An absent replacement copy was dropped within its retention period](core-14-absent-extra-copy.md)
+- [flow-1: A firewall that forgot idle connections stalled requests](flow-1-idle-connections-dropped.md)
+- [flow-2: Hundreds of TLS handshakes made a node absent](flow-2-tls-handshakes-delay-heartbeats.md)
+- [flow-3: One integer from 2^63 made `search_after` skip documents](flow-3-sort-rounds-numeric-variants.md)
+- [flow-4: `range` ignored `include_lower` after `gte`](flow-4-range-key-order.md)
+- [flow-5: Salvage exported the operations of a replaced copy](flow-5-salvage-replays-replaced-copy.md)
+- [flow-6: A restart within the process did not wait for an index that was being opened](flow-6-index-lock-across-restart.md)
+- [history-1: An alias move reordered the items of a bulk](history-1-alias-move-reorders-bulk.md)
+- [history-2: A relocation ended a scroll or point in time](history-2-relocation-ends-scroll.md)
+- [history-3: An idle primary that is cut off never resigns](history-3-idle-primary-never-resigns.md)
+- [history-4: One broken link stops a shard at its minimum, under green or yellow health](history-4-broken-link-at-the-minimum.md)
+- [history-5: A cut-off node gave definite answers from old metadata](history-5-answers-from-old-metadata.md)
 - [history-6: A scroll got 404 while its node was paused](history-6-scroll-of-paused-node.md)
+- [history-7: The allocator treated a node with a failed disk as healthy](history-7-failed-disk.md)
 - [indexing-1: Paths past the field limit matched wrongly](indexing-1-paths-past-the-limit.md)
 - [indexing-2: A point in time returned other documents after a file copy](indexing-2-view-across-file-copy.md)
+- [indexing-3: A delegated segment hid a new field](indexing-3-delegated-segment.md)
+- [indexing-4: One acknowledged document ended every copy's node](indexing-4-wide-document.md)
+- [indexing-5: The distinct dynamic fields of many indices exhausted the heap](indexing-5-fields-of-many-indices.md)
 - [indexing-6: A field name occupied the indexing threads](indexing-6-template-backtracking.md)
+- [indexing-7: Wrong answers after changes of the mapping or the field limit](indexing-7-mapping-and-limit-changes.md)
+- [indexing-8: A damaged search page was served](indexing-8-damaged-page.md)
+- [indexing-9: Two kinds of damage caused no rebuild](indexing-9-damage-without-rebuild.md)
+- [indexing-10: A write during the upgrade from 0.1.0 changed a type](indexing-10-write-during-upgrade.md)
+- [indexing-11: Sums omitted numbers after a loss of metadata](indexing-11-lost-type-returns-as-variant.md)
+- [indexing-12: Searches on _ignored and copy targets missed undecided values](indexing-12-ignored-without-quorum.md)
+- [indexing-13: A write that raced with a mapping update was unsearchable](indexing-13-write-races-with-mapping.md)
+- [known-1: An image from a node's last second passes as current](known-1-undetectable-image.md)
+- [known-2: A node that is resumed from a snapshot with its memory counts as paused](known-2-resumed-with-memory.md)
+- [known-3: A restored controller can roll the metadata back unnoticed](known-3-undetected-rollback.md)
+- [known-5: A last frame that the disk has zeroed counts as torn](known-5-zeroed-last-frame.md)
+- [known-7: The salvage of a corrupt only copy loses a block or a batch](known-7-salvage-loses-a-block.md)
+- [known-8: A snapshot succeeded without an index that it named](known-8-success-without-named-index.md)
+- [known-9: Nothing checked that a repository shares its file locks](known-9-locks-not-shared.md)
+- [known-18: Any item of a bulk to several shards can decide a dynamic type](known-18-type-within-a-bulk.md)
+- [known-22: Without a quorum, a partial search or a listing could omit an index](known-22-unconfirmed-patterns.md)
+- [known-23: A forced promotion can revive a write that the lost history rolled back](known-23-forced-promotion-revives.md)
+- [known-25: Accepted requests were answered differently from what they ask](known-25-parameters-without-effect.md)
+- [known-26: `cardinality` counted -0.0 and 0.0 once](known-26-zeros-and-float-bounds.md)
+- [known-27: A restore indexes under the latest mapping (open)](known-27-restore-uses-latest-mapping.md)
+- [known-29: `/metrics` and the allocation reports were outside the memory budget](known-29-uncharged-reports.md)
+- [known-30: Field scans exhausted the heap](known-30-memory-of-one-document.md)
+- [known-34: One lost and one rebooted controller of three leave no quorum](known-34-lost-and-rebooted-controller.md)
+- [known-35: A corrupt vote on most controllers can need `recover-metadata`](known-35-corrupt-vote.md)
+- [known-36: A corruption report and one old image stop a shard until an operator acts](known-36-read-error-counts-as-lost.md)
+- [known-37: Without a quorum, some shards stop serving](known-37-without-a-quorum.md)
+- [known-38: `_field_caps` is slow over many unindexed indices](known-38-field-capabilities-of-many-indices.md)
+- [known-40: Under overload, a slow disk or a broken link stalls writes for longer](known-40-overload-delays-removal.md)
+- [known-43: Faults during a delegated build were checked only by reading](known-43-faults-during-delegation.md)
+- [known-45: `seqstore bench` exited without a report after a connection reset](known-45-bench-exits-without-report.md)
+- [known-46: Two searches of release 0.1.0 got status 500](known-46-two-errors-of-0-1-0.md)
+- [known-47: A cut-off node accepted a revoked credential](known-47-cut-off-node-accepts-revoked-credential.md)
+- [known-49: Recovered metadata revived a revoked credential](known-49-recovered-metadata-revives-credential.md)
+- [known-50: A log file that a failed copy retains keeps erased sources of other indices](known-50-retained-log-keeps-sources.md)
+- [known-56: A request to a stopping node can fail (open)](known-56-requests-to-a-stopping-node.md)
+- [known-57: A retried write can end with `outcome unknown` (open)](known-57-unknown-outcome.md)
 - [leads-1: A metadata conflict reached write items as 409](leads-1-metadata-conflict-as-409.md)
+- [leads-2: A handoff to a dead replica ended the candidacy of the only surviving copy](leads-2-handoff-to-dead-replica.md)
+- [leads-3: A process on a copied directory evicted the running node](leads-3-cloned-directory.md)
 - [leads-4: A deletion by query across a file copy deleted other documents](leads-4-deletion-across-file-copy.md)
+- [leads-5: A local cluster trusted an old disk image](leads-5-local-runtime-directory.md)
 - [leads-6: A stale restore task revived erased documents with default settings](leads-6-stale-restore-with-defaults.md)
+- [leads-7: The retry of a small bulk exhausted the primary's heap](leads-7-retry-loads-foreign-batches.md)
+- [leads-8: A copy that fails while it awaits admission blocks its shard](leads-8-admission-without-quorum.md)
+- [leads-9: A replaced history is deleted for space](leads-9-replaced-history-deleted.md)
+- [leads-10: A hung mount on one data node kept the repository locked](leads-10-hung-mount-of-data-node.md)
+- [leads-11: `_mget` waited 10 s per 256 ids of a red shard](leads-11-mget-on-red-shard.md)
+- [leads-12: Five smaller wrong answers](leads-12-smaller-wrong-answers.md)
+- [leads-13: One last copy kept every shard of a lost node waiting](leads-13-lost-node-refused.md)
+- [leads-14: One search leaves a shard red although a complete copy runs](leads-14-search-ends-eligibility.md)
+- [leads-15: After a power loss, one full disk keeps shards with two intact copies red](leads-15-full-disk-after-power-loss.md)
+- [leads-16: An absent copy was dropped within its retention period](leads-16-absent-copy-unassigned.md)
+- [leads-17: `ingest` stored a bulk twice across a rollover](leads-17-ingest-duplicates-across-rollover.md)
 - [leads-18: A search through an alias returned nothing while its indices were replaced](leads-18-replaced-indices.md)
+- [leads-19: A retry with the first scroll id can skip the last page (open)](leads-19-scroll-retry-with-first-id.md)
+- [operator-1: A controller on another cluster's directory overwrote all Raft logs](operator-1-foreign-directory.md)
+- [operator-2: A controller that did not vote counted toward the quorum](operator-2-nonvoting-controller.md)
+- [operator-3: Erasure misses a former holder](operator-3-erasure-on-former-holder.md)
+- [operator-4: With one failed disk, a drain never ended](operator-4-drain-with-failed-disk.md)
+- [operator-5: Salvage drops a log batch for one bit](operator-5-salvage-drops-log-batch.md)
+- [operator-6: One start without `cluster.controllers` made a permanent sole voter](operator-6-sole-voter.md)
+- [operator-7: One flipped bit in the ahead-of-time cache prevented every start](operator-7-corrupt-aot-cache.md)
+- [operator-8: Salvage hides a missing log file](operator-8-salvage-hides-missing-log.md)
+- [operator-9: No alert saw the 429s of the HTTP layer](operator-9-http-rejections.md)
+- [operator-10: After one start on an empty mount point, the intact disk is never trusted again](operator-10-empty-mount-point.md)
+- [operator-11: `cluster stop` missed running nodes](operator-11-renamed-cluster-directory.md)
+- [operator-12: Three configured controllers ran with one voter](operator-12-single-voter.md)
+- [operator-13: Polling commands ended on a lost connection](operator-13-polls-end-on-lost-connection.md)
+- [page-1: The log view showed one query above the results of another](page-1-results-of-another-query.md)
+- [page-2: The log view called the oldest lines the newest, and rounded decimals](page-2-order-and-numbers.md)
+- [page-3: The status page's lag and write rates were untrue](page-3-lag-and-rates.md)
+- [phrase-leading-stop-word: A phrase that starts with a stop word got 500](phrase-leading-stop-word.md)
 - [replication-1: Catch-up under ingest exhausts the heap](replication-1-catch-up-exhausts-heap.md)
 - [replication-2: A slow replica receives the live stream until its heap is exhausted](replication-2-slow-replica-exhausts-heap.md)
+- [replication-3: A node with a blocked disk keeps its primaries](replication-3-blocked-disk-prevents-failover.md)
+- [replication-4: A primary resigned to a silent replica and stopped being a candidate](replication-4-resignation-to-silent-replica.md)
+- [replication-5: Retained history blocks its own compaction](replication-5-history-blocks-compaction.md)
+- [replication-6: File copies fill a disk permanently](replication-6-file-copy-fills-disk.md)
+- [replication-7: An update exhausted the heap of successive primaries](replication-7-update-exhausts-heap.md)
+- [replication-8: A blocked replica retains history without a limit](replication-8-blocked-replica-retains-history.md)
+- [replication-9: Erasure keeps the source of a rejected item](replication-9-erasure-keeps-rejected-source.md)
+- [replication-10: Large superseded versions are not compacted](replication-10-large-versions-not-compacted.md)
+- [replication-11: Two short absences end in a file copy](replication-11-consecutive-absences.md)
+- [replication-12: New tombstones expire after a forced promotion](replication-12-tombstones-of-new-history.md)
+- [replication-13: A query for the empty id got 500](replication-13-empty-id-query.md)
+- [runtime-1: A restart within the process kept the repository locked](runtime-1-restart-keeps-repository-lock.md)
 - [runtime-2: A suspended node served a stale search](runtime-2-suspended-node.md)
 - [runtime-3: Clients that time out and retry during an outage end the surviving node](runtime-3-abandoned-writes.md)
+- [runtime-4: A blocked log output stopped a node's shards](runtime-4-blocked-log-output.md)
+- [runtime-5: A brief shortage of threads or descriptors disabled part of a node](runtime-5-resource-shortage.md)
+- [runtime-6: A clock that was once ahead disabled write retries](runtime-6-clock-ahead.md)
+- [runtime-7: A start on a full disk exhausts the heap](runtime-7-start-on-full-disk.md)
+- [scale-1: A replacement went to the rack of a restarting copy](scale-1-rack-of-restarting-copy.md)
+- [scale-2: A drain during a restart dropped healthy copies of other nodes](scale-2-drain-during-restart.md)
 - [search-1: A text variant hid the error of a range](search-1-invalid-date-bound.md)
 - [search-2: One unfit value removed all matches of a variant](search-2-mixed-terms-list.md)
 - [search-3: One index hid the range error of another](search-3-error-hidden-by-other-index.md)
@@ -170,15 +323,46 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [search-7: A large integer became a float](search-7-large-integer-became-float.md)
 - [search-8: A date in a second detection format became text](search-8-second-date-format.md)
 - [search-9: A date histogram merged the buckets of an unsigned_long](search-9-unsigned-date-histogram.md)
+- [search-10: Pipeline aggregations returned wrong values](search-10-pipeline-values.md)
+- [search-11: YYYY was printed as the week-based year](search-11-week-based-year.md)
+- [search-12: Dates were indexed at a wrong instant](search-12-wrong-instants.md)
+- [search-13: Composite pages over addresses and keywords](search-13-composite-ip-keyword.md)
+- [search-14: An alias filter was parsed on other indices](search-14-alias-filter-of-other-index.md)
+- [search-15: Fields and highlights omitted values](search-15-hit-fields.md)
+- [search-16: Two searches got status 500](search-16-status-500.md)
 - [search-17: "7d" was indexed as 7](search-17-suffixed-string.md)
+- [search-leads: Smaller wrong answers](search-leads.md)
 - [security-1: Date math let a tenant take another tenant's name](security-1-date-math-escapes-role.md)
 - [security-2: `create_doc` replaces another client's acknowledged document](security-2-predictable-ids.md)
 - [security-3: Abandoned health waits stall the metadata of a node, or end the node](security-3-health-waits.md)
+- [security-4: A tenant's `_mget` ended the node](security-4-mget-long-name.md)
 - [security-5: A revoked credential completed an open request](security-5-revoked-credential-completes-request.md)
 - [security-6: A deleted user recreated itself through a paused node](security-6-paused-node-commits-for-deleted-user.md)
+- [security-7: Five small differences from the security manual](security-7-differences-from-manual.md)
+- [simulator-2: A Raft follower never catches up](simulator-follower-past-the-snapshot.md)
+- [simulator-1: A new copy inherits the report of an unassigned one](simulator-inherited-report.md)
 - [stress-1: A saturated network stops all writes](stress-1-saturated-network.md)
 - [stress-2: Pausing one node crashes the coordinator of bulks](stress-2-coordinator-heap.md)
+- [stress-3: Mapping updates crashed a node, also at each restart](stress-3-mapping-updates-exhaust-heap.md)
+- [stress-4: One small search exhausted the heap](stress-4-uncharged-search-memory.md)
+- [stress-5: An update crashed the primary, and its retry the next](stress-5-update-crashes-primaries.md)
 - [stress-6: A field name stopped all indexing](stress-6-template-backtracking.md)
+- [stress-7: Concurrent `_operations` pages ended the node](stress-7-operation-pages.md)
+- [stress-8: Open scrolls and points in time exhausted the heap](stress-8-contexts-exhaust-heap.md)
+- [stress-9: The dynamic fields of many indices crashed the node](stress-9-fields-of-many-indices.md)
 - [stress-10: Requests of disconnected clients accumulate until the node crashes](stress-10-abandoned-requests.md)
+- [stress-11: Unread `pretty` responses hung the node](stress-11-pretty-responses.md)
+- [stress-12: Templates, or one mapping, crashed a node](stress-12-parsed-metadata-exhausts-heap.md)
 - [stress-13: Concurrent bulks all get 429 on an idle node](stress-13-bulks-starve-each-other.md)
+- [tools-1: Snapshots after an erasure still held the source](tools-1-erased-source-in-later-snapshots.md)
+- [tools-2: Indices got no replicas after nodes had joined a single node](tools-2-grown-cluster-without-replicas.md)
 - [tools-3: verify called absent copies identical](tools-3-verify-absent-copies.md)
+- [tools-4: A sole voter ended healthy controllers](tools-4-sole-voter-ends-nodes.md)
+- [tools-5: A cut-off node answered 401 to a valid key](tools-5-cut-off-node-refuses-valid-key.md)
+- [tools-6: Two releases converted one log of 0.1.0 differently](tools-6-two-conversions.md)
+- [tools-7: The erase procedure passed, or never ended, beside an absent node](tools-7-erasure-beside-absent-node.md)
+- [tools-8: A restore of many indices exhausted the heap](tools-8-restore-progress-memory.md)
+- [tools-9: A date format that 0.2.0 cannot parse was stored before the finalization](tools-9-date-format-before-finalization.md)
+- [tools-10: A refused restore left blocked indices in a live alias](tools-10-refused-restore-leaves-indices.md)
+- [tools-11: `match` missed a padded number in a text variant](tools-11-padded-number.md)
+- [upgrade-search-format: A rollback to 0.2.0 reported every search index as corrupt](upgrade-search-format.md)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -340,6 +341,23 @@ class RestoreIT {
                 () -> !client.get(REPOSITORY + "/first").text().contains("IN_PROGRESS"));
 
         assertThat(client.get(REPOSITORY + "/first").text()).contains("FAILED", "[orders] were deleted");
+    }
+
+    @Test
+    void restoredIndexMatchesWhatTheOriginalDid() {
+        client.put("/logs", Map.of("mappings", Map.of("dynamic", false))).requireSuccess();
+        client.put("/logs/_doc/1?refresh", Map.of("code", 1)).requireSuccess();
+        client.put("/logs/_mapping", Map.of("properties", Map.of("code", Map.of("type", "long"))))
+                .requireSuccess();
+        JsonNode originalCount =
+                client.get("/logs/_count?q=code:1").requireSuccess().required("count");
+        createSnapshot("first", "*");
+        client.delete("/logs").requireSuccess();
+        restoreSnapshot("first", Map.of()).requireSuccess();
+
+        JsonNode restoredCount =
+                client.get("/logs/_count?q=code:1").requireSuccess().required("count");
+        KnownBug.expectFailure("known-27", () -> assertThat(restoredCount).isEqualTo(originalCount));
     }
 
     private List<Path> listIncrements() throws IOException {

@@ -262,11 +262,25 @@ public final class CopyLog {
 
     /** Returns a hash that two copies share exactly if they hold the same operations through {@code seqNo}, compacted or not. */
     public long computeHistoryDigest(long seqNo) {
-        TermRanges ranges = store.getState().termRanges();
-        for (Batch batch : tail.findBatches(0, seqNo, Long.MAX_VALUE)) {
+        return computeTermRanges().computeDigest(seqNo);
+    }
+
+    /** Returns the terms of all operations, stable or not. */
+    public TermRanges computeTermRanges() {
+        return appendTail(store.getState().termRanges());
+    }
+
+    /** Returns the terms of the operations above the global checkpoint. */
+    public TermRanges computeHeldTermRanges() {
+        return appendTail(TermRanges.EMPTY);
+    }
+
+    private TermRanges appendTail(TermRanges baseRanges) {
+        TermRanges ranges = baseRanges;
+        for (Batch batch : tail.findBatches(0, maxSeqNo, Long.MAX_VALUE)) {
             ranges = ranges.withBatch(batch);
         }
-        return ranges.computeDigest(seqNo);
+        return ranges;
     }
 
     /**

@@ -25,6 +25,7 @@ import io.seqstore.replication.message.ToReplica.Replicate;
 import io.seqstore.replication.message.ToReplica.SnapshotChunk;
 import io.seqstore.replication.message.ToReplica.SnapshotOffer;
 import io.seqstore.replication.message.ToReplica.TailRequest;
+import io.seqstore.replication.range.TermRanges;
 
 /** Encodes a payload as a tag byte and its components in order. A changed layout takes a new tag. */
 final class PayloadCodec {
@@ -76,7 +77,8 @@ final class PayloadCodec {
                         reader.readLong(),
                         reader.readSignedVarLong(),
                         RangeSet.readFrom(reader),
-                        reader.readVarInt());
+                        reader.readVarInt(),
+                        reader.hasRemaining() ? TermRanges.readFrom(reader) : TermRanges.EMPTY);
             case 33 ->
                 new Acknowledgment(
                         RangeSet.readFrom(reader),
@@ -148,6 +150,7 @@ final class PayloadCodec {
                         .writeSignedVarLong(report.persistedGlobalCheckpoint());
                 report.heldRanges().writeTo(writer);
                 writer.writeVarInt(report.windowBytes());
+                report.heldTermRanges().writeTo(writer);
             }
             case Acknowledgment acknowledgment -> {
                 acknowledgment.durableRanges().writeTo(writer.writeByte(33));

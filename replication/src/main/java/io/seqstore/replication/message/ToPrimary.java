@@ -2,6 +2,7 @@ package io.seqstore.replication.message;
 
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.replication.range.TermRanges;
 import java.util.List;
 
 /** What a replica sends. */
@@ -12,6 +13,7 @@ public sealed interface ToPrimary extends Payload {
      * @param historyDigest a hash of the history through {@code globalCheckpoint}
      * @param heldRanges the operations above {@code globalCheckpoint}
      * @param windowBytes how many unacknowledged catch-up bytes the replica accepts
+     * @param heldTermRanges the terms of {@code heldRanges}; empty from release 0.2.0
      */
     record Report(
             long copyId,
@@ -20,7 +22,8 @@ public sealed interface ToPrimary extends Payload {
             long historyDigest,
             long persistedGlobalCheckpoint,
             RangeSet heldRanges,
-            int windowBytes)
+            int windowBytes,
+            TermRanges heldTermRanges)
             implements ToPrimary {}
 
     /**

@@ -358,7 +358,8 @@ final class PeerSession implements HistoryStream.Target {
         if (report.historyId() != log.getHistoryId()) {
             startFileCopy("historyId=" + report.historyId() + " differs from the primary's " + log.getHistoryId());
         } else if (report.globalCheckpoint() > log.getMaxSeqNo()
-                || report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())) {
+                || report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())
+                || holdsReusedSlot(report)) {
             // Either side may hold the only copy of acknowledged writes, so a file copy must not overwrite them.
             conflicting = true;
         } else if (report.globalCheckpoint() < unreplayableSeqNo) {
@@ -372,6 +373,12 @@ final class PeerSession implements HistoryStream.Target {
         } else {
             startReplay(report);
         }
+    }
+
+    /** A primary whose disk lost a term assigns that term's slots again, and a replay would keep the replica's operations in them. */
+    private boolean holdsReusedSlot(ToPrimary.Report report) {
+        return report.heldTermRanges().hasEarlierTermAbove(log.getTerm(), promotionSeqNo)
+                || report.heldTermRanges().contradicts(log.computeTermRanges());
     }
 
     private void startFileCopy(String fileCopyReason) {

@@ -44,6 +44,21 @@ public record TermRanges(List<Range> earlierRanges, Range lastRange) {
         return new TermRanges(listRanges(), new Range(batch.getTerm(), batch.getFirstSeqNo(), batch.getLastSeqNo()));
     }
 
+    /** Returns whether a slot holds an operation in both histories, of different terms. */
+    public boolean contradicts(TermRanges other) {
+        List<Range> otherRanges = other.listRanges();
+        return listRanges().stream()
+                .anyMatch(range -> otherRanges.stream()
+                        .anyMatch(otherRange -> range.term != otherRange.term
+                                && range.fromSeqNo <= otherRange.toSeqNo
+                                && otherRange.fromSeqNo <= range.toSeqNo));
+    }
+
+    /** Returns whether a slot above {@code seqNo} holds an operation of a term before {@code term}. */
+    public boolean hasEarlierTermAbove(long term, long seqNo) {
+        return listRanges().stream().anyMatch(range -> range.term < term && range.toSeqNo > seqNo);
+    }
+
     /** Returns a hash of the history through {@code seqNo}. */
     public long computeDigest(long seqNo) {
         HashStream64 hash = Hashing.xxh3_64().hashStream();

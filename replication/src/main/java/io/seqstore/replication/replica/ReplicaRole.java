@@ -126,7 +126,8 @@ public final class ReplicaRole implements Role {
                             log.computeHistoryDigest(log.getGlobalCheckpoint()),
                             log.getPersistedGlobalCheckpoint(),
                             log.getHeldSlots(),
-                            getWindowBytes()));
+                            getWindowBytes(),
+                            log.computeHeldTermRanges()));
         }
         if (log.getHistoryId() != session.request.historyId()) {
             return;

@@ -9,6 +9,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.TestBatches;
+import io.seqstore.replication.range.TermRanges;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
@@ -79,7 +80,15 @@ class ShardMessageTest {
                 new ToPrimary.TailResponse(
                         first, second, checkpoint, List.of(TestBatches.createBatch(first, List.of("a")))),
                 new ToPrimary.CheckpointRequest(),
-                new ToPrimary.Report(first, second, checkpoint, ~first, floor, ranges, count),
+                new ToPrimary.Report(
+                        first,
+                        second,
+                        checkpoint,
+                        ~first,
+                        floor,
+                        ranges,
+                        count,
+                        TermRanges.EMPTY.withBatch(TestBatches.createBatch(first, List.of("a")))),
                 new ToPrimary.Acknowledgment(
                         ranges,
                         checkpoint,

@@ -242,6 +242,16 @@ enum Mutation {
             "report.historyDigest() != log.computeHistoryDigest(report.globalCheckpoint())",
             "false",
             "HistoryConflictScenarioTest#shardStopsAnsweringIfBothHistoriesFilledTheSameSlotsAfterAFailover"),
+    KEEP_OPERATION_ABOVE_PROMOTION(
+            "primary/PeerSession",
+            "report.heldTermRanges().hasEarlierTermAbove(log.getTerm(), promotionSeqNo)",
+            "false",
+            "HistoryConflictScenarioTest#shardStopsAnsweringWhenACopyHoldsAnUnstableOperationInASlotThatWouldBeReused"),
+    KEEP_OPERATION_OF_OTHER_TERM(
+            "primary/PeerSession",
+            "report.heldTermRanges().contradicts(log.computeTermRanges())",
+            "false",
+            "HistoryConflictScenarioTest#shardStopsAnsweringWhenACopyHoldsAnUnstableOperationInAReusedSlot"),
     KEEP_CORRUPT_FORCED_PRIMARY(
             "LocalShard",
             "shard.historyId() > log.getHistoryId()",

@@ -34,6 +34,27 @@ class HistoryConflictScenarioTest extends Scenario {
     }
 
     @Test
+    void shardStopsAnsweringWhenACopyHoldsAnUnstableOperationInAReusedSlot() {
+        long seqNo = loseWriteThatIsUnstableOnReplicaB();
+        assertThat(indexDocument("other").getSeqNo(0)).isEqualTo(seqNo);
+        promoteCopy(primary);
+        promoteCopy(replicaA);
+
+        assertConflictStopsShard("lost", seqNo);
+    }
+
+    @Test
+    void shardStopsAnsweringWhenACopyHoldsAnUnstableOperationInASlotThatWouldBeReused() {
+        long seqNo = loseWriteThatIsUnstableOnReplicaB();
+replicaB.startProcess();
+scheduler.runFor(5_000);
+
+assertThat(getShard().conflictNode()).isEqualTo(replicaB.getName());
+controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
+assertSeqNoOnAllCopies("lost", seqNo);
+    }
+
+    @Test
     void shardStopsAnsweringWhenACopyHasStableVoidsBeyondThePrimary() {
         long seqNo = indexDocument("a").getSeqNo(0);
         saveUndetectableImage();
@@ -81,6 +102,18 @@ class HistoryConflictScenarioTest extends Scenario {
         assertThat(getShard().primaryTerm()).isEqualTo(term);
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
         assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    /** Returns the sequence number of an acknowledged write that only {@code replicaB} holds, above its global checkpoint. */
+    private long loseWriteThatIsUnstableOnReplicaB() {
+        indexDocument("a");
+        saveUndetectableImage();
+        promoteCopy(replicaA);
+        cluster.runUntilConverged();
+        long seqNo = indexDocument("lost").getSeqNo(0);
+        replicaB.cutPower();
+        promoteImageWithoutReplicaB();
+        return seqNo;
     }
 
     private void saveUndetectableImage() {

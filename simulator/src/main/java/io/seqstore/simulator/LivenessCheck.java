@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.check.ShardModel;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.Scheduler;
 import io.seqstore.simulator.cluster.SimulatedClient;
@@ -73,13 +74,14 @@ final class LivenessCheck {
         node.startProcess();
     }
 
-    /** Returns whether {@code node} holds a candidate, and no other candidate's disk is proven to be current. */
+    /** Returns whether {@code node} holds a candidate, and no other candidate's disk is proven to be current or should be. */
     private boolean mustWaitFor(SimulatedNode node, ShardId shardId) {
         ShardMetadata shard = cluster.getShard(shardId);
         return shard.findCandidate(node.getName()) != null
                 && shard.assignedCopies().stream()
                         .noneMatch(copy -> !copy.nodeName().equals(node.getName())
-                                && cluster.getController().getMetadata().isCopyProven(shard, copy));
+                                && (cluster.getController().getMetadata().isCopyProven(shard, copy)
+                                        || cluster.getChecker().hasDiskEvidence(shard, copy)));
     }
 
     private void checkRequestsSucceed(ShardId shardId) {
@@ -101,10 +103,12 @@ final class LivenessCheck {
     }
 
     private boolean isHistoryReleased(ShardId shardId) {
+        ShardModel model = cluster.getModel(shardId);
         return cluster.getNodes().stream()
                 .map(node -> cluster.findStatus(node.getName(), shardId))
                 .allMatch(status -> status == null
-                        || status.retentionFloor() == cluster.getModel(shardId).getCommittedCheckpoint());
+                        || status.retentionFloor()
+                                == (model.isAbandoned() ? status.globalCheckpoint() : model.getCommittedCheckpoint()));
     }
 
     private boolean hasAssignedCopy(SimulatedNode node) {

@@ -5,7 +5,6 @@ import io.seqstore.controller.raft.RaftSettings;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.ReplicationLimits;
 import io.seqstore.simulator.check.Coverage;
-import io.seqstore.simulator.check.EveryCandidateLost;
 import io.seqstore.simulator.check.InvariantViolation;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.ControllerSpec;
@@ -25,11 +24,7 @@ public final class Simulation {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), drawControllers(scheduler), scheduler);
         cluster.getNetwork().setDelayingLazyMessages(seed % 2 == 1);
-        try {
-            runFaultsAndRepair(cluster, scheduler);
-        } catch (EveryCandidateLost _) {
-            cluster.getCoverage().countState(Coverage.State.EVERY_CANDIDATE_LOST);
-        }
+        runFaultsAndRepair(cluster, scheduler);
         return cluster.getCoverage();
     }
 

@@ -12,7 +12,6 @@ import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.simulator.check.CheckedStore;
 import io.seqstore.simulator.check.Coverage;
-import io.seqstore.simulator.check.EveryCandidateLost;
 import io.seqstore.simulator.check.ShardModel;
 import java.util.Collection;
 import java.util.HashMap;
@@ -40,6 +39,9 @@ public final class ClusterChecker {
     /** The last incarnation in which each copy reported an injected corruption. */
     private final Map<CopyKey, Long> corruptIncarnations = new HashMap<>();
 
+    /** The highest incarnation of each node whose record in {@code path.runtime} may have been lost. */
+    private final Map<String, Long> rebootedIncarnationsByNode = new HashMap<>();
+
     private record CopyKey(ShardId shardId, String nodeName) {}
 
     ClusterChecker(SimulatedCluster cluster) {
@@ -49,10 +51,22 @@ public final class ClusterChecker {
     /** Returns whether an in-sync or eligible copy on a running node still has the disk with which it was admitted. */
     public boolean hasSurvivingCopy(ShardMetadata shard) {
         return !isForcedPromotionPending(shard)
+                && !(shard.conflictNode() != null
+                        && cluster.getModel(shard.shardId()).isAbandoned())
                 && streamCandidates(shard)
                         .anyMatch(member -> hasSurvived(member)
                                 && !isCorruptInConflict(shard, member)
                                 && cluster.getNode(member.nodeName()).findProcess() != null);
+    }
+
+    /** Returns whether a candidate's node has kept its disk and its memory since the admission, whatever the controller concludes. */
+    public boolean hasDiskEvidence(ShardMetadata shard, AssignedCopy copy) {
+        InSyncCopy member = shard.findCandidate(copy.nodeName());
+        return member != null
+                && !copy.failed()
+                && hasSurvived(member)
+                && !cluster.getNode(copy.nodeName()).isMediaDamaged()
+                && member.incarnation() > rebootedIncarnationsByNode.getOrDefault(copy.nodeName(), 0L);
     }
 
     /** Returns whether a shard has all its copies in sync, with every checkpoint at the primary's highest slot. */
@@ -109,11 +123,12 @@ public final class ClusterChecker {
     /** An old image can hold every operation and be put in sync by a promotion, with a checkpoint below compacted history. */
     void checkFileCopy(ShardId shardId, String nodeName, long globalCheckpoint) {
         cluster.getCoverage().countState(Coverage.State.FILE_COPY);
-        boolean justified = cluster.getSpec().retentionMillis() < ClusterSpec.UNLIMITED_MILLIS
-                || !cluster.hasIndex()
-                || isForcedPromotionPending(cluster.getShard(shardId))
-                || globalCheckpoint < checkpointsAtDiskLoss.getOrDefault(new CopyKey(shardId, nodeName), -1L)
-                || !intactCopies.contains(new CopyKey(shardId, nodeName));
+        boolean justified =
+                cluster.getSpec().retentionMillis() <= cluster.getScheduler().getNowMillis()
+                        || !cluster.hasIndex()
+                        || isForcedPromotionPending(cluster.getShard(shardId))
+                        || globalCheckpoint < checkpointsAtDiskLoss.getOrDefault(new CopyKey(shardId, nodeName), -1L)
+                        || !intactCopies.contains(new CopyKey(shardId, nodeName));
         checkRule(justified, "P5: a copy took a file copy within the retention window", shardId, nodeName);
     }
 
@@ -125,6 +140,10 @@ public final class ClusterChecker {
         }
         intactCopies.removeIf(key -> key.nodeName().equals(nodeName));
         lostIncarnationsByNode.put(nodeName, cluster.getController().getIncarnation(nodeName));
+    }
+
+    void recordReboot(String nodeName) {
+        rebootedIncarnationsByNode.put(nodeName, cluster.getController().getIncarnation(nodeName));
     }
 
     void recordCorruptionReport(ShardId shardId, String nodeName, long incarnation) {
@@ -190,13 +209,16 @@ public final class ClusterChecker {
         }
     }
 
-    /** Ends the run if a restored disk is promoted without evidence, and no intact candidate was left that the controller could have waited for. */
+    /** Ends the checks of the history if a restored disk is promoted without evidence, and no intact candidate was left that the controller could have waited for. */
     private void requireIntactCandidate(ShardMetadata previous, ShardMetadata shard) {
         ClusterMetadata metadata = cluster.getController().getMetadata();
         List<InSyncCopy> usableCandidates = streamCandidates(previous)
                 .filter(member -> {
                     AssignedCopy copy = shard.findAssignedCopy(member.nodeName());
-                    return copy != null && metadata.isCopyPromotable(previous, copy);
+                    // The controller's distrust of an intact disk excuses no loss.
+                    boolean intact = hasSurvived(member)
+                            && !cluster.getNode(member.nodeName()).isMediaDamaged();
+                    return copy != null && !copy.failed() && (intact || metadata.isDiskTrusted(previous, copy));
                 })
                 .toList();
         boolean anyRestored = !usableCandidates.stream().allMatch(this::hasSurvived);
@@ -207,10 +229,7 @@ public final class ClusterChecker {
                 && usableCandidates.stream().noneMatch(this::hasSurvived)
                 && !cluster.getModel(shard.shardId()).isAbandoned()) {
             cluster.getModel(shard.shardId()).abandonHistory();
-            // A controller would catch what its listener throws.
-            cluster.getScheduler().scheduleEvent(0, () -> {
-                throw new EveryCandidateLost(previous + " became " + shard);
-            });
+            cluster.getCoverage().countState(Coverage.State.EVERY_CANDIDATE_LOST);
         }
         countStateIf(anyRestored && previous.primaryNode() == null, Coverage.State.UNDETECTED_IMAGE_COMPARED);
         countStateIf(

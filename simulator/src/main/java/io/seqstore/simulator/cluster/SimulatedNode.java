@@ -118,6 +118,7 @@ public final class SimulatedNode {
     /** Erases what outlives a process but not a reboot. */
     public void clearMemory() {
         memoryRecord = null;
+        cluster.getChecker().recordReboot(name);
         witnessRecord = new MemoryRuntimeRecord();
     }
 
@@ -372,6 +373,10 @@ public final class SimulatedNode {
             return;
         }
         scheduler.traceEvent(name, description);
+        if (memoryRecord == null || memoryRecord.incarnation() != process.getIncarnation()) {
+            // Bug review-1: an incarnation that ends before its first record counts as rebooted.
+            cluster.getChecker().recordReboot(name);
+        }
         process.getControlPorts().cutPower();
         highestDurablePosition = Math.max(highestDurablePosition, process.getDurablePosition());
         process = null;

@@ -1,6 +1,7 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.controller.state.Command;
@@ -51,6 +52,25 @@ class EvidenceScenarioTest extends Scenario {
                 () -> getStatus(replicaA) != null && getStatus(replicaA).primary());
 
         assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
+    }
+
+    /** Expected failure for bug review-1: the record names the incarnation before the one that only registered. */
+    @Test
+    void copyThatIsKilledAgainDuringItsRegistrationIsPromotedAlone() {
+        indexDocument("a");
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+        long incarnation = controller.getIncarnation(replicaA.getName());
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the registration is committed", () -> controller.getIncarnation(replicaA.getName()) > incarnation);
+        replicaA.killProcess();
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(controller.getMetadata().hasStartedPrimary(getShard()))
+                        .isTrue());
     }
 
     @Test

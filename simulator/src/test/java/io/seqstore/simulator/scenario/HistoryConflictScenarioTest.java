@@ -46,12 +46,12 @@ class HistoryConflictScenarioTest extends Scenario {
     @Test
     void shardStopsAnsweringWhenACopyHoldsAnUnstableOperationInASlotThatWouldBeReused() {
         long seqNo = loseWriteThatIsUnstableOnReplicaB();
-replicaB.startProcess();
-scheduler.runFor(5_000);
+        replicaB.startProcess();
+        scheduler.runFor(5_000);
 
-assertThat(getShard().conflictNode()).isEqualTo(replicaB.getName());
-controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
-assertSeqNoOnAllCopies("lost", seqNo);
+        assertThat(getShard().conflictNode()).isEqualTo(replicaB.getName());
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
+        assertSeqNoOnAllCopies("lost", seqNo);
     }
 
     @Test

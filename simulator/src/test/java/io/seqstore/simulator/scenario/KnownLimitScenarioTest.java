@@ -7,7 +7,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.PeerConditions;
-import io.seqstore.simulator.check.EveryCandidateLost;
+import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
@@ -28,7 +28,12 @@ class KnownLimitScenarioTest extends Scenario {
 
         cluster.getNodes().forEach(SimulatedNode::startProcess);
 
-        assertThrows(EveryCandidateLost.class, () -> scheduler.runFor(20_000), "known bug known-1 no longer shows");
+        scheduler.runFor(20_000);
+
+        expectFailure(
+                "known-1",
+                () -> assertThat(cluster.getCoverage().getEventCount(Coverage.State.EVERY_CANDIDATE_LOST))
+                        .isZero());
     }
 
     @Test

@@ -40,7 +40,8 @@ class LazyCheckpointScenarioTest extends Scenario {
         network.stopHolding();
         network.deliverHeldMessages();
         // The delivery takes up to 20 ms, which is no part of the announcement.
-        cluster.runUntil("the write is stable", () -> getStatus(primary).globalCheckpoint() == 0);
+        assertThat(scheduler.runUntil(() -> getStatus(primary).globalCheckpoint() == 0, 20))
+                .isTrue();
         assertThat(measureMillis(() -> assertThat(awaitResult(read)).isPresent()))
                 .isLessThan(15);
     }

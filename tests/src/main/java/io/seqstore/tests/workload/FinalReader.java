@@ -17,7 +17,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
@@ -33,6 +35,13 @@ public final class FinalReader {
     private final Event.Header header;
     private final List<Event> events = Collections.synchronizedList(new ArrayList<>());
 
+    private volatile Set<String> placement = Set.of();
+
+    /** A copy has moved, so a request that is pinned to its former node cannot succeed. */
+    private static final class CopiesChangedException extends RuntimeException {
+        private static final long serialVersionUID = 1L;
+    }
+
     private FinalReader(List<String> urls, Event.Header header) {
         this.urls = urls;
         this.header = header;
@@ -40,8 +49,17 @@ public final class FinalReader {
 
     /** Returns {@code history} followed by the final reads. Fails unless all copies get in sync and converge. */
     public static History appendFinalReads(History history, List<String> urls) {
+        try {
+            return readConvergedCopies(history, urls);
+        } catch (CopiesChangedException _) {
+            return appendFinalReads(history, urls);
+        }
+    }
+
+    private static History readConvergedCopies(History history, List<String> urls) {
         FinalReader reader = new FinalReader(urls, history.getHeader());
         JsonNode copies = reader.waitForConvergence();
+        reader.placement = listPlacement(copies);
         copies.valueStream()
                 .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, reader::readCopy))
                 .forEach(reader.events::add);
@@ -103,7 +121,7 @@ public final class FinalReader {
         while (nextSeqNo <= maxSeqNo) {
             long fromSeqNo = nextSeqNo;
             String path = Queries.formatFeedPath(index, shardNumber, node, fromSeqNo);
-            JsonNode response = retryUntilSuccess(path + " succeeds", () -> {
+            JsonNode response = retryUnlessCopiesMove(path, () -> {
                 JsonResponse attempt = selectClient().get(path);
                 return attempt.status() == 410 ? attempt.getJson() : attempt.requireSuccess();
             });
@@ -167,7 +185,7 @@ public final class FinalReader {
 
     private List<JsonNode> sendMultiGet(Event.FeedPage copy, List<String> ids) {
         String path = "/" + copy.index() + "/_mget?preference=_only_nodes:" + copy.node();
-        return retryUntilSuccess(path + " succeeds", () -> {
+        return retryUnlessCopiesMove(path, () -> {
             JsonNode documents = selectClient()
                     .post(path, Map.of("ids", ids))
                     .requireSuccess()
@@ -215,9 +233,30 @@ public final class FinalReader {
     }
 
     private JsonNode sendRequest(String method, String path, @Nullable Object body) {
-        return retryUntilSuccess(
-                path + " succeeds",
-                () -> selectClient().send(method, path, body).requireSuccess());
+        return retryUnlessCopiesMove(
+                path, () -> selectClient().send(method, path, body).requireSuccess());
+    }
+
+    private <T> T retryUnlessCopiesMove(String path, Supplier<T> request) {
+        return retryUntilSuccess(path + " succeeds", () -> {
+            try {
+                return request.get();
+            } catch (IllegalStateException failure) {
+                if (!listPlacement(selectClient()
+                                .get(Queries.formatShardsPath(header))
+                                .requireSuccess())
+                        .containsAll(placement)) {
+                    throw new CopiesChangedException();
+                }
+                throw failure;
+            }
+        });
+    }
+
+    private static Set<String> listPlacement(JsonNode copies) {
+        return copies.valueStream()
+                .map(copy -> copy.path("index") + "/" + copy.path("shard") + "/" + copy.path("node"))
+                .collect(Collectors.toSet());
     }
 
     private JsonClient selectClient() {

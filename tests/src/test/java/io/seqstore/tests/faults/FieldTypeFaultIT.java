@@ -28,15 +28,21 @@ class FieldTypeFaultIT {
                             "/" + INDEX,
                             "{\"settings\":{\"number_of_shards\":5},\"mappings\":" + FieldTypeWorkload.MAPPINGS + "}")
                     .requireSuccess();
+            cluster.getClient()
+                    .put("/" + FirstValueWorkload.INDEX, Map.of("settings", Map.of("number_of_shards", 5)))
+                    .requireSuccess();
             cluster.waitForGreen();
-            try (FieldTypeWorkload workload = new FieldTypeWorkload(cluster, FaultScenario.SEED)) {
+            try (FieldTypeWorkload workload = new FieldTypeWorkload(cluster, FaultScenario.SEED);
+                    FirstValueWorkload firstValues = new FirstValueWorkload(cluster, FaultScenario.SEED)) {
                 injectFaults(scenario);
                 workload.finishWrites();
+                Map<Integer, String> expectedTypes = firstValues.finishWrites();
                 setFieldLimit(cluster, 10_000);
 
                 Map<Integer, String> types = workload.readTypes(INDEX);
                 workload.checkObservations(types);
                 workload.checkCopies(INDEX, types);
+                assertThat(workload.readTypes(FirstValueWorkload.INDEX)).isEqualTo(expectedTypes);
 
                 restoreSnapshot(cluster);
                 assertThat(workload.readTypes("restored")).isEqualTo(types);
@@ -87,7 +93,9 @@ class FieldTypeFaultIT {
         Polling.retryUntilSuccess(
                 "the field limit is set",
                 () -> cluster.getClient()
-                        .put("/" + INDEX + "/_settings", Map.of("index.mapping.total_fields.limit", limit))
+                        .put(
+                                "/" + INDEX + "," + FirstValueWorkload.INDEX + "/_settings",
+                                Map.of("index.mapping.total_fields.limit", limit))
                         .requireSuccess());
     }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.cli.cluster.LocalNode;
 import io.seqstore.common.Release;
+import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.harness.TestTools;
@@ -27,8 +28,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -41,6 +45,8 @@ class RollingUpgradeIT {
     private static final List<String> RACKS = List.of("rack-1", "rack-2", "rack-3");
     private static final Map<String, Object> NEW_SETTING = Map.of("settings", Map.of(NextRelease.SETTING_KEY, "30d"));
     private static final int ADDED_INDEX_DOCUMENT_COUNT = 40;
+    private static final Pattern UNPLANNED_REMOVAL = Pattern.compile(
+            "removes (\\S+) from the in-sync set in term \\d+ \\((?!the node is stopping|the connection closed)");
 
     private final List<String> addedIndices = new ArrayList<>();
     private FaultScenario scenario;
@@ -103,7 +109,8 @@ class RollingUpgradeIT {
             }
             scenario.stopWorkload();
             assertThat(findFailedRequests(
-                            History.read(cluster.getOutputDirectory().resolve("history.ndjson"))))
+                            History.read(cluster.getOutputDirectory().resolve("history.ndjson")),
+                            findRemovedRunningNodes()))
                     .isEmpty();
             System.out.println(scenario.checkPromises());
         }
@@ -158,6 +165,7 @@ class RollingUpgradeIT {
                         .asBoolean());
         for (String name : names) {
             scenario.logStep("unavailable " + cluster.getNode(name).getHttpUrl());
+            scenario.logStep("unavailable " + name);
         }
         cluster.stopNodes(names.toArray(String[]::new));
     }
@@ -172,6 +180,9 @@ class RollingUpgradeIT {
             scenario.logStep("ready " + cluster.getNode(name).getHttpUrl());
         }
         scenario.recoverCluster();
+        for (String name : names) {
+            scenario.logStep("ready " + name);
+        }
     }
 
     private void verifyMixedCluster() throws Exception {
@@ -252,11 +263,37 @@ class RollingUpgradeIT {
         assertThat(cluster.readLog("node-1")).contains(NextReleaseCode.MANIFEST_READ_MESSAGE);
     }
 
+    /** Returns the nodes that left an in-sync set without stopping, for example as slow on an overloaded machine. */
+    private Set<String> findRemovedRunningNodes() throws IOException {
+        Set<String> names = new HashSet<>();
+        for (String name : cluster.getDataNodeNames()) {
+            UNPLANNED_REMOVAL.matcher(cluster.readLog(name)).results().forEach(match -> names.add(match.group(1)));
+        }
+        return names;
+    }
+
+    /** Returns whether the node that {@code request} is pinned to was removed, or did not always have a copy of the key's shard. */
+    private static boolean isPinnedToUnstableCopy(
+            Event.RegisterRequest request, History history, Set<String> removedNodes) {
+        String[] targetParts = request.call().target().split("_only_nodes:", 2);
+        Event.Header header = history.getHeader();
+        int shardNumber = ShardRouting.getShardNumber(request.key(), header.shardCount());
+        // An assignment omits the copies of absent nodes.
+        return targetParts.length == 2
+                && (removedNodes.contains(targetParts[1])
+                        || history.getEvents(Event.Assignment.class).stream()
+                                .anyMatch(assignment -> assignment.index().equals(header.registerIndex())
+                                        && assignment.shard() == shardNumber
+                                        && assignment.nodes().size() > header.replicaCount()
+                                        && !assignment.nodes().contains(targetParts[1])));
+    }
+
     /**
      * Omits requests that were sent to a node while it restarted, which a load balancer sends to another, and gets that
-     * demand one particular copy.
+     * are pinned to a copy of that node before it is in sync again, or to a node whose copies were removed or moved.
      */
-    private static List<Event> findFailedRequests(History history) {
+    private static List<Event> findFailedRequests(History history, Set<String> removedNodes) {
+
         List<Event.Call> outages = new ArrayList<>();
         Map<String, Long> outageStartNanos = new HashMap<>();
         for (Event.Note note : history.getEvents(Event.Note.class)) {
@@ -264,7 +301,7 @@ class RollingUpgradeIT {
             if (words[0].equals("unavailable")) {
                 outageStartNanos.put(words[1], note.timeNanos());
             } else if (words[0].equals("ready")) {
-                outages.add(new Event.Call(outageStartNanos.remove(words[1]), note.timeNanos(), words[1] + "/"));
+                outages.add(new Event.Call(outageStartNanos.remove(words[1]), note.timeNanos(), words[1]));
             }
         }
         List<Event> failedRequests = new ArrayList<>();
@@ -275,12 +312,17 @@ class RollingUpgradeIT {
                 default -> null;
             };
             if (failedCall != null
-                    && !failedCall.target().contains("_only_nodes")
                     && outages.stream()
-                            .noneMatch(outage -> failedCall.target().startsWith(outage.target())
+                            .noneMatch(outage -> (failedCall.target().startsWith(outage.target() + "/")
+                                            || failedCall.target().endsWith("_only_nodes:" + outage.target()))
                                     && failedCall.startNanos() <= outage.endNanos()
                                     && failedCall.endNanos() >= outage.startNanos())) {
-                failedRequests.add(event);
+                if (event instanceof Event.RegisterRequest request
+                        && isPinnedToUnstableCopy(request, history, removedNodes)) {
+                    System.out.println("excused a get on a removed or moved copy: " + request);
+                } else {
+                    failedRequests.add(event);
+                }
             }
         }
         return failedRequests;

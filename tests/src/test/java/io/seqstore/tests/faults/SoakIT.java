@@ -35,6 +35,7 @@ class SoakIT {
                 .withSetting("node.processors", random.nextBoolean() ? "2" : "4")
                 .withSetting("storage.wal.size", random.nextInt(3) == 0 ? "16mb" : "1mb")
                 .withSetting("storage.scrub.interval", "1s")
+                .withSetting("cluster.rebalance.delay", FaultScenario.SEED % 2 == 0 ? "1s" : "60s")
                 .withSetting("indices.lifecycle.poll_interval", "1s")
                 .withSetting("path.repo", repositoryRoot.toString());
         if (random.nextInt(4) == 0) {

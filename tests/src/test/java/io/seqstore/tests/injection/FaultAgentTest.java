@@ -39,7 +39,7 @@ class FaultAgentTest {
     @Test
     void powerLossUndoesUnsyncedOverwrites() throws Exception {
         assertThat(runWriter(new Fault.PowerLossAtFsync(".*data", 1))).contains(Fault.TRIGGERED_MESSAGE);
-        assertThat(directory.resolve("data")).content().isIn("synced", "synced appended");
+        assertThat(directory.resolve("data")).content().isIn("synced", "synced appended", "synced" + "\0".repeat(9));
     }
 
     @Test

@@ -139,7 +139,7 @@ final class FaultyDisk extends FileChannelHook {
         List<UnsyncedWrite> writes = writesByPath.get(path);
         try {
             Files.copy(Path.of(path), Path.of(copyPath));
-            if (spansSeveralBlocks(writes) && ThreadLocalRandom.current().nextInt(4) == 0) {
+            if (ThreadLocalRandom.current().nextInt(4) == 0) {
                 undoRandomBlocks(copyPath, writes);
             } else {
                 undoWrites(copyPath, writes, ThreadLocalRandom.current().nextInt(3) == 0);
@@ -157,9 +157,12 @@ final class FaultyDisk extends FileChannelHook {
         return writes.stream().anyMatch(write -> (write.position + write.length - 1) / BLOCK_SIZE != firstBlock);
     }
 
-    /** The page cache writes blocks back in any order, so any subset of them can be lost. */
+    /** The page cache writes blocks back in any order, so any subset of them can be lost. A sole block is always lost. */
     private static void undoRandomBlocks(String path, List<UnsyncedWrite> writes) throws IOException {
         Map<Long, Boolean> lostByBlock = new HashMap<>();
+        if (!spansSeveralBlocks(writes)) {
+            lostByBlock.put(writes.getFirst().position / BLOCK_SIZE, true);
+        }
         try (RandomAccessFile file = new RandomAccessFile(path, "rw")) {
             for (UnsyncedWrite write : writes.reversed()) {
                 byte[] oldBytes = Arrays.copyOf(write.oldBytes, (int) write.length);

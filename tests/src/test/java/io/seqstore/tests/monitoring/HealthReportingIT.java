@@ -85,15 +85,15 @@ class HealthReportingIT {
 
             cluster.killNodes("node-3");
             waitUntil("node-3 is absent", () -> client.get("/metrics").text().contains("{node=\"node-3\"} 1.0"));
-            // The rules see one scrape for ten minutes, so the voids of the promotions must be stable first.
+            // The rules see one scrape for ten minutes, so the promotions must have finished.
             waitUntil(
                     "every shard has a reconciled primary",
                     () -> client.post("/logs/_refresh").isSuccessful()
                             && client.get("/logs/_count").isSuccessful());
+            verifyAlerts(promtool, directory, client, List.of("SeqstoreNodeAbsent warning"));
             waitUntil(
                     "no checkpoint lags",
                     () -> client.get("/metrics").text().contains("seqstore_checkpoint_lag_operations 0.0"));
-            verifyAlerts(promtool, directory, client, List.of("SeqstoreNodeAbsent warning"));
 
             cluster.killNodes("node-2");
             verifyAlerts(

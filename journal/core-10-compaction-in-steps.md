@@ -10,6 +10,6 @@ leaves `compactedSeqNo`, which marks the work as unfinished without a new format
 
 **Rejected.** A lower limit does not help: the output is the set of documents that were live at that limit, which is just as large.
 
-**Cost and limits.** Each step reads all batch metadata. The free space must hold what remains of one segment, and the id index.
+**Cost and limits.** It needs feature level 2 (storage-1). Each step reads all batch metadata. The free space must hold what remains of one segment, and the id index.
 
 **Test.** `DiskSpaceTest#compactionProceedsInStepsIfTheLiveDataExceedsTheFreeSpace`, `#compactionInStepsKeepsTheHistoryOfTheModel`.

@@ -246,7 +246,7 @@ final class CopyCompactor {
         CompactionPlan plan = createPlan(input.files(), limitSeqNo);
         if (!checkFreeSpace(plan.getOutputBytes())) {
             long maxOutputBytes = directory.disk().getUsableBytes(directory.path()) - context.config.walBytes();
-            if (!plan.restrictOutput(maxOutputBytes)) {
+            if (!context.partialCompactionPermitted.getAsBoolean() || !plan.restrictOutput(maxOutputBytes)) {
                 return;
             }
             lacksSpace = false;

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
@@ -66,6 +67,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
     /** Sets the listener that learns, once per copy and on any thread, of corruption or a failed file operation. */
     public void setFailureListener(BiConsumer<ShardId, Exception> failureListener) {
         context.failureListener = failureListener;
+    }
+
+    /** Supplies whether compactions may proceed in steps, which needs feature level 2. Until this call they do not. */
+    public void setPartialCompactionPermitted(BooleanSupplier permitted) {
+        context.partialCompactionPermitted = permitted;
     }
 
     @Override

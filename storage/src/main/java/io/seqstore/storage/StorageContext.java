@@ -12,6 +12,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 
 /** What the copies of one node share. */
@@ -39,6 +40,9 @@ final class StorageContext {
 
     /** The position of the oldest unflushed record of any usable copy, as of the last flush check. */
     volatile long oldestUnflushedPosition = LoggedState.NO_POSITION;
+
+    /** Whether a compaction may proceed in steps, whose intermediate state release 0.2.0 misreads. */
+    volatile BooleanSupplier partialCompactionPermitted = () -> false;
 
     /** Set at shutdown, to cancel merges and compactions. */
     volatile boolean stopping;

@@ -77,7 +77,14 @@ class DiskSpaceTest {
         test.model.retentionFloor = test.model.checkpoint;
         test.model.appendState(test.copy);
         test.storage.commitLog();
+        test.storage.setPartialCompactionPermitted(() -> false);
         test.storage.runMaintenance(0);
+        assertThat(test.copy.getUnreplayableSeqNo())
+                .as("before feature level 2")
+                .isEqualTo(-1);
+
+        test.storage.setPartialCompactionPermitted(() -> true);
+        test.storage.runMaintenance(3_600_000);
         assertThat(test.copy.stableHistory.getFiles().hasUnfinishedCompaction()).isTrue();
 
         test.restartAfterPowerLoss();

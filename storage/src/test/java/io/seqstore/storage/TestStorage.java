@@ -29,7 +29,9 @@ final class TestStorage {
     }
 
     static NodeStorage openStorage(Disk disk) throws IOException {
-        return NodeStorage.open(disk, ROOT, StorageConfig.ofTiny());
+        NodeStorage storage = NodeStorage.open(disk, ROOT, StorageConfig.ofTiny());
+        storage.setPartialCompactionPermitted(() -> true);
+        return storage;
     }
 
     void writeStableBatches(int batchCount) throws IOException {

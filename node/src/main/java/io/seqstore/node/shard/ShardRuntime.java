@@ -3,9 +3,11 @@ package io.seqstore.node.shard;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.NodeSettings;
@@ -79,6 +81,8 @@ public final class ShardRuntime implements Closeable {
         keepAlives = new KeepAliveMonitor(peers, copies, loops);
         loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
+        storage.setPartialCompactionPermitted(
+                () -> FeatureLevels.getClusterLevel(controller.getMetadata()) >= Release.FEATURE_LEVEL_0_3_0);
         positionRecord = new LogPositionRecord(
                 settings.get(ControllerSettings.PATH_RUNTIME),
                 peers.getLocalNodeName(),

@@ -2,8 +2,12 @@ package io.seqstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -177,5 +181,26 @@ class DiskSpaceTest {
         test.storage.setEarliestClock(() -> 3_600_000);
         test.copy.compact();
         assertThat(test.copy.getForgottenRequestMillis()).isZero();
+    }
+
+    /** Expected failure: journal/flow-8-generated-id-entries-remain.md. */
+    @Test
+    void compactionDropsTheEntryOfARequestWithoutRemainingGeneratedIds() throws IOException {
+        RequestId requestId = RequestId.generate(0, test.random, 0, 1);
+        Operation creation = new Operation(0, OperationType.INDEX, null, null, 1, -1, requestId, 0);
+        BatchBuilder builder = new BatchBuilder(1, 1);
+        builder.addOperation(creation, test.addRandomSource(builder, 10));
+        test.copy.appendBatch(builder.build());
+        test.writeDocuments(10, "other");
+        test.writeDocuments(10, creation.getId());
+        test.copy.appendVoid(3, 2 << 20);
+        test.writeDocuments(10, "other");
+        test.storage.setEarliestClock(() -> 3_600_000);
+        test.copy.compact();
+        assertThat(test.copy.getHistory().readOperation(0)).isNull();
+
+        long entrySeqNo = test.copy.findRequest(requestId);
+
+        assertThrows(AssertionError.class, () -> assertThat(entrySeqNo).isNegative());
     }
 }

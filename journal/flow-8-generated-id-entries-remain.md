@@ -1,0 +1,12 @@
+# flow-8: The id entry of a request with generated ids outlives its documents
+
+Open. The independent test of replication found it by reading. It costs about 25 bytes of disk per request and copy until
+the index is deleted, and changes no answer.
+
+**Cause.** One entry serves all ids that a request generated, and does not say how many of them remain. `Compaction.isRetained`
+keeps it.
+
+**Not attempted.** A compaction visits the entries in hash order, so finding out costs one random read of a batch per old
+request, in every compaction. A count in the entry would change the format.
+
+**Test.** `DiskSpaceTest.compactionDropsTheEntryOfARequestWithoutRemainingGeneratedIds` is an expected failure.

@@ -15,6 +15,9 @@ import org.apache.lucene.util.BytesRef;
 /** Marks a query's terms in the values of one field, by analyzing them again. */
 record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOptions options, HitBudget budget) {
 
+    /** Fragments are chosen among this many occurrences of the query's terms in a value. */
+    private static final int MAX_CANDIDATE_COUNT = 25_000;
+
     private record Fragment(int index, int matchCount, String text) {}
 
     /** Returns the fragments with the most matches. */
@@ -26,8 +29,12 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
             if (text.length() <= field.getMapping().getIgnoreAbove()) {
                 addFragments(
                         text,
-                        terms.selectMatches(
-                                Token.analyzeText(field, analyzer, text, Integer.MAX_VALUE, this::retainTerm)),
+                        terms.selectMatches(Token.analyzeText(
+                                field,
+                                analyzer,
+                                text,
+                                options.fragmentCount() == 0 ? Integer.MAX_VALUE : MAX_CANDIDATE_COUNT,
+                                this::retainTerm)),
                         fragments);
             }
         }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,7 @@ public final class Mapping {
     /** Whether the values of each nested object are also those of the root document. */
     private final Map<String, Boolean> nestedInclusions = new HashMap<>();
 
+    private final Set<String> scalarObjects = new HashSet<>();
     private final List<FieldMapping> restoredFields = new ArrayList<>();
     private final ObjectMode rootMode;
 
@@ -103,6 +105,7 @@ public final class Mapping {
         aliases.putAll(base.aliases);
         objectModes.putAll(base.objectModes);
         nestedInclusions.putAll(base.nestedInclusions);
+        scalarObjects.addAll(base.scalarObjects);
         for (FieldMapping container : containers) {
             if (!isDefined(container.name())) {
                 addProperty(container.name(), container.definition(), getObjectMode(container.name()));
@@ -218,6 +221,22 @@ public final class Mapping {
                 || findEnclosingField(path) != null;
     }
 
+    /** Returns whether the object at {@code path} also takes scalars, as a dynamic field; see {@link #withScalarsAt}. */
+    public boolean acceptsScalars(String path) {
+        return scalarObjects.contains(path);
+    }
+
+    /**
+     * Marks the objects whose paths had scalars too when they became explicit. JSON cannot define both, so the mark is the
+     * default of {@code subobjects} as a string, which every release and Elasticsearch accept and ignore.
+     */
+    Mapping withScalarsAt(List<String> paths) {
+        ObjectNode update = Json.MAPPER.createObjectNode();
+        paths.forEach(
+                path -> update.withObjectProperty("properties").putObject(path).put("subobjects", "true"));
+        return paths.isEmpty() ? this : merge(update);
+    }
+
     public boolean isNested(String path) {
         return nestedInclusions.containsKey(path);
     }
@@ -288,6 +307,9 @@ public final class Mapping {
         if (MappingMerger.isObjectDefinition(definition)) {
             validateParameters(definition, OBJECT_PARAMETERS, "object [" + path + "]");
             objectModes.put(path, addObject(path + ".", definition, parentMode));
+            if (definition.path("subobjects").isTextual()) {
+                scalarObjects.add(path);
+            }
         } else if (typeName.equals("alias")) {
             aliases.put(path, definition.path("path").asText());
         } else {

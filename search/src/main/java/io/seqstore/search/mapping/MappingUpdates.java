@@ -18,7 +18,12 @@ public final class MappingUpdates {
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
                         || needsDefinition(requested, field.name()))
                 .toList();
-        return Mapping.parse(current.toJson(redefinedFields)).merge(update);
+        Mapping updated = Mapping.parse(current.toJson(redefinedFields)).merge(update);
+        return updated.withScalarsAt(dynamicFields.stream()
+                .filter(field -> !field.isContainer())
+                .map(FieldMapping::name)
+                .filter(updated::isObject)
+                .toList());
     }
 
     /** Returns whether {@code path} is indexed only if it is explicit, and is a valid name for an explicit field. */

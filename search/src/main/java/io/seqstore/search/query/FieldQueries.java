@@ -158,8 +158,11 @@ public final class FieldQueries {
         if (numbers.equals(Queries.NONE)) {
             return query;
         }
-        // A token has no sign, so it also occurs in the negative number.
+        // A token has no sign, so it also occurs in the negative number. This excludes whole documents, so it applies
+        // only
+        // to the integers that no numeric variant can hold.
         List<JsonNode> negatedValues = values.stream()
+                .filter(value -> value.asText().matches("\\d{19,}"))
                 .<JsonNode>map(value -> TextNode.valueOf("-" + value.asText()))
                 .toList();
         Query signed = field.getKind() != FieldKind.TEXT

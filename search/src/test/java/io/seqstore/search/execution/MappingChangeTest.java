@@ -3,9 +3,11 @@ package io.seqstore.search.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Json;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.mapping.MappingUpdates;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -78,6 +80,22 @@ class MappingChangeTest extends LocalSearchTestBase {
                             .asText())
                     .isEqualTo("long");
         }
+    }
+
+    @Test
+    void keepsIndexingAPathWithScalarsAndMembersAfterAnUpdate() throws IOException {
+        String source = "{'app':'web','app.name':'shop'}";
+        TestIndex shard = addShard(source);
+        shard.acquireView().close();
+        shard.getHistory()
+                .addMapping(MappingUpdates.applyUpdate(
+                        Mapping.EMPTY,
+                        shard.getHistory().getCatalog().getDynamicFields().listVariants(),
+                        Json.MAPPER.readTree("{\"dynamic\":false}")));
+        shard.index("later", source.replace('\'', '"'));
+
+        assertThat(countHits("{'term':{'app.keyword':'web'}}")).isEqualTo(2);
+        assertThat(countHits("{'term':{'app.name.keyword':'shop'}}")).isEqualTo(2);
     }
 
     @Test

@@ -190,6 +190,9 @@ class RandomMappingChangeTest {
         if (mode == ObjectMode.DISABLED) {
             return false;
         }
+        if (mapping.acceptsScalars(path)) {
+            return true;
+        }
         if (field != null) {
             return !field.typeName().equals("long") || !token.startsWith("w");
         }

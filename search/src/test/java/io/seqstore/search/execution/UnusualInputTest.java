@@ -100,6 +100,12 @@ class UnusualInputTest extends LocalSearchTestBase {
     }
 
     @Test
+    void matchesATokenBesideItsNegativeNumber() throws IOException {
+        addShard("{'n':1}", "{'n':['-5','retry 5 times']}").getHistory().setFieldLimit(0);
+        assertThat(countHits("{'match':{'n':'5'}}")).isOne();
+    }
+
+    @Test
     void truncatesADecimalWithoutRoundingIt() throws IOException {
         addShard("{'n':1}", "{'n':'720043534429286.96'}", "{'n':'1e-99999999999999999'}");
         assertThat(countHits("{'term':{'n':720043534429286}}")).isOne();

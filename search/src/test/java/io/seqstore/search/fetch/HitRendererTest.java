@@ -72,6 +72,16 @@ class HitRendererTest {
     }
 
     @Test
+    void highlightsFragmentsOfAValueWithVeryManyMatches() throws IOException {
+        assertThat(renderHit(
+                                "{'text':'" + "a ".repeat(100_000) + "'}",
+                                "{'match':{'text':'a'}}",
+                                "{'highlight':{'fields':{'text':{}}}}")
+                        .at("/highlight/text"))
+                .hasSize(5);
+    }
+
+    @Test
     void readsEveryValueOfARepeatedKey() throws IOException {
         JsonNode hit = renderHit(
                 "{'text':'disk','text':'full'}",

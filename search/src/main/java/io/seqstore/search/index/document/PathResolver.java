@@ -134,7 +134,7 @@ final class PathResolver {
             return Role.EXPLICIT;
         }
         if (mapping.isObject(path)) {
-            return Role.OBJECT;
+            return mapping.acceptsScalars(path) ? Role.DYNAMIC : Role.OBJECT;
         }
         if (mode == ObjectMode.STATIC) {
             return Role.SKIPPED;

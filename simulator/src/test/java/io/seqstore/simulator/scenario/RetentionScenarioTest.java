@@ -1,6 +1,7 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
@@ -279,6 +280,27 @@ class RetentionScenarioTest extends Scenario {
 
         scheduler.runFor(RETENTION_MILLIS);
         assertThat(getStatus(replicaB).retentionFloor()).isGreaterThan(MISSED_COUNT);
+    }
+
+    @Test
+    void copyAtTheFloodStageReleasesExpiredHistoryWithoutASession() {
+        overwriteWithoutReplicaA();
+        scheduler.runFor(500);
+        replicaB.setDiskState(DiskState.AT_FLOOD_STAGE);
+        replicaB.getProcess().setPaused(true);
+        var _ = sendGet(primary, "a");
+        cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaB));
+        replicaB.getProcess().setPaused(false);
+        scheduler.runFor(100);
+        assertThat(getStatus(replicaB).retentionFloor()).isLessThan(MISSED_COUNT);
+
+        scheduler.runFor(2 * RETENTION_MILLIS);
+
+        assertThat(isInSyncSet(replicaB)).isFalse();
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(getStatus(replicaB).retentionFloor()).isEqualTo(MISSED_COUNT),
+                "known bug storage-2 no longer shows");
     }
 
     @Test

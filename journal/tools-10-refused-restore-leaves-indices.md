@@ -7,4 +7,9 @@ Found by the independent test of the operator's tools. After a 400 for two write
 **Fix.** The whole plan is validated first. If a controller still refuses a part, as for the shard limit, the request deletes the
 indices that it created.
 
-**Test.** `RestoreIT.refusedRestoreLeavesNoIndex`.
+**Failed attempt.** The first fix deleted every incomplete index with a target name, which included that of a concurrent restore
+(query-5), and could not delete the write index of a data stream after a refused template (query-3). The independent check of the
+fix found both. Now only the ids that the request created are deleted, and templates and policies are restored first. They stay
+restored if a controller then refuses the indices.
+
+**Test.** `RestoreIT.refusedRestoreLeavesNoIndex` and `refusedRestoreKeepsTheIndexOfAConcurrentOne`.

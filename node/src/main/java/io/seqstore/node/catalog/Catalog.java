@@ -132,14 +132,13 @@ public final class Catalog {
         return pending.whenComplete((metadata, failure) -> pendingCreations.remove(key, pending));
     }
 
-    /** Throws what {@link #commitPlan} would before it commits, and returns the metadata that {@code plan} read. Blocks. */
-    public ClusterMetadata checkPlan(Consumer<IndexPlanner> plan) {
+    /** Throws what {@link #commitPlan} would before it commits. Blocks. */
+    public void checkPlan(Consumer<IndexPlanner> plan) {
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
         ClockSample clocks = metadataAccess.sampleClocks();
         IndexPlanner planner = new IndexPlanner(metadata, getDefaults(metadata), () -> clocks);
         plan.accept(planner);
         planner.buildTransaction();
-        return metadata;
     }
 
     /** Commits what {@code plan} adds to a planner. It runs again after a conflict. Blocks. */

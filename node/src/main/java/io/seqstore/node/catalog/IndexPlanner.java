@@ -272,7 +272,7 @@ public final class IndexPlanner {
     }
 
     /** Returns the names of the planned indices and their data streams, and of the aliases that get an index. */
-    Set<String> listNewNames() {
+    public Set<String> listNewNames() {
         Set<String> names = new HashSet<>(addedAliases);
         for (MetadataChange change : changes) {
             if (change instanceof MetadataChange.CreateIndex create) {

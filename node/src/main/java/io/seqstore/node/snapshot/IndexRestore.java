@@ -9,40 +9,51 @@ import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.Futures;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Executes a {@link RestorePlan}. Every step can be repeated after an interruption. Blocks. */
 record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tasks, RestorePlan plan) {
-    /** Creates the blocked indices, their aliases and data streams, and the global state. A refusal leaves no new index. */
+    /** Creates the global state, then the blocked indices, their aliases and data streams. A refusal leaves no new index. */
     ClusterMetadata createMetadata() {
-        ClusterMetadata initial = catalog.checkPlan(planner -> plan.addChanges(planner, Long.MAX_VALUE));
-        try {
-            return commitMetadata();
-        } catch (RuntimeException failure) {
-            // Only the controllers check the limits of the cluster.
-            if (StoreException.from(failure).getStatus() < 500) {
-                catalog.commitPlan(planner -> plan.targetNames().values().stream()
-                        .filter(name -> initial.findIndex(name) == null
-                                && plan.isIncomplete(planner.getMetadata().findIndex(name)))
-                        .forEach(name ->
-                                planner.deleteIndex(planner.getMetadata().getIndex(name))));
-            }
-            throw failure;
-        }
-    }
-
-    private ClusterMetadata commitMetadata() {
-        AtomicBoolean isComplete = new AtomicBoolean();
-        ClusterMetadata metadata;
-        do {
-            metadata = catalog.commitPlan(
-                    planner -> isComplete.set(plan.addChanges(planner, RestorePlan.MAX_TRANSACTION_BYTES)));
-        } while (!isComplete.get());
+        catalog.checkPlan(planner -> plan.addChanges(planner, Long.MAX_VALUE));
         plan.planGlobalState()
                 .forEach(changes -> catalog.getMetadataAccess().commitChanges(current -> {
                     plan.checkGlobalState(current);
                     return changes;
                 }));
+        List<Long> createdIds = new ArrayList<>();
+        try {
+            return createIndices(createdIds);
+        } catch (RuntimeException failure) {
+            // Only the controllers check the limits of the cluster. Data streams come last, so none has these indices.
+            if (StoreException.from(failure).getStatus() < 500 && !createdIds.isEmpty()) {
+                catalog.commitPlan(planner -> createdIds.stream()
+                        .map(planner.getMetadata()::findIndex)
+                        .filter(index -> index != null && plan.isIncomplete(index))
+                        .forEach(planner::deleteIndex));
+            }
+            throw failure;
+        }
+    }
+
+    private ClusterMetadata createIndices(List<Long> createdIds) {
+        AtomicBoolean isComplete = new AtomicBoolean();
+        List<String> plannedNames = new ArrayList<>();
+        ClusterMetadata metadata;
+        do {
+            metadata = catalog.commitPlan(planner -> {
+                isComplete.set(plan.addChanges(planner, RestorePlan.MAX_TRANSACTION_BYTES));
+                plannedNames.clear();
+                plannedNames.addAll(planner.listNewNames());
+            });
+            plannedNames.stream()
+                    .map(metadata::findIndex)
+                    .filter(Objects::nonNull)
+                    .forEach(index -> createdIds.add(index.indexId()));
+        } while (!isComplete.get());
         return metadata;
     }
 

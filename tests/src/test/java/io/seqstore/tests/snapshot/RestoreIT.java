@@ -360,6 +360,27 @@ class RestoreIT {
         KnownBug.expectFailure("known-27", () -> assertThat(restoredCount).isEqualTo(originalCount));
     }
 
+    @Test
+    void refusedRestoreKeepsTheIndexOfAConcurrentOne() {
+        client.put("/monday/_doc/1", "{}").requireSuccess();
+        client.put("/tuesday/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        for (int round = 0; round < 5; round++) {
+            String target = "restored-" + round;
+            List<CompletableFuture<JsonResponse>> restores = Stream.of("monday", "tuesday")
+                    .map(name -> CompletableFuture.supplyAsync(
+                            () -> restoreSnapshot(
+                                    "first",
+                                    Map.of("indices", name, "rename_pattern", ".+", "rename_replacement", target)),
+                            Thread::startVirtualThread))
+                    .toList();
+
+            assertThat(restores.stream().map(restore -> restore.join().status()))
+                    .containsExactlyInAnyOrder(200, 400);
+            client.get("/" + target + "/_doc/1").requireSuccess();
+        }
+    }
+
     private List<Path> listIncrements() throws IOException {
         try (Stream<Path> files = Files.list(sharedDirectory.resolve("cluster/increments"))) {
             return files.toList();

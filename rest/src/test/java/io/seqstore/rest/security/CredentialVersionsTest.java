@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +59,14 @@ class CredentialVersionsTest {
         restarted.startAnswering(20_001);
         assertThat(restarted.findVersionsAfter(20_000)).isNull();
         assertThat(restarted.findVersionsAfter(20_001)).isEmpty();
+    }
+
+    @Test
+    void startsWithACorruptFileAndClaimsNoEarlierChanges() throws IOException {
+        Files.writeString(path, "corrupt content of the file");
+
+        assertThat(reopenVersions(createMetadata("uuid", 20)).findVersionsAfter(19))
+                .isNull();
     }
 
     @Test

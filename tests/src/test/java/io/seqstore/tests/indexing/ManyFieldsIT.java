@@ -82,7 +82,7 @@ class ManyFieldsIT {
     void searchesIndicesWhoseDistinctFieldsExceedTheHeap() throws Exception {
         try (TestCluster cluster = TestCluster.builder(1).withHeap("256m").start()) {
             JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
-            int indexCount = 120;
+            int indexCount = 150;
             for (int number = 0; number < indexCount; number++) {
                 client.put("/day-" + number, Map.of("settings", Map.of("number_of_shards", 1)))
                         .requireSuccess();

@@ -1,0 +1,48 @@
+# 460: A second reading of changed and waived checks
+
+The reader wrote none of these changes. The replacements below have had no second reader themselves.
+
+## Changes before release 0.2.0
+
+| Id | Verdict | Now |
+|---|---|---|
+| known-62 | Weaker: a wait hid the voids in the lag. | The alerts are evaluated before the wait for zero lag. The metric was fixed as page-3. |
+| known-63 | The interval of 135 ms is right: a 200 ms timer on 50 ms ticks can expire after 150 ms. The other change was weaker, because it left the delivery unbounded. | The delivery has a limit of 20 ms. |
+| known-64 | Weaker: 4% of the seeds had no final check, and the controller's own distrust of a disk could excuse a loss. | Those runs continue, and their copies must agree or report a conflict. Distrust of an intact disk excuses nothing. **Found [review-3](review-3-reused-slot.md).** |
+| known-65 | Weaker: the waiver relied on the verdict under test. The operator's steps are documented procedures. | It also needs a reboot, disk fault or early kill that the simulator has recorded. **Found [review-1](review-1-kill-during-registration.md)**, which is open. |
+| known-66 | As strict: only a copy that reported a corruption since its admission is exempt, and only in a conflict. | Documented. |
+| known-67 | As strict: P5 covers no lost disk, and the excuse ends when the copy has caught up. 36df262 narrowed an excuse. | Documented. |
+| known-68 | As strict: the checkpoint may fall only to the slot before the replaced void. | Documented. |
+| known-69 | Accepted from the code; the seeds were not replayed. Each exemption is one narrow case, and none touches the checks of acknowledged writes. | Unchanged. |
+| known-70 | A gap, not a changed check. | Still a gap; the documents name more of it. |
+| known-71 | Accepted: a retuned scenario must still pass without its mutation and fail with it. The retunings were not read one by one. | Unchanged. |
+| known-72 | As strict: the confirmation must still fail. | Unchanged. |
+| known-73 | Stricter for few values; 1% still applies to many. The avoided cases were not tried against OpenSearch, and C4 still has no test. | Documented. |
+| known-74 | Weaker for pinned gets, all of which were omitted. Requests to a stopping node are known-56. The old steps of the narrowed scenario cannot occur. | A pinned get may fail only while its node restarts, or if that node's copy was moved or removed as slow. None needed the second excuse. |
+| known-75 | Weak: concurrent first values allow any type. | `FirstValueWorkload` adds fields with exactly one correct type under the same faults. |
+| known-76 | Stricter: a phase was added and none removed. | `OverloadIT` passed once on 2 cores. The change of primaries remains undiagnosed. |
+| known-77 | The watermarks only isolate tests from the host. The reader's timeout hid moves. | The final reads restart after a move, and even seeds of `SoakIT` rebalance after 1 s. Seeds 2 and 4 passed; it is not known that a move met their final reads. |
+| known-78 | Weaker: a zero-filled tail within one block was no longer produced. | It is produced again, and `FaultAgentTest` accepts it. Directory changes and mapped writes are still not undone. |
+
+## Changes since release 0.2.0
+
+| Change | Verdict |
+|---|---|
+| `AbsentCopyScenarioTest` got a finite retention period | Weaker: that turned the P5 check off. It now applies whenever a run is shorter than the retention period. |
+| `ManyFieldsIT` went from 150 to 120 indices | Weaker, with no recorded reason. Restored, and it passes. |
+| `CredentialVersionsTest` lost its corrupt file | Weaker. Restored, and it passes. |
+| `LastFrameTest`, `RaftDirectoryTest` | As strict: a frame can tear only before its sync is recorded. |
+| `EvidenceScenarioTest` blocks a link; `carryDiskLosses` | As strict: the image must still wait for what it cannot fetch, and stays lost under a new incarnation. |
+| `ScrollRetryIT`, `RestoreIT` | New triggers for the same assertions. |
+| `ModelCluster.advanceTime`, `SimulatedGroup.uncheckedNames` | As strict: the jump remains as `moveClock`, and only new tests use the exemption. |
+| Mutation texts and seeds | As strict: the texts follow the code, and a seed only shortens the search. |
+| Other expected values, feature levels and signatures | They follow the fixes, or are stricter. |
+
+## Runs and wrong guesses
+
+The first 60,000 seeds also showed a Raft follower that never caught up, a regression that 5d40d54d fixed. After the fixes, 120,000 new seeds
+passed, 4,847 of them through the loss of every candidate.
+
+- The first excuse for pinned gets exempted every node, because a listing omits the copies of absent nodes. Printing the exempt nodes showed it.
+- Counting every distrusted disk as intact raised a false alarm for one with a flipped byte.
+- Forbidding all file copies in `AbsentCopyScenarioTest` was too strict; the checker's own rule passes there.

@@ -66,7 +66,8 @@ public final class PressureMonitor {
     public @Nullable FloodStageBlock findFloodStageBlock(ShardId shardId) {
         ClusterMetadata metadata = peers.getMetadata();
         ShardMetadata shard = metadata.findShard(shardId);
-        if (shard == null) {
+        // Before its first term a shard has no in-sync set. A write that overtook that metadata is retried.
+        if (shard == null || shard.primaryTerm() == 0) {
             return null;
         }
         String reason = null;

@@ -458,6 +458,23 @@ class RaftGroupTest {
         assertThat(group.findLeader()).isNotNull();
     }
 
+    /** Expected to fail: simulator-3. */
+    @Test
+    void intactLogThatMissedARecoveryIsKept() {
+        SimulatedGroup group = createGroup(1, 3);
+        group.losePower("c");
+        List.of("a", "b").forEach(name -> group.getMember(name).raft.skipTerms());
+        group.runFor(5_000);
+        group.commitEntry(8);
+        group.startMember("c");
+        RaftDirectory directory = group.getMember("c").directory;
+        group.waitUntil(() -> directory.getState() == DirectoryState.UNVERIFIED);
+        group.waitUntil(() -> directory.getState() != DirectoryState.UNVERIFIED);
+
+        assertThrows(
+                AssertionError.class, () -> assertThat(directory.getState()).isEqualTo(DirectoryState.CURRENT));
+    }
+
     /** Expected to fail: known-3. */
     @Test
     void voterRestoredWithItsMemoryRollsNothingBack() throws IOException {

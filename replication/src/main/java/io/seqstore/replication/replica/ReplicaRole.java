@@ -3,6 +3,7 @@ package io.seqstore.replication.replica;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.ReplayTracker;
 import io.seqstore.replication.copy.Role;
@@ -111,6 +112,9 @@ public final class ReplicaRole implements Role {
     @Override
     public void flush() {
         log.advanceGlobalCheckpoint(announcedGlobalCheckpoint);
+        if (mayReleaseHistoryAlone()) {
+            log.setRetentionFloor(log.getGlobalCheckpoint());
+        }
         if (session == null || !log.isTermPersisted()) {
             return;
         }
@@ -170,6 +174,29 @@ public final class ReplicaRole implements Role {
         if (session != null && session.snapshotReceiver != null) {
             session.snapshotReceiver.close();
         }
+    }
+
+    /**
+     * A copy at the flood stage gets no session, and so no retention floor, although it needs one to free its disk. Returns
+     * whether no other copy can need its history: each is started, or no candidate and absent for the retention period.
+     */
+    private boolean mayReleaseHistoryAlone() {
+        if (log.getRetentionFloor() >= log.getGlobalCheckpoint()
+                || copy.isInSync()
+                || !copy.getHost().isAtFloodStage(copy.getNodeName())) {
+            return false;
+        }
+        ShardMetadata shard = copy.getShard();
+        return shard.assignedCopies().stream().allMatch(assigned -> {
+            long absenceMillis = copy.getAbsenceTimer().getAbsenceMillis(assigned);
+            if (assigned.nodeName().equals(copy.getNodeName())) {
+                // By then the started copies have persisted this copy's checkpoint.
+                return shard.findInSyncCopy(assigned.nodeName()) == null && absenceMillis >= Timeouts.STALL_MILLIS;
+            }
+            return copy.getHost().getMetadata().isCopyStarted(shard, assigned.nodeName())
+                    || (shard.findCandidate(assigned.nodeName()) == null
+                            && absenceMillis >= copy.getIndex().settings().getRetentionPeriodMillis());
+        });
     }
 
     private void openSession(Session newSession) {

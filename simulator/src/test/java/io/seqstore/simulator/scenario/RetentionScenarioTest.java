@@ -1,7 +1,6 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
@@ -297,10 +296,7 @@ class RetentionScenarioTest extends Scenario {
         scheduler.runFor(2 * RETENTION_MILLIS);
 
         assertThat(isInSyncSet(replicaB)).isFalse();
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(getStatus(replicaB).retentionFloor()).isEqualTo(MISSED_COUNT),
-                "known bug storage-2 no longer shows");
+        assertThat(getStatus(replicaB).retentionFloor()).isEqualTo(MISSED_COUNT);
     }
 
     @Test

@@ -143,6 +143,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [backup-15: A spare controller never became a voter](backup-15-spare-controller.md)
 - [backup-16: The upgrade changed dates of release 0.1.0](backup-16-dates-of-0-1-0.md)
 - [catalog-1: One removed node confirmed a deletion for its whole in-sync set](catalog-1-removed-node-confirms-deletion.md)
+- [ci-flood-stage: The first write to a new index gets 429 for one full disk of three](ci-flood-stage-before-first-term.md)
 - [clients-1: ingest exited 0 after an OutOfMemoryError](clients-1-ingest-after-error.md)
 - [clients-2: One request-level 429 stopped pino](clients-2-request-level-429.md)
 - [clients-3: A request ignored what followed a compressed stream](clients-3-bytes-after-compressed-request.md)
@@ -207,6 +208,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [flow-4: `range` ignored `include_lower` after `gte`](flow-4-range-key-order.md)
 - [flow-5: Salvage exported the operations of a replaced copy](flow-5-salvage-replays-replaced-copy.md)
 - [flow-6: A restart within the process did not wait for an index that was being opened](flow-6-index-lock-across-restart.md)
+- [flow-7: A write to a starting node exceeded its `timeout`](flow-7-join-wait-exceeds-timeout.md)
+- [flow-8: The id entry of a request with generated ids outlives its documents](flow-8-generated-id-entries-remain.md)
 - [history-1: An alias move reordered the items of a bulk](history-1-alias-move-reorders-bulk.md)
 - [history-2: A relocation ended a scroll or point in time](history-2-relocation-ends-scroll.md)
 - [history-3: An idle primary that is cut off never resigns](history-3-idle-primary-never-resigns.md)
@@ -292,6 +295,9 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [page-2: The log view called the oldest lines the newest, and rounded decimals](page-2-order-and-numbers.md)
 - [page-3: The status page's lag and write rates were untrue](page-3-lag-and-rates.md)
 - [phrase-leading-stop-word: A phrase that starts with a stop word got 500](phrase-leading-stop-word.md)
+- [query-1: A mapping update stopped indexing a path that also has members](query-1-scalar-beside-members.md)
+- [query-2: A negative number in an array hid a document](query-2-negative-number-hides-token.md)
+- [query-4: Highlighting a value with very many matches got 429](query-4-highlight-with-many-matches.md)
 - [replication-1: Catch-up under ingest exhausts the heap](replication-1-catch-up-exhausts-heap.md)
 - [replication-2: A slow replica receives the live stream until its heap is exhausted](replication-2-slow-replica-exhausts-heap.md)
 - [replication-3: A node with a blocked disk keeps its primaries](replication-3-blocked-disk-prevents-failover.md)
@@ -305,6 +311,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [replication-11: Two short absences end in a file copy](replication-11-consecutive-absences.md)
 - [replication-12: New tombstones expire after a forced promotion](replication-12-tombstones-of-new-history.md)
 - [replication-13: A query for the empty id got 500](replication-13-empty-id-query.md)
+- [review-1: A second kill during the registration counts as a reboot (open)](review-1-kill-during-registration.md)
+- [review-3: A copy kept its old operation in a slot that the primary assigned again](review-3-reused-slot.md)
 - [runtime-1: A restart within the process kept the repository locked](runtime-1-restart-keeps-repository-lock.md)
 - [runtime-2: A suspended node served a stale search](runtime-2-suspended-node.md)
 - [runtime-3: Clients that time out and retry during an outage end the surviving node](runtime-3-abandoned-writes.md)
@@ -339,8 +347,11 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [security-5: A revoked credential completed an open request](security-5-revoked-credential-completes-request.md)
 - [security-6: A deleted user recreated itself through a paused node](security-6-paused-node-commits-for-deleted-user.md)
 - [security-7: Five small differences from the security manual](security-7-differences-from-manual.md)
+- [simulator-3: A controller discards an intact log after a recovery](simulator-3-discarded-intact-log.md)
 - [simulator-2: A Raft follower never catches up](simulator-follower-past-the-snapshot.md)
 - [simulator-1: A new copy inherits the report of an unassigned one](simulator-inherited-report.md)
+- [storage-1: A node of 0.2.0 keeps deleted documents after a file copy from a compaction in steps](storage-1-steps-before-finalizing.md)
+- [storage-2: A copy that is out of sync at the flood stage never releases its history](storage-2-flood-stage-keeps-history.md)
 - [stress-1: A saturated network stops all writes](stress-1-saturated-network.md)
 - [stress-2: Pausing one node crashes the coordinator of bulks](stress-2-coordinator-heap.md)
 - [stress-3: Mapping updates crashed a node, also at each restart](stress-3-mapping-updates-exhaust-heap.md)

@@ -99,6 +99,9 @@ final class DetachedCopies {
                 disk.createLink(path.resolve(name), source.path().resolve(name));
                 try (DiskFile file = disk.openForRead(path.resolve(name))) {
                     sizeBytes += file.getSize();
+                } catch (IOException e) {
+                    // This can be the reason for the rebuild. The size is only a statistic.
+                    LOGGER.warn("sizeBytes omits {}, which cannot be opened: {}", path.resolve(name), e.toString());
                 }
             }
             disk.syncDirectory(path);

@@ -9,6 +9,8 @@ import io.seqstore.common.ShardId;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.LocalDisk;
+import io.seqstore.storage.io.MemoryDisk;
+import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
@@ -285,6 +287,41 @@ class FailedCopyTest {
         try (NodeStorage storage = NodeStorage.open(disk, directory, StorageConfig.ofTiny())) {
             assertThat(storage.listCorruptCopies()).containsExactly(FAILED_SHARD_ID);
         }
+    }
+
+    @Test
+    void copyWhoseFileCannotBeOpenedIsDetached() throws IOException {
+        TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");
+        assertThat(test.storage.hasLogFailure()).isFalse();
+
+        test.storage.detachCopy(FAILED_SHARD_ID);
+        assertThat(test.findFiles("manifest")).anyMatch(path -> path.startsWith("/data/detached"));
+        assertThat(test.storage.hasIoFailure()).isFalse();
+    }
+
+    @Test
+    void markerOfAnEarlierLogIsIgnored() throws IOException {
+        Path walPath = TestStorage.ROOT.resolve(NodeStorage.WAL_DIRECTORY);
+        MemoryDisk earlierDisk = new MemoryDisk();
+        try (WriteAheadLog earlierLog = new WriteAheadLog(
+                earlierDisk, walPath, 1 << 20, StorageConfig.ofTiny().walSalt() + 1)) {
+            while (earlierLog.getAppendedPosition() < 100_000) {
+                var _ = BaseRecord.allocatePosition(earlierLog, FAILED_SHARD_ID);
+            }
+            earlierLog.commitThrough(earlierLog.getAppendedPosition());
+        }
+        String markerName = earlierDisk.listNames(walPath).stream()
+                .filter(name -> name.startsWith("durable-"))
+                .findAny()
+                .orElseThrow();
+        // Release 0.2.0 leaves the marker in place when it starts a new log.
+        TestStorage test = new TestStorage(1);
+        test.writeStableBatches(3);
+        test.disk.openForWrite(walPath.resolve(markerName)).close();
+
+        test.restartProcess();
+        assertThat(test.storage.listCorruptCopies()).isEmpty();
+        test.model.verifyHistory(test.copy);
     }
 
     private TestStorage createStorageWithUnreadableCopy(String methodName, String suffix) throws IOException {

@@ -39,6 +39,10 @@ public final class RaftDirectory {
     private static final Logger LOG = LoggerFactory.getLogger(RaftDirectory.class);
     private static final String DIRECTORY_NAME = "raft";
     private static final String MARKER_PREFIX = "marker-";
+
+    /** Release 0.2.0 deletes a file of this name when it replaces the log, whose sequence numbers may then be lower. */
+    private static final String SYNC_MARKER_PREFIX = MARKER_PREFIX + "durable-";
+
     private static final List<String> LOG_NAMES = List.of("log", "log.mirror");
 
     @FunctionalInterface
@@ -103,7 +107,7 @@ public final class RaftDirectory {
             writeFile(file.getKey(), file.getValue());
         }
         corruptFiles.clear();
-        syncMarker = new PositionMarker(disk, directory);
+        syncMarker = new PositionMarker(disk, directory, SYNC_MARKER_PREFIX);
         long newSequenceNumber = Math.max(sequenceNumber, syncMarker.getPosition())
                 + log.entries().size()
                 + 1;
@@ -126,7 +130,7 @@ public final class RaftDirectory {
             disk.syncDirectory(directory);
         }
         for (String name : disk.listNames(directory)) {
-            if (name.startsWith(MARKER_PREFIX) && !name.equals(markerName)) {
+            if (name.startsWith(MARKER_PREFIX) && !name.startsWith(SYNC_MARKER_PREFIX) && !name.equals(markerName)) {
                 disk.deleteRecursively(directory.resolve(name));
             }
         }
@@ -155,7 +159,8 @@ public final class RaftDirectory {
             }
         }
         recordedEntry = EntryId.NONE;
-        long syncedNumber = disk.exists(directory) ? new PositionMarker(disk, directory).getPosition() : 0;
+        long syncedNumber =
+                disk.exists(directory) ? new PositionMarker(disk, directory, SYNC_MARKER_PREFIX).getPosition() : 0;
         sequenceNumber = best.sequenceNumber();
         configuration =
                 initialVoters.stream().map(NodeAddress::name).sorted().toList().toString();

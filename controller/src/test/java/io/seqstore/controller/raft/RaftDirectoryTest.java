@@ -67,8 +67,8 @@ class RaftDirectoryTest {
     void everyPartOfTheLastFrameIsTorn() throws IOException {
         // The last frame's sync has not returned.
         disk.rename(
-                LOG_PATH.resolveSibling("durable-0000000000000004"),
-                LOG_PATH.resolveSibling("durable-0000000000000003"));
+                LOG_PATH.resolveSibling("marker-durable-0000000000000004"),
+                LOG_PATH.resolveSibling("marker-durable-0000000000000003"));
 
         for (int end = lastFrameOffset; end <= bytes.length; end++) {
             for (int start = lastFrameOffset; start <= end; start++) {
@@ -169,6 +169,22 @@ class RaftDirectoryTest {
         copyFiles(root.resolve("backup"), directory.getPath());
         rebooted.readLog(VOTERS);
         assertThat(rebooted.getState()).isEqualTo(DirectoryState.REPLACED);
+    }
+
+    @Test
+    void logThatThePreviousReleaseRebuiltIsNotComparedWithTheLostOne() throws IOException {
+        // Release 0.2.0 numbers a rebuilt log from 0, and deletes only the other files named marker-*.
+        MemoryDisk rebuilt = new MemoryDisk();
+        RaftDirectory directory = openAfterReboot(rebuilt);
+        directory.writeLog(createLog(1), DirectoryState.CURRENT);
+        for (String name : disk.listNames(directory.getPath())) {
+            if (name.startsWith("marker-") && !rebuilt.exists(LOG_PATH.resolveSibling(name))) {
+                disk.deleteRecursively(LOG_PATH.resolveSibling(name));
+            }
+        }
+        byte[] content = rebuilt.openForRead(LOG_PATH).readBytes(0, (int) directory.getFileBytes());
+
+        assertThat(readState(content, content.length)).isEqualTo(DirectoryState.UNVERIFIED);
     }
 
     private DirectoryState readState(byte[] content, int length) throws IOException {

@@ -11,19 +11,20 @@ import java.util.regex.Pattern;
  * content existed, and this marker proves it of the newest. It advances by a rename, which needs no free space. Not thread-safe.
  */
 public final class PositionMarker {
-    private static final String PREFIX = "durable-";
-    private static final Pattern FILE_NAME = Pattern.compile(PREFIX + "[0-7][0-9a-f]{15}");
-
     private final Disk disk;
     private final Path directory;
+    private final String prefix;
     private long position;
 
-    public PositionMarker(Disk disk, Path directory) throws IOException {
+    /** {@code prefix} begins the file's name, and must not match the marker of an earlier log, which release 0.2.0 can leave. */
+    public PositionMarker(Disk disk, Path directory, String prefix) throws IOException {
         this.disk = disk;
         this.directory = directory;
+        this.prefix = prefix;
+        Pattern fileName = Pattern.compile(Pattern.quote(prefix) + "[0-7][0-9a-f]{15}");
         position = disk.listNames(directory).stream()
-                .filter(FILE_NAME.asMatchPredicate())
-                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, PREFIX.length(), name.length()))
+                .filter(fileName.asMatchPredicate())
+                .mapToLong(name -> HexFormat.fromHexDigitsToLong(name, prefix.length(), name.length()))
                 .max()
                 .orElse(0);
     }
@@ -55,6 +56,6 @@ public final class PositionMarker {
     }
 
     private Path getPath(long markedPosition) {
-        return directory.resolve(PREFIX + HexFormat.of().toHexDigits(markedPosition));
+        return directory.resolve(prefix + HexFormat.of().toHexDigits(markedPosition));
     }
 }

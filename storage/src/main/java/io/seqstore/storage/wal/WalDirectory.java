@@ -8,6 +8,7 @@ import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -85,6 +86,11 @@ final class WalDirectory {
 
     WalFormat getFormat() {
         return format;
+    }
+
+    /** The marker's name has the salt, since a new log counts its positions from 0. */
+    PositionMarker openMarker() throws IOException {
+        return new PositionMarker(disk, directory, "durable-" + HexFormat.of().toHexDigits(format.salt()) + "-");
     }
 
     long getFirstPosition() {

@@ -68,7 +68,7 @@ public final class WriteAheadLog implements Closeable {
      */
     public WriteAheadLog(Disk disk, Path path, long fileBytes, int newSalt) throws IOException {
         directory = new WalDirectory(disk, path, createFormat(fileBytes, newSalt));
-        marker = new PositionMarker(disk, path);
+        marker = directory.openMarker();
         this.fileBytes = fileBytes;
         writeBuffer = fileBytes < MAX_WRITE_BUFFER_BYTES
                 ? ByteBuffer.allocate((int) fileBytes)
@@ -118,8 +118,9 @@ public final class WriteAheadLog implements Closeable {
 
     /** Replays the log of a stopped node, as {@link #recover} does. */
     public static void replayExistingLog(Disk disk, Path path, WalVisitor visitor) throws IOException {
-        long endPosition = new WalDirectory(disk, path, null).replayFiles(visitor);
-        var _ = verifyEndPosition(visitor, endPosition, new PositionMarker(disk, path).getPosition());
+        WalDirectory directory = new WalDirectory(disk, path, null);
+        long endPosition = directory.replayFiles(visitor);
+        var _ = verifyEndPosition(visitor, endPosition, directory.openMarker().getPosition());
     }
 
     /** Returns whether the log reaches {@code minimumEndPosition}. Otherwise any copy may have lost records. */

@@ -10,8 +10,12 @@ public final class WriteRequest {
     /** The alias epoch of a request that names its index directly. It exceeds every other epoch. */
     public static final long NO_ALIAS = Long.MAX_VALUE;
 
+    /** The mapping version of a request whose primary chooses it. */
+    public static final int LATEST_MAPPING = -1;
+
     private final RequestId requestId;
     private final long aliasEpoch;
+    private final int mappingVersion;
     private final SourceBlocks sources;
 
     /** Empty if no item has an id or a routing. */
@@ -20,7 +24,8 @@ public final class WriteRequest {
     private final boolean hasExplicitId;
     private final boolean hasRouting;
 
-    private WriteRequest(RequestId requestId, long aliasEpoch, List<WriteItem> items, SourceBlocks sources) {
+    private WriteRequest(
+            RequestId requestId, long aliasEpoch, int mappingVersion, List<WriteItem> items, SourceBlocks sources) {
         boolean foundId = false;
         boolean foundRouting = false;
         for (WriteItem item : items) {
@@ -29,6 +34,7 @@ public final class WriteRequest {
         }
         this.requestId = requestId;
         this.aliasEpoch = aliasEpoch;
+        this.mappingVersion = mappingVersion;
         this.sources = sources;
         this.hasExplicitId = foundId;
         this.hasRouting = foundRouting;
@@ -40,10 +46,12 @@ public final class WriteRequest {
         return new WriteRequest(
                 RequestId.readFrom(reader),
                 reader.readLong(),
+                LATEST_MAPPING,
                 reader.readList(WriteItem::readFrom),
                 SourceBlocks.readFrom(reader));
     }
 
+    /** Omits the mapping version, which follows the other fields of the enclosing message. */
     public void writeTo(WireWriter writer) {
         requestId.writeTo(writer);
         writer.writeLong(aliasEpoch);
@@ -61,7 +69,16 @@ public final class WriteRequest {
     }
 
     public WriteRequest withAliasEpoch(long epoch) {
-        return epoch == aliasEpoch ? this : new WriteRequest(requestId, epoch, items, sources);
+        return epoch == aliasEpoch ? this : new WriteRequest(requestId, epoch, mappingVersion, items, sources);
+    }
+
+    /** Returns the committed mapping version under which a restore has the items indexed, or {@link #LATEST_MAPPING}. */
+    public int getMappingVersion() {
+        return mappingVersion;
+    }
+
+    public WriteRequest withMappingVersion(int version) {
+        return version == mappingVersion ? this : new WriteRequest(requestId, aliasEpoch, version, items, sources);
     }
 
     public int getItemCount() {
@@ -123,7 +140,7 @@ public final class WriteRequest {
         }
 
         public WriteRequest build(RequestId requestId) {
-            WriteRequest request = new WriteRequest(requestId, NO_ALIAS, items, sources.build());
+            WriteRequest request = new WriteRequest(requestId, NO_ALIAS, LATEST_MAPPING, items, sources.build());
             items.clear();
             return request;
         }

@@ -62,21 +62,48 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         if (RestoreBlock.findSource(target) == null) {
             return false;
         }
-        if (RestorePlan.hasLargeMapping(source)) {
+        if (RestorePlan.defersDynamicFields(source)) {
             catalog.getMetadataAccess()
                     .commitChanges(metadata -> FieldCatalogs.planRestore(
                             metadata, metadata.getIndex(target.indexId()), source.mappingJson()));
         }
+        // After the dynamic fields, because a later mapping can redefine one.
+        List<Integer> mappingVersions =
+                source.earlierMappings().isEmpty() ? List.of() : restoreMappingVersions(source, target);
         catalog.waitForActiveShards(target.name(), target.settings().getMinInSyncCopies(), Duration.ofMinutes(1));
         Futures.collectResults(
                         target.getShardIds(),
                         shardId -> tasks.restoreShard(
-                                repository, shardId, source.shards().get(shardId.shardNumber())))
+                                repository, shardId, source.shards().get(shardId.shardNumber()), mappingVersions))
                 .join();
         // A request for the mapping may have opened a view of the incomplete index.
         searchService.refreshShards(target.getShardIds()).join();
         openIndex(source, target);
         return true;
+    }
+
+    /** Returns the result of {@link MappingHistory#translateVersions}. */
+    private synchronized List<Integer> restoreMappingVersions(Snapshot.Index source, IndexMetadata target) {
+        IndexMetadata current = target;
+        try {
+            while (!MappingHistory.planNextVersions(source, current).isEmpty()) {
+                current = catalog.getMetadataAccess()
+                        .commitChanges(metadata ->
+                                MappingHistory.planNextVersions(source, metadata.getIndex(target.indexId())))
+                        .getIndex(target.indexId());
+            }
+        } catch (RuntimeException failure) {
+            // Status 400 would mean that the restore left no index.
+            StoreException cause = StoreException.from(failure);
+            throw cause.getStatus() == 400
+                    ? new StoreException(
+                            500,
+                            "snapshot_restore_exception",
+                            "index [" + target.name() + "] is incomplete: " + cause.getReason(),
+                            cause)
+                    : failure;
+        }
+        return MappingHistory.translateVersions(source, current);
     }
 
     /** One at a time, because concurrent catalog transactions conflict. */

@@ -214,12 +214,15 @@ public record RestorePlan(
     }
 
     /** Such an index is created without its dynamic fields, which follow in compressed form. */
-    static boolean hasLargeMapping(Snapshot.Index index) {
-        return index.mappingJson().getBytes(UTF_8).length > MAX_TRANSACTION_BYTES;
+    static boolean defersDynamicFields(Snapshot.Index index) {
+        return !index.earlierMappings().isEmpty() || index.mappingJson().getBytes(UTF_8).length > MAX_TRANSACTION_BYTES;
     }
 
     private static String getInitialMapping(Snapshot.Index index) {
-        return hasLargeMapping(index)
+        if (!index.earlierMappings().isEmpty()) {
+            return index.earlierMappings().getFirst();
+        }
+        return defersDynamicFields(index)
                 ? Mapping.parse(index.mappingJson()).toJson().toString()
                 : index.mappingJson();
     }
@@ -246,6 +249,10 @@ public record RestorePlan(
     }
 
     private void addIndex(IndexPlanner planner, String targetName, Snapshot.Index index) {
+        if (!index.earlierMappings().isEmpty() && !MappingHistory.isSupported(planner.getMetadata())) {
+            throw createError("the mapping versions of index [" + index.name() + "] need feature level "
+                    + Release.FEATURE_LEVEL_0_3_0 + "; finalize the upgrade first");
+        }
         Map<String, String> settings = new TreeMap<>(index.settings());
         settings.put(IndexSettings.RESTORE_SOURCE_KEY, getSource(index));
         // The index id in this setting can belong to an unrelated index of this cluster.

@@ -8,6 +8,7 @@ import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.shard.Futures;
@@ -41,10 +42,14 @@ final class ShardRestore {
     private final Peers peers;
     private final WriteService writeService;
     private final ShardId shardId;
+    private final List<Integer> mappingVersions;
+    private int pendingMappingVersion = WriteRequest.LATEST_MAPPING;
     private List<Document> pendingDocuments = new ArrayList<>();
     private long pendingBytes;
 
-    ShardRestore(Peers peers, WriteService writeService, ShardId shardId) {
+    /** @param mappingVersions the result of {@link MappingHistory#translateVersions} */
+    ShardRestore(Peers peers, WriteService writeService, ShardId shardId, List<Integer> mappingVersions) {
+        this.mappingVersions = mappingVersions;
         this.peers = peers;
         this.writeService = writeService;
         this.shardId = shardId;
@@ -58,6 +63,7 @@ final class ShardRestore {
                 batch -> Compaction.findDroppable(batch, 0, batch.getLastSeqNo(), obsoleteSeqNos::addLong));
         SourceReader reader = new SourceReader();
         IncrementFile.readBatches(repository, shard, batch -> {
+            selectMappingVersion(batch.getMappingVersion());
             for (int index = 0; index < batch.getOperationCount(); index++) {
                 if (!obsoleteSeqNos.contains(batch.getSeqNo(index))) {
                     WriteItem item = new WriteItem(
@@ -73,6 +79,17 @@ final class ShardRestore {
             }
         });
         writePendingDocuments();
+    }
+
+    /** All documents of a bulk share one mapping version. */
+    private void selectMappingVersion(long sourceVersion) {
+        int version = mappingVersions.isEmpty()
+                ? WriteRequest.LATEST_MAPPING
+                : mappingVersions.get((int) Math.min(sourceVersion, mappingVersions.size() - 1));
+        if (version != pendingMappingVersion) {
+            writePendingDocuments();
+            pendingMappingVersion = version;
+        }
     }
 
     private void addDocument(Document document) {
@@ -117,6 +134,7 @@ final class ShardRestore {
             // stale.
             bulk.setAliasEpoch(itemIndex, AliasFence.getEpoch(index));
         }
+        bulk.setMappingVersion(pendingMappingVersion);
         return bulk;
     }
 }

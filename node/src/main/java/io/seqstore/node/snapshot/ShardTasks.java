@@ -1,5 +1,8 @@
 package io.seqstore.node.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -44,8 +47,16 @@ final class ShardTasks {
     /**
      * @param shard what to restore, or what an earlier snapshot holds
      * @param verifiesReusedFiles whether a snapshot reads the increments of {@code shard} before it relies on them
+     * @param mappingVersions for a restore, the result of {@link MappingHistory#translateVersions}
      */
-    private record Task(String location, ShardId shardId, Snapshot.Shard shard, boolean verifiesReusedFiles) {}
+    private record Task(
+            String location,
+            ShardId shardId,
+            Snapshot.Shard shard,
+            boolean verifiesReusedFiles,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<Integer> mappingVersions) {}
 
     private final Peers peers;
     private final LocalCopies copies;
@@ -60,7 +71,7 @@ final class ShardTasks {
         this.allowedRoots = allowedRoots;
         registerHandler(MessageTypes.SNAPSHOT_SHARD, task -> () -> writeIncrement(task));
         registerHandler(MessageTypes.RESTORE_SHARD, task -> () -> {
-            new ShardRestore(peers, writeService, task.shardId)
+            new ShardRestore(peers, writeService, task.shardId, task.mappingVersions)
                     .restoreDocuments(Repository.open(allowedRoots, task.location), task.shard);
             return task.shard;
         });
@@ -71,11 +82,13 @@ final class ShardTasks {
             Repository repository, ShardId shardId, Snapshot.Shard previous, boolean verifiesReusedFiles) {
         return sendTask(
                 MessageTypes.SNAPSHOT_SHARD,
-                new Task(repository.getLocation(), shardId, previous, verifiesReusedFiles));
+                new Task(repository.getLocation(), shardId, previous, verifiesReusedFiles, List.of()));
     }
 
-    CompletableFuture<Snapshot.Shard> restoreShard(Repository repository, ShardId shardId, Snapshot.Shard shard) {
-        return sendTask(MessageTypes.RESTORE_SHARD, new Task(repository.getLocation(), shardId, shard, false));
+    CompletableFuture<Snapshot.Shard> restoreShard(
+            Repository repository, ShardId shardId, Snapshot.Shard shard, List<Integer> mappingVersions) {
+        return sendTask(
+                MessageTypes.RESTORE_SHARD, new Task(repository.getLocation(), shardId, shard, false, mappingVersions));
     }
 
     /** Both tasks can be repeated. The router's retry period may be over when a long task fails, so it gets a second one. */

@@ -1,5 +1,8 @@
 package io.seqstore.node.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.metadata.IndexSettings;
@@ -46,12 +49,24 @@ public record Snapshot(
             long addedBytes,
             @Nullable String reason) {}
 
-    /** {@code shards} is in shard order, and empty unless the snapshot succeeded. */
+    /**
+     * @param earlierMappings the JSON of the mapping versions before {@code mappingJson}, by version; empty below feature level 2
+     * @param shards in shard order, and empty unless the snapshot succeeded
+     */
     public record Index(
-            String name, long indexId, Map<String, String> settings, String mappingJson, List<Shard> shards) {
+            String name,
+            long indexId,
+            Map<String, String> settings,
+            String mappingJson,
+
+            @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+            List<String> earlierMappings,
+
+            List<Shard> shards) {
         /** Most indices share their mapping. */
         public Index {
             mappingJson = mappingJson.intern();
+            earlierMappings = earlierMappings.stream().map(String::intern).toList();
         }
 
         public int parseShardCount() {
@@ -59,11 +74,11 @@ public record Snapshot(
             return setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue()));
         }
 
-        Index withContent(List<Shard> newShards, FieldCatalog fields) {
+        Index withContent(List<Shard> newShards, FieldCatalog fields, List<String> newEarlierMappings) {
             String json = fields.getMapping()
                     .toRestorableJson(fields.getDynamicFields())
                     .toString();
-            return new Index(name, indexId, settings, json, newShards);
+            return new Index(name, indexId, settings, json, newEarlierMappings, newShards);
         }
     }
 

@@ -269,6 +269,7 @@ public final class SnapshotService implements AutoCloseable {
                                 index.indexId(),
                                 index.settings().getValues(),
                                 index.getMappingJson(),
+                                List.of(),
                                 List.of()))
                         .toList(),
                 IndexGroup.ENTRIES.getValues(metadata),
@@ -362,8 +363,14 @@ public final class SnapshotService implements AutoCloseable {
                 Map<String, FieldCatalog> fields = searchService.collectFieldCatalogs(sources);
                 return started.indices().stream()
                         .filter(index -> shards.containsKey(index.indexId()))
-                        .map(index -> index.withContent(
-                                requireNonNull(shards.get(index.indexId())), requireNonNull(fields.get(index.name()))))
+                        .map(index -> {
+                            FieldCatalog indexFields = requireNonNull(fields.get(index.name()));
+                            return index.withContent(
+                                    requireNonNull(shards.get(index.indexId())),
+                                    indexFields,
+                                    MappingHistory.listEarlierMappings(
+                                            metadataAccess.getMetadata(), index.indexId(), indexFields.getMapping()));
+                        })
                         .toList();
             } catch (RuntimeException failure) {
                 List<IndexMetadata> remaining = findSources(

@@ -94,6 +94,15 @@ public final class BulkWrite {
         hasAliasItems = true;
     }
 
+    /** Has all items that were added so far indexed under {@code version} of their index's mapping. */
+    public void setMappingVersion(int version) {
+        for (ItemGroup first : firstGroups) {
+            for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
+                group.setMappingVersion(version);
+            }
+        }
+    }
+
     boolean hasAliasItems() {
         return hasAliasItems;
     }

@@ -39,7 +39,9 @@ final class DeferredItems {
             source.seek(original.getSources(), itemIndex);
             builder.addItem(original.getItem(itemIndex), source.getBuffer(), source.getOffset(), source.getLength());
         }
-        return builder.build(requestId).withAliasEpoch(original.getAliasEpoch());
+        return builder.build(requestId)
+                .withAliasEpoch(original.getAliasEpoch())
+                .withMappingVersion(original.getMappingVersion());
     }
 
     /** Returns the original response with the results of {@link #buildRequest} instead of the refusals. */

@@ -39,6 +39,7 @@ final class ItemGroup {
     private int compressedBytes;
     private int updateCount;
     private long aliasEpoch = WriteRequest.NO_ALIAS;
+    private int mappingVersion = WriteRequest.LATEST_MAPPING;
     private @Nullable ItemGroup successor;
     private volatile @Nullable ShardResponse response;
     private int firstResultIndex;
@@ -77,6 +78,14 @@ final class ItemGroup {
 
     long getAliasEpoch() {
         return aliasEpoch;
+    }
+
+    void setMappingVersion(int version) {
+        mappingVersion = version;
+    }
+
+    int getMappingVersion() {
+        return mappingVersion;
     }
 
     /** Creates the group for the items that follow this group's. It is refused whenever this one is, which keeps their order. */

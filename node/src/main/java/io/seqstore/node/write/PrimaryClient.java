@@ -62,8 +62,8 @@ final class PrimaryClient {
             request.writeTo(payload);
             attempt.writeTo(payload);
             // The send queue and the primary's admission share one half of timeoutMillis.
-            return payload.writeVarLong(
-                    Math.max(0, timeoutMillis - 2 * (ShardLoop.getMonotonicMillis() - startMillis)));
+            return payload.writeVarLong(Math.max(0, timeoutMillis - 2 * (ShardLoop.getMonotonicMillis() - startMillis)))
+                    .writeSignedVarLong(request.getMappingVersion());
         };
         Duration maxQueueTime =
                 attempt.followsUncertainAttempt() ? ATTEMPT_TIMEOUT : Duration.ofMillis(timeoutMillis / 2);
@@ -86,11 +86,15 @@ final class PrimaryClient {
 
     private void handleAttempt(InboundMessage message) {
         WireReader reader = message.getPayload();
+        ShardId shardId = reader.readShardId();
+        WriteRequest request = WriteRequest.readFrom(reader);
+        WriteAttempt attempt = WriteAttempt.readFrom(reader);
+        long timeoutMillis = reader.readVarLong();
         admission.submitAttempt(
-                reader.readShardId(),
-                WriteRequest.readFrom(reader),
-                WriteAttempt.readFrom(reader),
-                reader.readVarLong(),
+                shardId,
+                reader.hasRemaining() ? request.withMappingVersion((int) reader.readSignedVarLong()) : request,
+                attempt,
+                timeoutMillis,
                 result -> {
                     WireWriter response = new WireWriter();
                     result.writeTo(response);

@@ -34,7 +34,7 @@ final class ShardWriter {
     private static final RandomGenerator RANDOM = new SecureRandom();
 
     /** Groups with different timeouts or alias epochs are not merged, so that no client's request fails another's items. */
-    private record MergeKey(ShardId shardId, long timeoutMillis, long aliasEpoch) {}
+    private record MergeKey(ShardId shardId, long timeoutMillis, long aliasEpoch, int mappingVersion) {}
 
     private record WaitingGroup(ItemGroup group, Runnable onComplete) {}
 
@@ -80,7 +80,7 @@ final class ShardWriter {
         if (group.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
             loop.execute(() -> mergeQueues
                     .computeIfAbsent(
-                            new MergeKey(shardId, timeoutMillis, group.getAliasEpoch()),
+                            new MergeKey(shardId, timeoutMillis, group.getAliasEpoch(), group.getMappingVersion()),
                             key -> new MergeQueue(key, load))
                     .addGroup(new WaitingGroup(group, onComplete)));
             return;
@@ -89,8 +89,9 @@ final class ShardWriter {
         if (!group.tryCopyTo(builder)) {
             return;
         }
-        WriteRequest request =
-                builder.build(generateRequestId(shardId, group.getIndex())).withAliasEpoch(group.getAliasEpoch());
+        WriteRequest request = builder.build(generateRequestId(shardId, group.getIndex()))
+                .withAliasEpoch(group.getAliasEpoch())
+                .withMappingVersion(group.getMappingVersion());
         group.setCompressedBytes(request.getSources().getStoredBytes());
         loop.execute(() -> {
             if (!group.isComplete()) {
@@ -204,8 +205,10 @@ final class ShardWriter {
                 return;
             }
             IndexMetadata index = groups.getFirst().group.getIndex();
-            WriteRequest request =
-                    mergeBuilder.build(generateRequestId(key.shardId, index)).withAliasEpoch(key.aliasEpoch);
+            WriteRequest request = mergeBuilder
+                    .build(generateRequestId(key.shardId, index))
+                    .withAliasEpoch(key.aliasEpoch)
+                    .withMappingVersion(key.mappingVersion);
             sendRequest(
                     key.shardId,
                     index,

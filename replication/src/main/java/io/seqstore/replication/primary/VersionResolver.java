@@ -77,7 +77,9 @@ final class VersionResolver {
     static Resolution resolveRequest(
             CopyContext copy, RetryGuard retryGuard, WriteRequest request, WriteAttempt attempt) {
         CopyLog log = copy.getLog();
-        long mappingVersion = copy.getIndex().getMappingVersion();
+        long mappingVersion = request.getMappingVersion() == WriteRequest.LATEST_MAPPING
+                ? copy.getIndex().getMappingVersion()
+                : request.getMappingVersion();
         long heldSeqNo = log.findRequest(request.getRequestId());
         boolean isAliasStale = AliasFence.isStale(request, copy.getIndex());
         boolean isFenced = isAliasStale && heldSeqNo < 0;

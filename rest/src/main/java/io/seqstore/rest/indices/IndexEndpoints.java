@@ -18,6 +18,7 @@ import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MappingLevels;
+import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.node.fields.FieldCatalogs;
@@ -260,8 +261,10 @@ public final class IndexEndpoints {
         // This decides the fields of the acknowledged writes, against which the update is checked.
         var _ = fieldCatalogReader.apply(
                 IndexParameters.resolveIndices(catalog, request).indices());
-        boolean isConfirmed =
-                changeIndices(request, (metadata, index) -> FieldCatalogs.planMappingUpdate(metadata, index, update));
+        boolean isConfirmed = changeIndices(
+                request,
+                (metadata, index) ->
+                        FieldCatalogs.planMappingUpdate(metadata, RestoreBlock.requireRestored(index), update));
         if (!isConfirmed) {
             throw StoreException.ofUnavailableShard(
                     "the mapping is stored, but not every primary has confirmed it; repeat the request before writing the new fields");

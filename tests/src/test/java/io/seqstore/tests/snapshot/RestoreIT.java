@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -345,19 +344,67 @@ class RestoreIT {
 
     @Test
     void restoredIndexMatchesWhatTheOriginalDid() {
+        client.put("/logs", """
+                {"settings": {"number_of_shards": 2}, "mappings": {"properties": {"http": {"dynamic": false, "type": "object"}}}}""").requireSuccess();
+        List<String> updates = List.of(
+                "{'properties':{'http.code':{'type':'long'}}}",
+                "{'properties':{'message':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}",
+                "{'properties':{'site':{'type':'constant_keyword','value':'east'}}}",
+                "{'dynamic':false}");
+        for (int version = 0; version <= updates.size(); version++) {
+            client.put(
+                            "/logs/_doc/" + version,
+                            Map.of("http", Map.of("code", 1), "message", "ok", "field" + version, 1))
+                    .requireSuccess();
+            // A new limit is a mapping version with the same JSON.
+            client.put("/logs/_settings", Map.of("mapping.total_fields.limit", 100 + version))
+                    .requireSuccess();
+            if (version < updates.size()) {
+                client.put("/logs/_mapping", updates.get(version).replace('\'', '"'))
+                        .requireSuccess();
+            }
+        }
+        JsonNode originalMapping = client.get("/logs/_mapping").requireSuccess();
+
+        for (int restoreCount = 0; restoreCount < 3; restoreCount++) {
+            assertThat(Stream.of("http.code:1", "message.raw:ok", "site:east", "field3:1", "field4:1", "message:ok")
+                            .map(this::countLogs))
+                    .as("restoreCount=%d", restoreCount)
+                    .containsExactly(4, 3, 2, 1, 0, 5);
+            createSnapshot("snapshot-" + restoreCount, "*");
+            client.delete("/logs").requireSuccess();
+            restoreSnapshot("snapshot-" + restoreCount, Map.of()).requireSuccess();
+        }
+        assertThat(client.get("/logs/_mapping").requireSuccess()).isEqualTo(originalMapping);
+        client.put("/logs/_doc/new?refresh", Map.of("message", "ok")).requireSuccess();
+        assertThat(countLogs("message.raw:ok")).isEqualTo(4);
+    }
+
+    @Test
+    void restoresMappingVersionsLargerThanATransaction() {
         client.put("/logs", Map.of("mappings", Map.of("dynamic", false))).requireSuccess();
-        client.put("/logs/_doc/1?refresh", Map.of("code", 1)).requireSuccess();
-        client.put("/logs/_mapping", Map.of("properties", Map.of("code", Map.of("type", "long"))))
-                .requireSuccess();
-        JsonNode originalCount =
-                client.get("/logs/_count?q=code:1").requireSuccess().required("count");
+        for (int version = 0; version < 14; version++) {
+            client.put("/logs/_doc/" + version, Map.of("field10", 1)).requireSuccess();
+            client.put(
+                            "/logs/_mapping",
+                            Map.of(
+                                    "_meta", Map.of("text", "x".repeat(330_000)),
+                                    "properties", Map.of("field" + version, Map.of("type", "long"))))
+                    .requireSuccess();
+        }
         createSnapshot("first", "*");
         client.delete("/logs").requireSuccess();
+
         restoreSnapshot("first", Map.of()).requireSuccess();
 
-        JsonNode restoredCount =
-                client.get("/logs/_count?q=code:1").requireSuccess().required("count");
-        KnownBug.expectFailure("known-27", () -> assertThat(restoredCount).isEqualTo(originalCount));
+        assertThat(countLogs("field10:1")).isEqualTo(3);
+    }
+
+    private int countLogs(String query) {
+        return client.get("/logs/_count?q=" + query)
+                .requireSuccess()
+                .required("count")
+                .asInt();
     }
 
     @Test

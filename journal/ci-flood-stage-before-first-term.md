@@ -9,4 +9,4 @@ was below the minimum, and an assigned node was at the flood stage, so the refus
 
 **Cost.** None.
 
-**Test.** `FloodStageIT#writesContinueWhileTheMinimumOfCopiesHasSpace` shows it only when it loses that race. There is no deterministic test.
+**Test.** `PressureMonitorTest`. `FloodStageIT#writesContinueWhileTheMinimumOfCopiesHasSpace` shows it only when it loses that race.

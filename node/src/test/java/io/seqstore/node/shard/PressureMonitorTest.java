@@ -1,0 +1,60 @@
+package io.seqstore.node.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MappingVersion;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.settings.Settings;
+import io.seqstore.transport.Transport;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Test;
+
+class PressureMonitorTest {
+    @Test
+    void fullDiskOfAnAssignedCopyBlocksNoWriteBeforeTheFirstTerm() throws IOException {
+        ShardMetadata shard =
+                ShardMetadata.createUnassigned(new ShardId(1, 0)).withAssignedCopy(AssignedCopy.of(1, "local"));
+        var metadata = new AtomicReference<>(createMetadata(shard));
+        Settings settings = Settings.EMPTY.withValue("transport.port", 0).withValue("node.processors", 1);
+        try (Transport transport = Transport.start(settings, null)) {
+            var monitor = new PressureMonitor(new Peers("local", transport, metadata::get));
+            assertThat(monitor.findFloodStageBlock(shard.shardId())).isNull();
+
+            metadata.set(createMetadata(shard.withPrimaryTerm(1)));
+            assertThat(monitor.findFloodStageBlock(shard.shardId()).reason()).contains("[local]");
+        }
+    }
+
+    private static ClusterMetadata createMetadata(ShardMetadata shard) {
+        Endpoint endpoint = new Endpoint("host", 9300);
+        var descriptor = new NodeDescriptor("local", "rack", "host", endpoint, endpoint, false, true);
+        var node = new NodeMetadata(descriptor, 1, 1, 1, NodeState.LIVE, 0, false, DiskState.AT_FLOOD_STAGE, false);
+        var index =
+                new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of(new MappingVersion("{}", 1000)));
+        return ClusterMetadata.EMPTY.applyDelta(new MetadataDelta(
+                0,
+                1,
+                "uuid",
+                List.of(node),
+                List.of(),
+                List.of(index),
+                List.of(),
+                List.of(shard),
+                List.of(),
+                List.of()));
+    }
+}

@@ -8,6 +8,9 @@ Found by the independent test of clients. After 2 s at the flood stage, pino sto
 
 **Rejected.** Item-level statuses for every client, as in Elasticsearch: shippers that retry a request but discard failed items would lose lines that 0.2.0 stored.
 
-**Remains.** The helper drops an item after three retries in 15 s, and pino reports that as `insertError`. pino offers no setting for it.
+**Second fix.** The helper still drops an item with status 503 at once and one with 429 after 15 s, and pino-elasticsearch has no setting for
+either. The manual therefore gives pino a stream that shares winston's resend function. Raising the helper's `retries` through a client
+subclass was rejected: it covers neither 503 nor a lost response.
 
-**Tests.** `FloodStageIT.writesContinueWhileTheMinimumOfCopiesHasSpace`, `HttpServerTest.refusesTheJavaScriptBulkHelperWithAStatusThatItRetries`.
+**Tests.** `FloodStageIT.writesContinueWhileTheMinimumOfCopiesHasSpace`, `HttpServerTest.refusesTheJavaScriptBulkHelperWithAStatusThatItRetries`,
+`ExternalClientsIT.documentedPinoConfigurationStoresEachLineOnce`.

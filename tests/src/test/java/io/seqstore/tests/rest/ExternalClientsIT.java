@@ -1,5 +1,11 @@
 package io.seqstore.tests.rest;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.sun.net.httpserver.HttpServer;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.util.concurrent.atomic.AtomicInteger;
+import io.seqstore.tests.http.JsonResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -150,7 +156,7 @@ class ExternalClientsIT extends SharedCluster {
 
     @Test
     void documentedMigrationKeepsEverySource() throws Exception {
-        Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("python"));
+        Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
         String source =
                 "{\"@timestamp\": \"2026-01-01T00:00:00Z\", \"id\": 1799443200123456789, \"ratio\": 2.0, \"rate\": 1.2345678E7,"
                         + " \"price\": 0.12345678901234567890, \"trace\": \"12345678901234567890123456789012\"}";
@@ -197,7 +203,7 @@ class ExternalClientsIT extends SharedCluster {
     void documentedWinstonConfigurationStoresTheOtherLinesOnce() throws Exception {
         Path script = Files.writeString(
                 directory.resolve("winston.cjs"),
-                readExample("js")
+                (readExample("function storeItems") + readExample("new ElasticsearchTransport"))
                                 .replace("http://127.0.0.1:9200", first.client().getBaseUrl())
                                 .replace("logs-app-", "logs-rejected-")
                         + """
@@ -222,10 +228,51 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.countDocuments("logs-rejected-*")).isEqualTo(21);
     }
 
-    /** Returns the code block of docs/clients.md that is marked with {@code language}. */
-    private static String readExample(String language) throws IOException {
+    /** The proxy fails more bulks than pino-elasticsearch resends. Status 0 stands for a lost response. */
+    @ParameterizedTest
+    @ValueSource(ints = {429, 503, 0})
+    void documentedPinoConfigurationStoresEachLineOnce(int status) throws Exception {
+        String index = "logs-pino" + status + "-default";
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            try (exchange) {
+                String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+                boolean isFailing = requestCount.incrementAndGet() <= 6;
+                exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
+                exchange.getResponseHeaders().add("Content-Type", "application/json");
+                if (isFailing && status != 0) {
+                    exchange.sendResponseHeaders(status, -1);
+                    return;
+                }
+                JsonResponse response = first.client().post("/_bulk", body);
+                if (!isFailing) {
+                    exchange.sendResponseHeaders(response.status(), 0);
+                    exchange.getResponseBody().write(response.text().getBytes(UTF_8));
+                }
+            }
+        });
+        proxy.start();
+        try {
+            Path script = Files.writeString(
+                    directory.resolve("pino.cjs"),
+                    readExample("function storeItems").replace(":9200", ":" + proxy.getAddress().getPort())
+                            + readExample("new Writable").replace("logs-app-default", index)
+                            + "for (let number = 0; number < 2500; number++) logger.info({ number }, 'a\\nb');");
+            runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
+        } finally {
+            proxy.stop(0);
+        }
+
+        second.sendRequest("POST /" + index + "/_refresh");
+        assertThat(second.sendRequest("GET /" + index + "/_search?size=5000").findValuesAsText("number"))
+                .hasSize(2500)
+                .doesNotHaveDuplicates();
+    }
+
+    /** Returns the code block of docs/clients.md that contains {@code text}. */
+    private static String readExample(String text) throws IOException {
         String manual = Files.readString(CommandResult.HOME.resolve("docs/clients.md"));
-        int start = manual.indexOf('\n', manual.indexOf("```" + language + "\n")) + 1;
+        int start = manual.indexOf('\n', manual.lastIndexOf("```", manual.indexOf(text))) + 1;
         return manual.substring(start, manual.indexOf("```", start)).stripIndent();
     }
 

@@ -4,10 +4,13 @@ Found by the independent test of open leads. A response was lost, the stream rol
 
 **Cause.** The ids of a resent bulk conflict only within one backing index.
 
-**Fix.** After an attempt with an unknown outcome, the command refreshes the target, searches it for the ids, and resends the
-others.
+**Fix.** Each bulk is pinned to one index by a header (`PinnedIndex`). After an unknown outcome it goes to the same index again, where
+its ids conflict. A parameter was rejected, because a node of 0.2.0 would refuse it. An index that has lost the alias must get no
+write through it, so there the command gets the ids, and exits 1 if it cannot.
 
-**Cost.** A refresh and a search per such retry. Lines in an index that is unavailable, or that the credential may not read, are resent
-as before. The first fix waited for the whole target, so one red old index stopped the load (api-4).
+**Failed attempts.** The first fix searched the target for the ids, so one red old index stopped the load (api-4). The second skipped what it could not
+search, and so duplicated lines for a `create_doc` key, beside an unavailable index, and whenever a rollover moved the alias.
 
-**Test.** `LostResponseIT.ingestStoresNoDuplicateAcrossARollover`.
+**Cost.** The first bulks of a run, and the first after each rollover, are sent twice.
+
+**Tests.** `LostResponseIT.ingestStoresNoDuplicateAcrossARollover` and `ingestStoresNoDuplicateAcrossAnAliasMove`.

@@ -44,6 +44,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -156,6 +157,11 @@ public final class RestClient implements AutoCloseable {
     /** As {@link #sendRequest}, without blocking. The future completes on an I/O thread. */
     public CompletableFuture<ClientResponse> startRequest(
             String method, String path, ByteBuf body, boolean gzipped, Duration timeout) {
+        return startRequest(method, path, body, gzipped ? Map.of("content-encoding", "gzip") : Map.of(), timeout);
+    }
+
+    public CompletableFuture<ClientResponse> startRequest(
+            String method, String path, ByteBuf body, Map<String, String> headers, Duration timeout) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), pathPrefix + path, body.duplicate());
         request.headers()
@@ -164,9 +170,7 @@ public final class RestClient implements AutoCloseable {
         if (body.isReadable()) {
             request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
         }
-        if (gzipped) {
-            request.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
-        }
+        headers.forEach(request.headers()::set);
         if (authorization != null) {
             request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
         }

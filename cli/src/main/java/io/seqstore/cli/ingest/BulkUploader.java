@@ -2,6 +2,7 @@ package io.seqstore.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.Unpooled;
 import io.seqstore.cli.ingest.LogFileReader.SourceLine;
@@ -14,25 +15,45 @@ import java.net.ConnectException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** Sends documents in concurrent bulks. Each has an id that is unique to this run, so a resent bulk stores no duplicate. */
+/**
+ * Sends documents in concurrent bulks. Each has an id that is unique to this run, and each bulk is pinned to one index of the
+ * target, so a resent bulk stores no duplicate.
+ */
 final class BulkUploader {
     private static final int CONCURRENT_BULK_COUNT = 4;
     private static final int MAX_BULK_DOCUMENTS = 5_000;
     private static final int MAX_BULK_CHARACTERS = 2 << 20;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final Pattern INDEX_MISMATCH =
+            Pattern.compile("write_index_mismatch_exception: [^\\[]*\\[(.*)]", Pattern.DOTALL);
+
     private record Item(String id, SourceLine line) {}
 
-    /** @param isOutcomeUnknown whether an item that is to be resent may have been stored */
-    private record Retry(String reason, boolean isOutcomeUnknown) {}
+    /**
+     * @param isOutcomeUnknown whether an item that is to be resent may have been stored
+     * @param writeIndex null unless the pinned index was refused
+     */
+    private record Retry(
+            String reason,
+            boolean isOutcomeUnknown,
+            @Nullable String writeIndex) {
+        Retry(String reason, boolean isOutcomeUnknown) {
+            this(reason, isOutcomeUnknown, null);
+        }
+    }
 
     private final List<RestClient> clients;
     private final String indexPath;
@@ -46,6 +67,9 @@ final class BulkUploader {
     private final AtomicLong completedCount = new AtomicLong();
 
     private volatile @Nullable IOException failure;
+    /** Empty until a node has named it. A bulk that is pinned to the empty name stores nothing. */
+    private volatile String writeIndex = "";
+
     private List<Item> items = new ArrayList<>();
     private int characterCount;
     private long nextItemNumber;
@@ -110,16 +134,25 @@ final class BulkUploader {
 
     private void sendWithRetries(List<Item> remaining) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
+        String index = writeIndex;
         boolean mayBeStored = false;
         for (long delayMillis = 50; ; delayMillis = Math.min(2 * delayMillis, 2_000)) {
-            Retry retry = mayBeStored ? removeStoredItems(remaining) : null;
-            if (retry == null && !remaining.isEmpty()) {
-                retry = sendBulk(remaining);
+            RestClient client = selectClient();
+            Retry retry = sendBulk(client, remaining, index, mayBeStored);
+            String newIndex = retry.writeIndex;
+            if (newIndex != null) {
+                writeIndex = newIndex;
+                retry = mayBeStored ? removeStoredItems(client, remaining, index) : null;
+                if (retry == null && !remaining.isEmpty()) {
+                    index = newIndex;
+                    mayBeStored = false;
+                    retry = sendBulk(client, remaining, index, /* mayBeStored= */ false);
+                }
             }
             if (retry == null || remaining.isEmpty()) {
                 return;
             }
-            mayBeStored |= retry.isOutcomeUnknown;
+            mayBeStored |= retry.isOutcomeUnknown && !index.isEmpty();
             if (System.nanoTime() > deadlineNanos) {
                 throw new IOException(retry.reason);
             }
@@ -130,45 +163,56 @@ final class BulkUploader {
         }
     }
 
-    /**
-     * Finds the items that an earlier attempt stored. After a rollover their ids would not conflict. Returns null unless the
-     * look-up must be repeated; it skips what cannot be searched, which must not stop writes to a healthy index.
-     */
-    private @Nullable Retry removeStoredItems(List<Item> remaining) {
-        ObjectNode body = RestClient.MAPPER
-                .createObjectNode()
-                .put("size", remaining.size())
-                .put("_source", false);
-        remaining.forEach(item -> body.withArray("/query/ids/values").add(item.id));
-        RestClient client = selectClient();
+    /** Finds the items that an earlier attempt stored in {@code index}, which has left the target. Returns null on success. */
+    private @Nullable Retry removeStoredItems(RestClient client, List<Item> remaining, String index)
+            throws IOException {
+        ObjectNode body = RestClient.MAPPER.createObjectNode();
+        remaining.forEach(item -> body.withArray("/ids").add(item.id));
+        String prefix = "they may already be in index [" + index + "], which cannot be read: ";
+        ClientResponse response;
         try {
-            sendRequest(client, "/_refresh", "");
-            ClientResponse response = sendRequest(
-                    client, "/_search?allow_partial_search_results=true&filter_path=hits.hits._id", body.toString());
-            if (response.status() == 429) {
-                return new Retry(response.describeError(), true);
-            }
-            Set<String> storedIds =
-                    response.isSuccessful() ? Set.copyOf(response.parseJson().findValuesAsText("_id")) : Set.of();
-            remaining.removeIf(item -> storedIds.contains(item.id));
-            progress.storedCount.add(storedIds.size());
-            return null;
+            response = sendRequest(
+                    client,
+                    "/" + RestClient.encodeComponent(index) + "/_mget?_source=false",
+                    body.toString(),
+                    Map.of());
         } catch (IOException e) {
-            return new Retry(String.valueOf(e.getMessage()), true);
+            return new Retry(prefix + e.getMessage(), true);
         }
+        if (isRetryable(response.status())) {
+            return new Retry(prefix + response.describeError(), true);
+        }
+        if (!response.isSuccessful()) {
+            throw new IOException(prefix + response.describeError());
+        }
+        Set<String> storedIds = new HashSet<>();
+        for (JsonNode document : response.parseJson().path("docs")) {
+            JsonNode error = document.path("error");
+            if (!error.isMissingNode() && !error.path("type").asText().equals("index_not_found_exception")) {
+                return new Retry(prefix + error.path("reason").asText(), true);
+            }
+            if (document.path("found").asBoolean()) {
+                storedIds.add(document.path("_id").asText());
+            }
+        }
+        remaining.removeIf(item -> storedIds.contains(item.id));
+        progress.storedCount.add(storedIds.size());
+        return null;
     }
 
     private RestClient selectClient() {
         return clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()));
     }
 
-    private ClientResponse sendRequest(RestClient client, String pathSuffix, String body) throws IOException {
-        return client.sendRequest(
-                "POST", indexPath + pathSuffix, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), false, REQUEST_TIMEOUT);
+    private static ClientResponse sendRequest(RestClient client, String path, String body, Map<String, String> headers)
+            throws IOException {
+        return RestClient.awaitResult(client.startRequest(
+                "POST", path, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), headers, REQUEST_TIMEOUT));
     }
 
     /** Leaves in {@code remaining} the items to resend, and returns the reason for them. */
-    private Retry sendBulk(List<Item> remaining) throws IOException {
+    private Retry sendBulk(RestClient client, List<Item> remaining, String pinnedIndex, boolean mayBeStored)
+            throws IOException {
         StringBuilder body = new StringBuilder();
         for (Item item : remaining) {
             body.append("{\"create\":{\"_id\":\"")
@@ -180,7 +224,12 @@ final class BulkUploader {
         ClientResponse response;
         try {
             response = sendRequest(
-                    selectClient(), "/_bulk?filter_path=errors,items.*.error,items.*.status", body.toString());
+                    client,
+                    indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status",
+                    body.toString(),
+                    Map.of(
+                            mayBeStored ? "x-seqstore-resend-index" : "x-seqstore-write-index",
+                            RestClient.encodeComponent(pinnedIndex)));
         } catch (IOException e) {
             return new Retry(String.valueOf(e.getMessage()), !(e instanceof ConnectException));
         }
@@ -199,11 +248,17 @@ final class BulkUploader {
         remaining.clear();
         String retryReason = "";
         boolean isOutcomeUnknown = false;
+        String newIndex = null;
         for (int index = 0; index < sent.size(); index++) {
             ItemResult result = results.get(index);
+            Matcher mismatch = INDEX_MISMATCH.matcher(String.valueOf(result.error()));
             if (result.isAcknowledged()
                     || String.valueOf(result.error()).startsWith("version_conflict_engine_exception")) {
                 progress.storedCount.increment();
+            } else if (mismatch.matches()) {
+                remaining.add(sent.get(index));
+                retryReason = mismatch.group();
+                newIndex = mismatch.group(1);
             } else if (isRetryable(result.status())) {
                 remaining.add(sent.get(index));
                 retryReason = String.valueOf(result.error());
@@ -214,7 +269,7 @@ final class BulkUploader {
                 progress.rejectLine(sent.get(index).line.location(), String.valueOf(result.error()));
             }
         }
-        return new Retry(retryReason, isOutcomeUnknown);
+        return new Retry(retryReason, isOutcomeUnknown, newIndex);
     }
 
     private static boolean isRetryable(int status) {

@@ -18,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Resolves the targets of one request's items, writes the items, and refreshes their shards if the request asks for it. */
 final class RequestWriter {
@@ -30,6 +31,7 @@ final class RequestWriter {
     private final Duration timeout;
     private final String refresh;
     private final int minimumCopies;
+    private final @Nullable PinnedIndex pinnedIndex;
     private final BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
 
     /** The part of the reservation that the next bulk replaces with its compressed size. */
@@ -49,6 +51,7 @@ final class RequestWriter {
         timeout = request.getRemainingTimeout(DEFAULT_TIMEOUT);
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
+        pinnedIndex = PinnedIndex.parseHeaders(request);
         request.getChoiceParameter("_source", "false");
     }
 
@@ -108,7 +111,8 @@ final class RequestWriter {
     private CompletableFuture<BulkResults> resolveAndWrite(WriteItems items, ClusterMetadata metadata) {
         List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
         for (WriteTarget target : items.getTargets()) {
-            CompletableFuture<?> resolution = target.resolveIndex(services.catalog, metadata, request.getAuthorizer());
+            CompletableFuture<?> resolution =
+                    target.resolveIndex(services.catalog, metadata, request.getAuthorizer(), pinnedIndex);
             if (minimumCopies > 1) {
                 resolution = resolution.thenRunAsync(
                         () -> target.waitForActiveShards(services.catalog, request, minimumCopies, timeout),

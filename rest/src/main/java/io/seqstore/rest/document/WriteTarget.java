@@ -49,13 +49,14 @@ final class WriteTarget {
     }
 
     /** Resolves the name, creating its index or data stream if necessary. The result never fails. */
-    CompletableFuture<?> resolveIndex(Catalog catalog, ClusterMetadata localMetadata, Authorizer authorizer) {
+    CompletableFuture<?> resolveIndex(
+            Catalog catalog, ClusterMetadata localMetadata, Authorizer authorizer, @Nullable PinnedIndex pinnedIndex) {
         Predicate<String> isAllowed = indexName -> authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
         return CompletableFuture.completedFuture(localMetadata)
-                .thenCompose(local -> fetchMetadata(catalog, local, isAllowed, authorizer))
+                .thenCompose(local -> fetchMetadata(catalog, local, isAllowed, authorizer, pinnedIndex))
                 .thenCompose(metadata -> catalog.confirmAliasMove(metadata, name.text))
                 .thenAccept(metadata -> {
-                    bindIndex(metadata, isAllowed);
+                    bindIndex(metadata, isAllowed, pinnedIndex);
                     isChangeAllowed = authorizer.isAllowed(
                             Privilege.WRITE,
                             IndexNames.getResourceName(getIndex().name()));
@@ -67,14 +68,19 @@ final class WriteTarget {
     }
 
     private CompletableFuture<ClusterMetadata> fetchMetadata(
-            Catalog catalog, ClusterMetadata local, Predicate<String> isAllowed, CommitGuard guard) {
+            Catalog catalog,
+            ClusterMetadata local,
+            Predicate<String> isAllowed,
+            CommitGuard guard,
+            @Nullable PinnedIndex pinnedIndex) {
         if (!IndexNames.isInUse(local, name.text)) {
             return createTarget(catalog, isAllowed, guard);
         }
         // Stale metadata hides no document: a primary refuses an alias that has moved, and a data stream keeps its
         // members.
         IndexGroup group = IndexGroup.ENTRIES.findValue(local, name.text);
-        return group == null || group.findWriteMember() != null
+        boolean lacksPinnedIndex = pinnedIndex != null && pinnedIndex.isResend() && !pinnedIndex.isMemberOf(group);
+        return group == null || (group.findWriteMember() != null && !lacksPinnedIndex)
                 ? CompletableFuture.completedFuture(local)
                 : catalog.getMetadataAccess().fetchConfirmedMetadata();
     }
@@ -111,7 +117,7 @@ final class WriteTarget {
         }
     }
 
-    private void bindIndex(ClusterMetadata metadata, Predicate<String> isAllowed) {
+    private void bindIndex(ClusterMetadata metadata, Predicate<String> isAllowed, @Nullable PinnedIndex pinnedIndex) {
         IndexMetadata writeIndex = Catalog.findWriteIndex(metadata, name.text, isAllowed);
         boolean isGroup = writeIndex != null && !writeIndex.name().equals(name.text);
         isDataStream = isGroup && IndexGroup.isDataStream(metadata, name.text);
@@ -127,6 +133,10 @@ final class WriteTarget {
         }
         if (writeIndex == null) {
             throw StoreException.ofIndexNotFound(name.text);
+        }
+        if (pinnedIndex != null) {
+            writeIndex = pinnedIndex.selectIndex(metadata, name.text, writeIndex);
+            IndexResolver.checkAuthorization(isAllowed, writeIndex.name(), name.text);
         }
         index = RestoreBlock.requireRestored(writeIndex);
         aliasEpoch = isGroup && !isDataStream ? AliasFence.getEpoch(writeIndex) : WriteRequest.NO_ALIAS;

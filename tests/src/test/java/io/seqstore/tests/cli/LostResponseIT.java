@@ -23,6 +23,9 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands behind a proxy that closes one connection instead of passing its response on. */
 class LostResponseIT {
@@ -31,6 +34,8 @@ class LostResponseIT {
 
     private final AtomicBoolean isResponseLost = new AtomicBoolean();
     private HttpServer proxy;
+    /** Unless it is 200, the proxy answers searches and gets with this status. */
+    private volatile int readStatus = 200;
 
     @TempDir
     Path directory;
@@ -52,22 +57,43 @@ class LostResponseIT {
         assertThat(isResponseLost).isTrue();
     }
 
-    @Test
-    void ingestStoresNoDuplicateAcrossARollover() throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {200, 403, 503})
+    void ingestStoresNoDuplicateAcrossARollover(int status) throws Exception {
+        readStatus = status;
+        String name = "logs-app-" + status;
+
+        assertThat(ingestAcrossRollover(name).requireStatus(0)).contains("5000 documents stored");
+
+        assertThat(countDocuments(name)).isEqualTo(5000);
+    }
+
+    /** The rollover takes the alias from the previous index, which then gets no write through it. */
+    @ParameterizedTest
+    @CsvSource({"200,0,5000 documents stored", "403,1,may already be in index"})
+    void ingestStoresNoDuplicateAcrossAnAliasMove(int status, int exitStatus, String output) throws Exception {
+        readStatus = status;
+        String name = "moved" + status;
+        client.put("/" + name + "-000001", Map.of("aliases", Map.of(name, Map.of())))
+                .requireSuccess();
+
+        assertThat(ingestAcrossRollover(name).requireStatus(exitStatus)).contains(output);
+
+        assertThat(countDocuments(name + "-*")).isEqualTo(5000);
+    }
+
+    /** Loses the response to the first bulk that stores lines. */
+    private CommandResult ingestAcrossRollover(String name) throws Exception {
         String url = startProxy(request -> request.contains("/_bulk")
-                && client.post("/logs-app-default/_rollover").isSuccessful());
-        Path file = Files.writeString(directory.resolve("app.log"), "login\n".repeat(1000));
+                && countDocuments(name) > 0
+                && client.post("/" + name + "/_rollover").isSuccessful());
+        Path file = Files.writeString(directory.resolve("app.log"), "login\n".repeat(5000));
+        return runSeqstore("ingest", url, "--index=" + name, file.toString());
+    }
 
-        assertThat(runSeqstore("ingest", url, "--index=logs-app-default", file.toString())
-                        .requireStatus(0))
-                .contains("1000 documents stored");
-
-        client.post("/logs-app-default/_refresh").requireSuccess();
-        assertThat(client.get("/logs-app-default/_count")
-                        .requireSuccess()
-                        .path("count")
-                        .asInt())
-                .isEqualTo(1000);
+    private static int countDocuments(String name) {
+        client.post("/" + name + "/_refresh").requireSuccess();
+        return client.get("/" + name + "/_count").requireSuccess().path("count").asInt();
     }
 
     @Test
@@ -139,7 +165,18 @@ class LostResponseIT {
             try (exchange) {
                 String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
                 String uri = exchange.getRequestURI().toString();
-                JsonResponse response = client.send(exchange.getRequestMethod(), uri, body.isEmpty() ? null : body);
+                if (readStatus != 200 && (uri.contains("/_search") || uri.contains("/_mget"))) {
+                    exchange.sendResponseHeaders(readStatus, -1);
+                    return;
+                }
+                JsonClient sender = client;
+                for (String header : exchange.getRequestHeaders().keySet()) {
+                    if (header.startsWith("X-")) {
+                        sender = sender.withHeader(
+                                header, exchange.getRequestHeaders().getFirst(header));
+                    }
+                }
+                JsonResponse response = sender.send(exchange.getRequestMethod(), uri, body.isEmpty() ? null : body);
                 if (!isResponseLost.get() && losesResponse.test(exchange.getRequestMethod() + " " + uri)) {
                     isResponseLost.set(true);
                     return;

@@ -1,20 +1,19 @@
 package io.seqstore.tests.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.sun.net.httpserver.HttpServer;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.util.concurrent.atomic.AtomicInteger;
-import io.seqstore.tests.http.JsonResponse;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpServer;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.search.OpenSearchServer;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -22,6 +21,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -234,28 +234,30 @@ class ExternalClientsIT extends SharedCluster {
     void documentedPinoConfigurationStoresEachLineOnce(int status) throws Exception {
         String index = "logs-pino" + status + "-default";
         AtomicInteger requestCount = new AtomicInteger();
-        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-            try (exchange) {
-                String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-                boolean isFailing = requestCount.incrementAndGet() <= 6;
-                exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
-                exchange.getResponseHeaders().add("Content-Type", "application/json");
-                if (isFailing && status != 0) {
-                    exchange.sendResponseHeaders(status, -1);
-                    return;
-                }
-                JsonResponse response = first.client().post("/_bulk", body);
-                if (!isFailing) {
-                    exchange.sendResponseHeaders(response.status(), 0);
-                    exchange.getResponseBody().write(response.text().getBytes(UTF_8));
-                }
-            }
-        });
+        HttpServer proxy =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+                        boolean isFailing = requestCount.incrementAndGet() <= 6;
+                        exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
+                        exchange.getResponseHeaders().add("Content-Type", "application/json");
+                        if (isFailing && status != 0) {
+                            exchange.sendResponseHeaders(status, -1);
+                            return;
+                        }
+                        JsonResponse response = first.client().post("/_bulk", body);
+                        if (!isFailing) {
+                            exchange.sendResponseHeaders(response.status(), 0);
+                            exchange.getResponseBody().write(response.text().getBytes(UTF_8));
+                        }
+                    }
+                });
         proxy.start();
         try {
             Path script = Files.writeString(
                     directory.resolve("pino.cjs"),
-                    readExample("function storeItems").replace(":9200", ":" + proxy.getAddress().getPort())
+                    readExample("function storeItems")
+                                    .replace(":9200", ":" + proxy.getAddress().getPort())
                             + readExample("new Writable").replace("logs-app-default", index)
                             + "for (let number = 0; number < 2500; number++) logger.info({ number }, 'a\\nb');");
             runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());

@@ -1,20 +1,18 @@
 package io.seqstore.tests.rest;
 
-import java.io.OutputStream;
-import org.apache.http.nio.protocol.HttpAsyncRequestExecutor;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import co.elastic.clients.elasticsearch.ElasticsearchAsyncClient;
 import co.elastic.clients.elasticsearch.core.BulkRequest;
 import co.elastic.clients.json.jackson.JacksonJsonpMapper;
-import co.elastic.clients.transport.rest_client.RestClientOptions;
 import co.elastic.clients.transport.rest_client.RestClientTransport;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import io.seqstore.tests.harness.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.OutputStream;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -26,8 +24,7 @@ import org.apache.http.impl.nio.conn.PoolingNHttpClientConnectionManager;
 import org.apache.http.impl.nio.reactor.DefaultConnectingIOReactor;
 import org.apache.http.impl.nio.reactor.IOReactorConfig;
 import org.apache.http.nio.NHttpClientConnection;
-import org.elasticsearch.client.HeapBufferedAsyncResponseConsumer;
-import org.elasticsearch.client.RequestOptions;
+import org.apache.http.nio.protocol.HttpAsyncRequestExecutor;
 import org.elasticsearch.client.RestClient;
 import org.junit.jupiter.api.Test;
 
@@ -75,7 +72,8 @@ class JavaClientRetryIT {
         };
         HttpServer firstServer = startServer(handler);
         HttpServer secondServer = startServer(handler);
-        try (RestClientTransport transport = createTransport(isCompressed, getHost(firstServer), getHost(secondServer))) {
+        try (RestClientTransport transport =
+                createTransport(isCompressed, getHost(firstServer), getHost(secondServer))) {
             var bulk = new BulkRequest.Builder().index("logs");
             for (int number = 0; number < DOCUMENT_COUNT; number++) {
                 bulk.operations(operation -> operation.create(create -> create.document(Map.of("message", MESSAGE))));
@@ -89,10 +87,12 @@ class JavaClientRetryIT {
     }
 
     private RestClientTransport createTransport(boolean isCompressed, HttpHost... hosts) throws IOException {
-        var reactor = new DefaultConnectingIOReactor(IOReactorConfig.custom().setIoThreadCount(2).build());
+        var reactor = new DefaultConnectingIOReactor(
+                IOReactorConfig.custom().setIoThreadCount(2).build());
         var connections = new PoolingNHttpClientConnectionManager(reactor) {
             @Override
-            public void releaseConnection(NHttpClientConnection connection, Object state, long keepAlive, TimeUnit unit) {
+            public void releaseConnection(
+                    NHttpClientConnection connection, Object state, long keepAlive, TimeUnit unit) {
                 retryStarted.join();
                 super.releaseConnection(connection, state, keepAlive, unit);
             }
@@ -107,19 +107,22 @@ class JavaClientRetryIT {
         return new RestClientTransport(
                 RestClient.builder(hosts)
                         .setCompressionEnabled(isCompressed)
-                        .setHttpClientConfigCallback(builder -> builder.setConnectionManager(connections).setEventHandler(events))
+                        .setHttpClientConfigCallback(builder ->
+                                builder.setConnectionManager(connections).setEventHandler(events))
                         .build(),
                 new JacksonJsonpMapper());
     }
 
     private static HttpServer startServer(HttpHandler handler) throws IOException {
-        HttpServer server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
+        HttpServer server =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", handler);
         server.start();
         return server;
     }
 
     private static HttpHost getHost(HttpServer server) {
-        return new HttpHost(server.getAddress().getAddress(), server.getAddress().getPort());
+        return new HttpHost(
+                server.getAddress().getAddress(), server.getAddress().getPort());
     }
 
     private static <T> CompletableFuture<T> createSignal() {

@@ -1,0 +1,45 @@
+package io.seqstore.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.rest.http.RestRequest;
+import java.net.URLDecoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The only index to which a request may write. Ids conflict only within an index, so a client that resends items across a rollover
+ * must know where each attempt went.
+ *
+ * @param isResend whether the index may also be an earlier member of the alias or data stream
+ */
+record PinnedIndex(String indexName, boolean isResend) {
+    static @Nullable PinnedIndex parseHeaders(RestRequest request) {
+        String resendValue = request.getHeader("x-seqstore-resend-index");
+        String value = resendValue != null ? resendValue : request.getHeader("x-seqstore-write-index");
+        try {
+            return value == null ? null : new PinnedIndex(URLDecoder.decode(value, UTF_8), resendValue != null);
+        } catch (IllegalArgumentException e) {
+            throw StoreException.ofIllegalArgument("the index name [" + value + "] in a header is not percent-encoded");
+        }
+    }
+
+    boolean isMemberOf(@Nullable IndexGroup group) {
+        return group != null
+                && group.members().stream()
+                        .anyMatch(member -> member.indexName().equals(indexName));
+    }
+
+    /** Returns the pinned index, or throws a status 412 error that names {@code writeIndex}. */
+    IndexMetadata selectIndex(ClusterMetadata metadata, String targetName, IndexMetadata writeIndex) {
+        if (writeIndex.name().equals(indexName)
+                || (isResend && isMemberOf(IndexGroup.ENTRIES.findValue(metadata, targetName)))) {
+            return metadata.getIndex(indexName);
+        }
+        throw new StoreException(
+                412, "write_index_mismatch_exception", "the write index is [" + writeIndex.name() + "]");
+    }
+}

@@ -1,5 +1,8 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.query.FieldTypes;
+import io.seqstore.search.query.Column;
 import com.carrotsearch.hppc.LongHashSet;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import com.dynatrace.hash4j.hashing.Hasher64;
@@ -39,7 +42,8 @@ final class CardinalityAggregation implements Aggregation {
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
         ValueSource source = options.resolveValues(context);
         ValueType type = source.getType();
-        return new MetricAggregator<Result>(context, topLevel, source, Result::new) {
+        boolean hasSignedType = hasSignedType(source, context.getShard().getFieldTypes());
+        return new MetricAggregator<Result>(context, topLevel, Column.ofExactValues(source), Result::new) {
             // 0 stands for a hash that is not computed yet.
             private long[] hashesByOrdinal = new long[0];
 
@@ -74,7 +78,12 @@ final class CardinalityAggregation implements Aggregation {
                 long previousBytes = result.getHeapBytes();
                 for (int index = start; index < end; index++) {
                     long value = column.values[index];
-                    result.addHash(type.isBinary() ? hashOrdinal((int) value) : hashNumber(type, value));
+                    if (column.hasRoundedValues()) {
+                        TypedValue number = column.getNumber(index);
+                        result.addHash(hashNumber(number.type(), number.number(), hasSignedType));
+                    } else {
+                        result.addHash(type.isBinary() ? hashOrdinal((int) value) : hashNumber(type, value, hasSignedType));
+                    }
                 }
                 context.reserveBytes(result.getHeapBytes() - previousBytes);
             }
@@ -89,8 +98,25 @@ final class CardinalityAggregation implements Aggregation {
         };
     }
 
+    /**
+     * Returns whether a shard of the search has the field as a signed number. Only then do unsigned values from 2^63 hash unlike
+     * the negative ones with the same bits, because the nodes of release 0.2.0 hash them alike.
+     */
+    private boolean hasSignedType(ValueSource source, FieldTypes types) {
+        String name = "\0signed " + options.field();
+        if (source.isMapped() && (source.getType() == ValueType.LONG || source.getType().isFloatingPoint())) {
+            types.recordPresence(name);
+            return true;
+        }
+        return source.getType() == ValueType.UNSIGNED_LONG && types.isPresent(name);
+    }
+
     /** 1 and 1.0 hash alike, because a field can be an integer in one index and floating-point in another. */
-    private static long hashNumber(ValueType type, long encodedValue) {
+    private static long hashNumber(ValueType type, long encodedValue, boolean hasSignedType) {
+        if (hasSignedType && type == ValueType.UNSIGNED_LONG && encodedValue >= 0) {
+            TypedValue number = TypedValue.ofNumber(type, encodedValue).castIfExact(ValueType.DOUBLE);
+            return number.type() == type ? HASHER.hashLongLongToLong(encodedValue, 0) : HASHER.hashLongToLong(number.number());
+        }
         double value = type.toDouble(encodedValue);
         boolean isWhole = type.isFloatingPoint()
                 && value == Math.rint(value)

@@ -45,7 +45,7 @@ final class CompositeSourceReader {
         this.source = source;
         this.context = context;
         this.type = values.getType();
-        this.column = new Column(values);
+        this.column = source.scale() == null ? Column.ofExactValues(values) : new Column(values);
         this.isMissingCompetitive = source.includesMissing();
     }
 
@@ -88,7 +88,7 @@ final class CompositeSourceReader {
     void excludeKey(@Nullable TypedValue key, boolean precedesResults) {
         if (key == null) {
             isMissingCompetitive = false;
-        } else if (documentKeys.size() == 1) {
+        } else if (documentKeys.size() == 1 && !column.hasRoundedValues()) {
             long value = column.values[nextIndex - 1];
             if (precedesResults != source.descending()) {
                 minimumValue = Math.max(minimumValue, value + 1);
@@ -107,9 +107,8 @@ final class CompositeSourceReader {
         skipToPosition(batch, position);
         documentKeys.clear();
         while (nextIndex < valueCount && column.positions[nextIndex] == position) {
-            long value = column.values[nextIndex++];
-            TypedValue key = type.isBinary() ? lookUpTerm((int) value) : computeKey(value);
-            if (documentKeys.isEmpty() || !key.equals(documentKeys.getLast())) {
+            TypedValue key = readKey(nextIndex++);
+            if (documentKeys.isEmpty() || source.compareValues(key, documentKeys.getLast()) != 0) {
                 documentKeys.add(key);
             }
         }
@@ -129,6 +128,14 @@ final class CompositeSourceReader {
         while (nextIndex < valueCount && column.positions[nextIndex] < position) {
             nextIndex++;
         }
+    }
+
+    private TypedValue readKey(int valueIndex) throws IOException {
+        if (column.hasRoundedValues()) {
+            return column.getNumber(valueIndex);
+        }
+        long value = column.values[valueIndex];
+        return type.isBinary() ? lookUpTerm((int) value) : computeKey(value);
     }
 
     private TypedValue computeKey(long value) {

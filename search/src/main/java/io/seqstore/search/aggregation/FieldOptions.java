@@ -86,11 +86,18 @@ record FieldOptions(
         if (missing == null) {
             return source;
         }
+        if (source.hasSeveralTypes()) {
+            return source.withMissing(ValueFormat.parseExactNumber(missing));
+        }
         if (source.isMapped()) {
             return source.withMissing(parseMissing(missing, source));
         }
         Runnable assumption = () -> shard.getFieldTypes().assumeFormat(field, values.getFormat());
         try {
+            if (source.getType() == ValueType.UNSIGNED_LONG && shard.getFieldTypes().hasType(field, ValueType.LONG)) {
+                TypedValue number = ValueFormat.parseExactNumber(missing);
+                return source.withType(number.type()).withMissing(number).withAssumption(assumption);
+            }
             return source.withMissing(parseMissing(missing, source)).withAssumption(assumption);
         } catch (StoreException error) {
             assumption.run();

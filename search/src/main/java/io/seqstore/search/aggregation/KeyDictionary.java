@@ -1,5 +1,9 @@
 package io.seqstore.search.aggregation;
 
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.Map;
 import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.seqstore.search.query.TypedValue;
@@ -21,13 +25,26 @@ final class KeyDictionary {
 
     private final BytesRefHash strings = new BytesRefHash();
 
+    // The keys of a field with several numeric types.
+    private final Map<TypedValue, Integer> keysByValue = new TreeMap<>();
+    private final List<TypedValue> values = new ArrayList<>();
+
     KeyDictionary(AggregationContext context, ValueType type) {
         this.context = context;
         this.type = type;
     }
 
     int getSize() {
-        return type.isBinary() ? strings.size() : numbers.size();
+        return type.isBinary() ? strings.size() : numbers.size() + values.size();
+    }
+
+    /** A dictionary takes either typed values or encoded numbers. */
+    int addValue(TypedValue value) {
+        return keysByValue.computeIfAbsent(value, _ -> {
+            context.reserveBytes(3L * KEY_BYTES);
+            values.add(value);
+            return values.size() - 1;
+        });
     }
 
     int addNumber(long number) {
@@ -61,6 +78,9 @@ final class KeyDictionary {
     }
 
     TypedValue getValue(int key) {
+        if (!values.isEmpty()) {
+            return values.get(key);
+        }
         return type.isBinary()
                 ? TypedValue.ofBytes(type, strings.get(key, new BytesRef()))
                 : TypedValue.ofNumber(type, numbers.get(key));

@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.ValueSource;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@code include} or {@code exclude} of a terms aggregation: a regular expression, an array of values or a partition. */
 interface KeyFilter {
-    Predicate<TypedValue> createPredicate(ValueFormat format, QueryContext context);
+    Predicate<TypedValue> createPredicate(ValueSource source, ValueFormat format, QueryContext context);
 
     static @Nullable KeyFilter parse(JsonFields fields, String key) {
         JsonNode definition = fields.getNode(key);
@@ -29,13 +30,13 @@ interface KeyFilter {
         if (definition.isArray()) {
             List<JsonNode> values = JsonFields.toElements(definition);
             values.forEach(value -> JsonFields.requireScalar(key, value));
-            return (format, context) -> parseValues(values, format, context)::contains;
+            return (source, format, context) -> parseValues(values, source, format, context)::contains;
         }
         if (definition.isObject() && key.equals("include")) {
             return parsePartition(JsonFields.ofSupportedKeys(key, definition, "partition", "num_partitions"));
         }
         String pattern = fields.requireString(key);
-        return (format, context) -> {
+        return (_, format, context) -> {
             Automaton automaton = TermPatterns.compileRegexp(pattern, RegExp.ALL, false);
             context.reserveBytes(automaton.ramBytesUsed());
             return value -> Operations.run(automaton, format.formatValue(value));
@@ -51,7 +52,7 @@ interface KeyFilter {
                             + "] and [" + partitionCount + "]");
         }
         // A number has the same partition in every numeric type.
-        return (_, _) -> value -> partition
+        return (_, _, _) -> value -> partition
                 == Math.floorMod(
                         value.type().isBinary()
                                 ? Hashing.komihash5_0()
@@ -61,12 +62,12 @@ interface KeyFilter {
                         partitionCount);
     }
 
-    private static Set<TypedValue> parseValues(List<JsonNode> values, ValueFormat format, QueryContext context) {
+    private static Set<TypedValue> parseValues(List<JsonNode> values, ValueSource source, ValueFormat format, QueryContext context) {
         Set<TypedValue> keys = new TreeSet<>();
         for (JsonNode value : values) {
             context.reserveBytes(128L + value.asText().length());
             try {
-                keys.add(format.parseValue(value, context.getNowMillis()));
+                keys.add(source.hasSeveralTypes() ? ValueFormat.parseExactNumber(value) : format.parseValue(value, context.getNowMillis()));
             } catch (StoreException _) {
                 // The value may fit the type that the field has in another shard.
             }

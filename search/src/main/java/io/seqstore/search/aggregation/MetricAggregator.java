@@ -13,8 +13,8 @@ abstract class MetricAggregator<R extends AggregationResult> implements Aggregat
     final BucketStates<R> results;
     private final boolean topLevel;
 
-    MetricAggregator(AggregationContext context, boolean topLevel, ValueSource source, Supplier<R> resultFactory) {
-        this.column = new Column(source);
+    MetricAggregator(AggregationContext context, boolean topLevel, Column column, Supplier<R> resultFactory) {
+        this.column = column;
         this.results = new BucketStates<>(context, 128, resultFactory);
         this.topLevel = topLevel;
     }

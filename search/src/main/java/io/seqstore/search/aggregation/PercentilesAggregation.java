@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.Column;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
@@ -65,7 +66,7 @@ final class PercentilesAggregation implements Aggregation {
     @Override
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
         ValueSource source = options.resolveNumbers(context, ValueType.DOUBLE);
-        return new MetricAggregator<Result>(context, topLevel, source, Result::new) {
+        return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
             @Override
             void addValues(Result result, int start, int end) {
                 long previousBytes = result.sketch.getHeapBytes();

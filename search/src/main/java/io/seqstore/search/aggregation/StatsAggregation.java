@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.query.Column;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
@@ -63,7 +64,7 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
                 : options.resolveNumbers(context, ValueType.DOUBLE);
         ValueType valueType = source.getType();
         boolean isExtended = type.equals(EXTENDED_TYPE);
-        return new MetricAggregator<Result>(context, topLevel, source, Result::new) {
+        return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
             @Override
             public void collectSegment(SegmentMatches matches) throws IOException {
                 DocValuesSkipper bounds = column.getSkipper();

@@ -60,11 +60,11 @@ final class TermsAggregator extends BucketAggregator {
         ValueFormat format = aggregation.options.createFormat(source.getFormat());
         this.include = aggregation.include == null
                 ? _ -> true
-                : aggregation.include.createPredicate(format, context.getShard());
+                : aggregation.include.createPredicate(source, format, context.getShard());
         this.exclude = aggregation.exclude == null
                 ? _ -> false
-                : aggregation.exclude.createPredicate(format, context.getShard());
-        this.column = new Column(source);
+                : aggregation.exclude.createPredicate(source, format, context.getShard());
+        this.column = Column.ofExactValues(source);
         this.dictionary = new KeyDictionary(context, source.getType());
         this.firstDeferredKey = topLevel && !aggregation.children.isEmpty() && !aggregation.order.usesMetrics()
                 ? Math.max(MIN_EAGER_KEY_COUNT, aggregation.shardSize)
@@ -159,7 +159,7 @@ final class TermsAggregator extends BucketAggregator {
         boolean isBinary = source.getType().isBinary();
         for (int index = 0; index < valueCount; index++) {
             int knownKey = isBinary ? keysByOrdinal[(int) values[index]] - 1 : NO_KEY;
-            keys[index] = knownKey != NO_KEY ? knownKey : getKey(values[index]);
+            keys[index] = knownKey != NO_KEY ? knownKey : getKey(index);
         }
         if (!column.isDense() || !excludedKeys.isEmpty()) {
             for (int index = 0; index < valueCount; index++) {
@@ -219,9 +219,10 @@ final class TermsAggregator extends BucketAggregator {
         return key < firstDeferredKey ? super.findChildBucket(parentBucket, key) : deferredBuckets.get(key);
     }
 
-    private int getKey(long value) throws IOException {
+    private int getKey(int valueIndex) throws IOException {
+ long value = column.values[valueIndex];
         if (!source.getType().isBinary()) {
-            return applyKeyFilters(dictionary.addNumber(value));
+            return applyKeyFilters(column.hasRoundedValues() ? dictionary.addValue(column.getNumber(valueIndex)) : dictionary.addNumber(value));
         }
         int ordinal = (int) value;
         if (keysByOrdinal[ordinal] == 0) {
@@ -247,7 +248,7 @@ final class TermsAggregator extends BucketAggregator {
                 openSegment(segment);
                 SegmentMatches.ofLiveDocuments(context.getShard(), segment).forEachBatch(batch -> {
                     for (int index = column.readValues(batch) - 1; index >= 0; index--) {
-                        var _ = getKey(column.values[index]);
+                        var _ = getKey(index);
                     }
                 });
             }

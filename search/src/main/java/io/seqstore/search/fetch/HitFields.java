@@ -160,7 +160,7 @@ final class HitFields {
     private DocValueField resolveDocValueField(String name, @Nullable String pattern) {
         ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
         source.checkFormat(pattern);
-        return new DocValueField(new Column(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
+        return new DocValueField(Column.ofExactValues(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
     }
 
     void openSegment(LeafReaderContext segment) throws IOException {
@@ -248,11 +248,10 @@ final class HitFields {
         ArrayNode output = Json.MAPPER.createArrayNode();
         int valueCount = field.column.readValues(batch);
         for (int index = 0; index < valueCount; index++) {
-            long value = field.column.values[index];
             appendValue(
                     type.isBinary()
-                            ? TypedValue.ofBytes(type, field.column.lookUpOrdinal(value))
-                            : TypedValue.ofNumber(type, value),
+                            ? TypedValue.ofBytes(type, field.column.lookUpOrdinal(field.column.values[index]))
+                            : field.column.getNumber(index),
                     field.format,
                     output);
             budget.reserveValue(output.get(index).asText().length());

@@ -1,5 +1,7 @@
 package io.seqstore.search.query;
 
+import java.util.List;
+import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.search.index.SearchField;
@@ -41,12 +43,32 @@ public final class Column {
     private @Nullable SparseBatchReader sparseReader;
     private int lastDocument;
 
+    /** The unrounded {@link #values}, if {@link #hasRoundedValues}. */
+    private @Nullable List<TypedValue> exactValues;
+
     public Column(ValueSource source) {
         this.source = source;
         this.storedTypes = source.variants.stream()
                 .map(field -> FieldFormat.ofField(field).type())
                 .toArray(ValueType[]::new);
         this.numbers = new SortedNumericDocValues[source.getType().isBinary() ? 0 : source.variants.size()];
+    }
+
+    /** Returns a column whose {@link #getNumber} and {@link #isRepeatedValue} are exact for a field with several numeric types. */
+    public static Column ofExactValues(ValueSource source) {
+        Column column = new Column(source);
+        column.exactValues = source.hasSeveralTypes() ? new ArrayList<>() : null;
+        return column;
+    }
+
+    /** Returns whether different results of {@link #getNumber} can have equal {@link #values}. */
+    public boolean hasRoundedValues() {
+        return exactValues != null;
+    }
+
+    /** Returns the number that {@code values[index]} stands for. */
+    public TypedValue getNumber(int index) {
+        return exactValues != null ? exactValues.get(index) : TypedValue.ofNumber(source.getType(), values[index]);
     }
 
     public void openSegment(LeafReaderContext segment) throws IOException {
@@ -133,14 +155,16 @@ public final class Column {
 
     private int readEachDocument(DocumentBatch batch) throws IOException {
         int valueCount = 0;
+        if (exactValues != null) {
+            exactValues.clear();
+        }
         for (int position = 0; position < batch.count; position++) {
             int start = valueCount;
             int document = batch.documents[position];
             valueCount = numbers.length == 0 ? readOrdinals(document, start) : readNumbers(document, start);
             if (valueCount == start && source.missingValue != null) {
                 ensureCapacity(start + 1);
-                values[valueCount++] =
-                        source.getType().isBinary() ? terms.getValueCount() : source.missingValue.number();
+                values[valueCount++] = readMissingValue(source.missingValue);
             }
             for (int index = start; index < valueCount; index++) {
                 sparsePositions[index] = position;
@@ -148,6 +172,16 @@ public final class Column {
         }
         positions = sparsePositions;
         return valueCount;
+    }
+
+    private long readMissingValue(TypedValue value) {
+        if (exactValues != null) {
+            exactValues.add(value);
+        }
+        if (source.getType().isBinary()) {
+            return terms.getValueCount();
+        }
+        return source.hasSeveralTypes() ? convertValue(value.type(), value.number()) : value.number();
     }
 
     private int readOrdinals(int document, int start) throws IOException {
@@ -168,10 +202,16 @@ public final class Column {
             while (index < end) {
                 long value = numbers[variant].nextValue();
                 values[index++] = needsConversion ? convertValue(storedTypes[variant], value) : value;
+                if (exactValues != null) {
+                    exactValues.add(TypedValue.ofNumber(storedTypes[variant], value));
+                }
             }
         }
         if (numbers.length > 1) {
             Arrays.sort(values, start, index);
+        }
+        if (exactValues != null && index - start > 1) {
+            exactValues.subList(start, index).sort(null);
         }
         return index;
     }
@@ -194,6 +234,9 @@ public final class Column {
         if (valueCount > sparsePositions.length) {
             int capacity = Math.max(values.length, ArrayUtil.oversize(valueCount, Long.BYTES));
             source.context.reserveBytes(12L * (capacity - values.length));
+            if (exactValues != null) {
+                source.context.reserveBytes(32L * (capacity - sparsePositions.length));
+            }
             values = Arrays.copyOf(values, capacity);
             sparsePositions = Arrays.copyOf(sparsePositions, capacity);
         }
@@ -201,7 +244,7 @@ public final class Column {
 
     /** Returns whether the same document has this value at the previous index. */
     public boolean isRepeatedValue(int index) {
-        return index > 0 && positions[index] == positions[index - 1] && values[index] == values[index - 1];
+        return index > 0 && positions[index] == positions[index - 1] && values[index] == values[index - 1] && (exactValues == null || getNumber(index).compareTo(getNumber(index - 1)) == 0);
     }
 
     /** The last ordinal stands for the source's missing value. */

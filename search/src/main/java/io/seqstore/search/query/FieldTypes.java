@@ -56,12 +56,12 @@ public final class FieldTypes {
         assumptions.add(new Assumption(field, type, null));
     }
 
-    void recordPresence(String name) {
+    public void recordPresence(String name) {
         recordFormat(name, FieldFormat.ofType(ValueType.STRING));
     }
 
     /** Returns whether a shard is known to {@link #recordPresence record} {@code name}, and else assumes that none does. */
-    boolean isPresent(String name) {
+    public boolean isPresent(String name) {
         if (formatsByField.containsKey(name)) {
             return true;
         }

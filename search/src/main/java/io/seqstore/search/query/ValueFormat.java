@@ -1,5 +1,7 @@
 package io.seqstore.search.query;
 
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
+import java.math.BigInteger;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
@@ -136,6 +138,14 @@ public final class ValueFormat {
             case STRING -> TypedValue.ofBytes(type, new BytesRef(text));
             case IP -> TypedValue.ofBytes(type, parseAddress(text));
         };
+    }
+
+    /** Parses a value of a field with several numeric types: an integer of up to 64 bits, or else a double. */
+    public static TypedValue parseExactNumber(JsonNode value) {
+        String text = RAW.requireDecimal(value.asText());
+        return text.matches("[-+]?\\d+")
+                ? TypedValue.ofJsonNumber(BigIntegerNode.valueOf(new BigInteger(text)))
+                : TypedValue.ofDouble(ValueType.DOUBLE, RAW.parseDouble(text));
     }
 
     /** Parses a bound of a range or histogram, on the scale of {@link ValueType#toDouble}. */

@@ -64,7 +64,12 @@ public final class ValueSource {
                 ? allVariants.stream().filter(ValueSource::isNumber).toList()
                 : List.of(first);
         FieldFormat format = variants.size() > 1 ? FieldFormat.ofType(ValueType.DOUBLE) : FieldFormat.ofField(first);
-        types.recordFormat(name, format);
+        if (variants.stream().allMatch(variant -> variant.getKind().isInteger())) {
+            // Bucket keys then show as integers.
+            variants.forEach(variant -> types.recordFormat(name, FieldFormat.ofField(variant)));
+        } else {
+            types.recordFormat(name, format);
+        }
         if (variants.size() < allVariants.size()) {
             types.recordIncompleteField(name);
         }
@@ -132,12 +137,9 @@ public final class ValueSource {
         return new ValueSource(context, variants, format.withType(type), missingValue, assumption);
     }
 
-    /** Returns one source per variant, each with the type in which it is stored. */
-    public List<ValueSource> splitVariants() {
-        return variants.stream()
-                .map(variant ->
-                        new ValueSource(context, List.of(variant), FieldFormat.ofField(variant), null, () -> {}))
-                .toList();
+    /** Returns whether the field has several numeric variants, which {@link Column#values} converts to one type. */
+    public boolean hasSeveralTypes() {
+        return variants.size() > 1;
     }
 
     /** Returns a source that runs {@code recorder} before it reads a segment. */

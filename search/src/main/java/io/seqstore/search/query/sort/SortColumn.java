@@ -36,8 +36,8 @@ final class SortColumn {
 
     private final Column column;
 
-    /** Present if the ranks are doubles that round the integers of several variants. */
-    private final @Nullable VariantExtremes exactValues;
+    /** If the column has rounded values, the one that each document's rank stands for; null for a sum or mean. */
+    private final @Nullable TypedValue[] exactValues;
 
     /** False for {@code _score}, {@code _index} and {@code _id}, whose ranks do not come from a column. */
     private final boolean hasStoredValues;
@@ -69,15 +69,13 @@ final class SortColumn {
         this.type = source.getType();
         this.sortType = key.resolveType(context.getFieldTypes());
         this.format = new SortValueFormat(key, source.getFormat().withType(sortType));
-        this.column = new Column(source.withAssumption(() -> {
+        ValueSource checkedSource = source.withAssumption(() -> {
             if (hasParsedValue) {
                 assumeSortType();
             }
-        }));
-        List<ValueSource> variants = source.splitVariants();
-        this.exactValues = variants.size() > 1 && key.numericType() == null && selectsExtreme()
-                ? new VariantExtremes(variants, key.mode().equals("min"))
-                : null;
+        });
+        this.column = key.numericType() == null ? Column.ofExactValues(checkedSource) : new Column(checkedSource);
+        this.exactValues = new TypedValue[column.hasRoundedValues() ? DocumentBatch.CAPACITY : 0];
         this.hasStoredValues = !key.isScore() && !field.equals("_index") && ids == null;
         this.missingValue =
                 key.missingValue() == null ? null : parseValue(() -> format.parseMissingOption(context.getNowMillis()));
@@ -145,9 +143,6 @@ final class SortColumn {
 
     void openSegment(LeafReaderContext segment) throws IOException {
         column.openSegment(segment);
-        if (exactValues != null) {
-            exactValues.openSegment(segment);
-        }
         if (ids != null) {
             ids.openSegment(segment);
         }
@@ -169,7 +164,7 @@ final class SortColumn {
     }
 
     boolean isComparableByRank(@Nullable TypedValue value) {
-        return hasStoredValues && exactValues == null && (value == null || value.type() == type);
+        return hasStoredValues && !column.hasRoundedValues() && (value == null || value.type() == type);
     }
 
     /** Returns the rank of a value of this column's type. For a term that the open segment lacks, it is {@code -insertionPoint - 1}. */
@@ -232,9 +227,6 @@ final class SortColumn {
         if (ids != null) {
             ids.startBatch(batch);
         }
-        if (exactValues != null) {
-            exactValues.readValues(batch);
-        }
         int valueCount = column.readValues(batch);
         Arrays.fill(hasValue, 0, batch.count, column.isDense());
         if (column.isDense()) {
@@ -252,6 +244,9 @@ final class SortColumn {
             if (end == valueCount || column.positions[end] != position) {
                 hasValue[position] = true;
                 ranks[position] = end - start == 1 ? column.values[start] : selectValue(start, end);
+                if (column.hasRoundedValues()) {
+                    exactValues[position] = end - start == 1 ? column.getNumber(start) : null;
+                }
                 start = end;
             }
         }
@@ -266,6 +261,9 @@ final class SortColumn {
             int index = selectsMinimum ? valueCount - 1 - step : step;
             hasValue[positions[index]] = true;
             ranks[positions[index]] = values[index];
+            if (column.hasRoundedValues()) {
+                exactValues[positions[index]] = column.getNumber(index);
+            }
         }
     }
 
@@ -304,8 +302,9 @@ final class SortColumn {
         if (!hasValue[position]) {
             return missingValue;
         }
-        if (exactValues != null) {
-            return exactValues.getValue(position).castIfExact(type);
+        TypedValue exactValue = column.hasRoundedValues() ? exactValues[position] : null;
+        if (exactValue != null) {
+            return exactValue.castIfExact(type);
         }
         if (tiesWithMissing(position)) {
             return null;

@@ -16,4 +16,3 @@ Not changed:
 - `-ALIAS` excludes all indices of the alias. Excluding fewer would make an existing `DELETE` remove more.
 - A JSON number on a `date` field goes through its format, as in OpenSearch. Some versions of Elasticsearch force epoch milliseconds, which would change every query on `epoch_second`.
 - `_terms_enum` does not normalize its prefix.
-- Buckets around the transitions of Lord Howe, Chatham and St. John's were not examined.

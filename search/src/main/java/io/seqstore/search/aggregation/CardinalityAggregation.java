@@ -1,17 +1,17 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.FieldTypes;
-import io.seqstore.search.query.Column;
 import com.carrotsearch.hppc.LongHashSet;
 import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.SegmentMatches;
+import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
@@ -82,7 +82,8 @@ final class CardinalityAggregation implements Aggregation {
                         TypedValue number = column.getNumber(index);
                         result.addHash(hashNumber(number.type(), number.number(), hasSignedType));
                     } else {
-                        result.addHash(type.isBinary() ? hashOrdinal((int) value) : hashNumber(type, value, hasSignedType));
+                        result.addHash(
+                                type.isBinary() ? hashOrdinal((int) value) : hashNumber(type, value, hasSignedType));
                     }
                 }
                 context.reserveBytes(result.getHeapBytes() - previousBytes);
@@ -104,7 +105,8 @@ final class CardinalityAggregation implements Aggregation {
      */
     private boolean hasSignedType(ValueSource source, FieldTypes types) {
         String name = "\0signed " + options.field();
-        if (source.isMapped() && (source.getType() == ValueType.LONG || source.getType().isFloatingPoint())) {
+        if (source.isMapped()
+                && (source.getType() == ValueType.LONG || source.getType().isFloatingPoint())) {
             types.recordPresence(name);
             return true;
         }
@@ -115,7 +117,9 @@ final class CardinalityAggregation implements Aggregation {
     private static long hashNumber(ValueType type, long encodedValue, boolean hasSignedType) {
         if (hasSignedType && type == ValueType.UNSIGNED_LONG && encodedValue >= 0) {
             TypedValue number = TypedValue.ofNumber(type, encodedValue).castIfExact(ValueType.DOUBLE);
-            return number.type() == type ? HASHER.hashLongLongToLong(encodedValue, 0) : HASHER.hashLongToLong(number.number());
+            return number.type() == type
+                    ? HASHER.hashLongLongToLong(encodedValue, 0)
+                    : HASHER.hashLongToLong(number.number());
         }
         double value = type.toDouble(encodedValue);
         boolean isWhole = type.isFloatingPoint()

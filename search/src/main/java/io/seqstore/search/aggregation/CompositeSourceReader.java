@@ -80,8 +80,8 @@ final class CompositeSourceReader {
     }
 
     /**
-     * Records that no result has {@code key}, a key of the last document, nor any that is further out in the order. Keys never
-     * decrease as column values increase, so this narrows the range of values.
+     * Records that no result has {@code key}, a key of the last document, nor any that is further out in the order. Where keys
+     * do not decrease as column values increase, this narrows the range of values.
      *
      * @param precedesResults whether the key is before the results, and not after them
      */
@@ -90,6 +90,10 @@ final class CompositeSourceReader {
             isMissingCompetitive = false;
         } else if (documentKeys.size() == 1 && !column.hasRoundedValues()) {
             long value = column.values[nextIndex - 1];
+            HistogramScale scale = source.scale();
+            if (scale != null && !scale.isMonotonicAt(type, value)) {
+                return;
+            }
             if (precedesResults != source.descending()) {
                 minimumValue = Math.max(minimumValue, value + 1);
             } else {
@@ -108,7 +112,11 @@ final class CompositeSourceReader {
         documentKeys.clear();
         while (nextIndex < valueCount && column.positions[nextIndex] == position) {
             TypedValue key = readKey(nextIndex++);
-            if (documentKeys.isEmpty() || source.compareValues(key, documentKeys.getLast()) != 0) {
+            int keyCount = documentKeys.size();
+            // A day can resume after the next one has begun.
+            boolean isRepeated = (keyCount > 0 && source.compareValues(key, documentKeys.getLast()) == 0)
+                    || (keyCount > 1 && key.equals(documentKeys.get(keyCount - 2)));
+            if (!isRepeated) {
                 documentKeys.add(key);
             }
         }

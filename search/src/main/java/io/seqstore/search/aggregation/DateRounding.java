@@ -5,6 +5,7 @@ import io.seqstore.common.settings.Quantities;
 import io.seqstore.search.query.JsonFields;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.zone.ZoneOffsetTransition;
 import java.time.zone.ZoneRules;
@@ -113,6 +114,15 @@ public record DateRounding(
         return getBucketStart(boundary);
     }
 
+    /** Returns false near a transition that can set the clock back across midnight, so that the previous bucket resumes. */
+    boolean isMonotonicAt(long epochMillis) {
+        if (!followsLocalDates() || rules.isFixedOffset()) {
+            return true;
+        }
+        Instant instant = Instant.ofEpochMilli(addMillis(epochMillis, -offsetMillis));
+        return rules.getTransition(LocalDateTime.ofInstant(instant, rules.getOffset(instant))) == null;
+    }
+
     private long roundInstant(long instant) {
         long zoneOffset = getZoneOffsetMillis(instant);
         long start = addMillis(roundLocal(addMillis(instant, zoneOffset)), -zoneOffset);
@@ -125,12 +135,21 @@ public record DateRounding(
         long localStart = start + zoneOffset;
         long earlierStart = localStart - transition.getOffsetBefore().getTotalSeconds() * 1000L;
         // A repeated midnight starts one day, whereas a repeated hour is two buckets.
-        boolean prefersEarlier = calendar && intervalMillis >= DAY_MILLIS;
-        if (start >= transitionMillis && !(prefersEarlier && earlierStart < transitionMillis)) {
+        if (followsLocalDates() && earlierStart < transitionMillis) {
+            return roundInstant(Math.min(transitionMillis - 1, instant + earlierStart - start));
+        }
+        if (start >= transitionMillis) {
             return start;
         }
-        // A local start that the transition skipped moves to the transition.
-        return earlierStart >= transitionMillis ? transitionMillis : roundInstant(transitionMillis - 1);
+        // A local start that the transition skipped moves to the transition, but the rest of such an hour joins the
+        // previous one.
+        return earlierStart >= transitionMillis && (!calendar || followsLocalDates())
+                ? transitionMillis
+                : roundInstant(transitionMillis - 1);
+    }
+
+    private boolean followsLocalDates() {
+        return calendar && intervalMillis >= DAY_MILLIS;
     }
 
     private long getZoneOffsetMillis(long instant) {

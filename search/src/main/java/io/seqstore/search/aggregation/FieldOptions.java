@@ -94,7 +94,8 @@ record FieldOptions(
         }
         Runnable assumption = () -> shard.getFieldTypes().assumeFormat(field, values.getFormat());
         try {
-            if (source.getType() == ValueType.UNSIGNED_LONG && shard.getFieldTypes().hasType(field, ValueType.LONG)) {
+            if (source.getType() == ValueType.UNSIGNED_LONG
+                    && shard.getFieldTypes().hasType(field, ValueType.LONG)) {
                 TypedValue number = ValueFormat.parseExactNumber(missing);
                 return source.withType(number.type()).withMissing(number).withAssumption(assumption);
             }

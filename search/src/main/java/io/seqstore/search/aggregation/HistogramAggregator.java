@@ -151,13 +151,25 @@ final class HistogramAggregator extends BucketAggregator {
         if (grid != null && start < valueCount) {
             assignKeysByGrid(grid, keys, start, valueCount);
         }
-        // A document's values are sorted, so those of one bucket are adjacent.
-        for (int index = valueCount - 1; !column.isDense() && index > 0; index--) {
-            if (keys[index] == keys[index - 1] && column.positions[index] == column.positions[index - 1]) {
-                keys[index] = NO_KEY;
-            }
+        if (!column.isDense()) {
+            removeRepeatedKeys(keys, valueCount);
         }
         addDocuments(batch, column, keys, valueCount);
+    }
+
+    /** A document's values are sorted, so at most one other bucket lies between two values of a bucket. */
+    private void removeRepeatedKeys(int[] keys, int valueCount) {
+        int lastKey = NO_KEY;
+        int earlierKey = NO_KEY;
+        for (int index = 0; index < valueCount; index++) {
+            boolean isSameDocument = index > 0 && column.positions[index] == column.positions[index - 1];
+            if (isSameDocument && (keys[index] == lastKey || keys[index] == earlierKey)) {
+                keys[index] = NO_KEY;
+            } else {
+                earlierKey = isSameDocument ? lastKey : NO_KEY;
+                lastKey = keys[index];
+            }
+        }
     }
 
     /** For unsorted values: finds each value's bucket number by division, and its key in a direct-mapped cache. */

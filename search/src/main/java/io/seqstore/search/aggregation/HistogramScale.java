@@ -11,8 +11,13 @@ import org.jspecify.annotations.Nullable;
 interface HistogramScale {
     ValueType getKeyType();
 
-    /** Returns the key of the bucket that contains the column value. It never decreases as the value increases. */
+    /** Returns the key of the bucket that contains the column value. */
     long getKey(ValueType type, long encodedValue);
+
+    /** Returns true only if no lower value has a higher key, and no higher value a lower one. */
+    default boolean isMonotonicAt(ValueType type, long encodedValue) {
+        return true;
+    }
 
     /** Returns a column value such that all from {@code encodedValue} up to and including it have the same key. */
     long getRunEnd(ValueType type, long encodedValue);
@@ -105,6 +110,11 @@ interface HistogramScale {
         @Override
         public long getKey(ValueType type, long encodedValue) {
             return rounding.getBucketStart((long) type.toDouble(encodedValue));
+        }
+
+        @Override
+        public boolean isMonotonicAt(ValueType type, long encodedValue) {
+            return rounding.isMonotonicAt((long) type.toDouble(encodedValue));
         }
 
         @Override

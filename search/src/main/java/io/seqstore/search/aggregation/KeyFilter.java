@@ -1,6 +1,5 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.ValueSource;
 import com.dynatrace.hash4j.hashing.Hashing;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
@@ -9,6 +8,7 @@ import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.TermPatterns;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.query.ValueSource;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -62,12 +62,16 @@ interface KeyFilter {
                         partitionCount);
     }
 
-    private static Set<TypedValue> parseValues(List<JsonNode> values, ValueSource source, ValueFormat format, QueryContext context) {
+    private static Set<TypedValue> parseValues(
+            List<JsonNode> values, ValueSource source, ValueFormat format, QueryContext context) {
         Set<TypedValue> keys = new TreeSet<>();
         for (JsonNode value : values) {
             context.reserveBytes(128L + value.asText().length());
             try {
-                keys.add(source.hasSeveralTypes() ? ValueFormat.parseExactNumber(value) : format.parseValue(value, context.getNowMillis()));
+                keys.add(
+                        source.hasSeveralTypes()
+                                ? ValueFormat.parseExactNumber(value)
+                                : format.parseValue(value, context.getNowMillis()));
             } catch (StoreException _) {
                 // The value may fit the type that the field has in another shard.
             }

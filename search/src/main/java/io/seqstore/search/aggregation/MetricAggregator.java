@@ -2,7 +2,6 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.ValueSource;
 import java.io.IOException;
 import java.util.function.Supplier;
 import org.apache.lucene.index.LeafReaderContext;

@@ -1,10 +1,10 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.Column;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.query.Column;
 import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;

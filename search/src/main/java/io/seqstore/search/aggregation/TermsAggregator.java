@@ -220,9 +220,12 @@ final class TermsAggregator extends BucketAggregator {
     }
 
     private int getKey(int valueIndex) throws IOException {
- long value = column.values[valueIndex];
+        long value = column.values[valueIndex];
         if (!source.getType().isBinary()) {
-            return applyKeyFilters(column.hasRoundedValues() ? dictionary.addValue(column.getNumber(valueIndex)) : dictionary.addNumber(value));
+            return applyKeyFilters(
+                    column.hasRoundedValues()
+                            ? dictionary.addValue(column.getNumber(valueIndex))
+                            : dictionary.addNumber(value));
         }
         int ordinal = (int) value;
         if (keysByOrdinal[ordinal] == 0) {

@@ -160,7 +160,8 @@ final class HitFields {
     private DocValueField resolveDocValueField(String name, @Nullable String pattern) {
         ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
         source.checkFormat(pattern);
-        return new DocValueField(Column.ofExactValues(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
+        return new DocValueField(
+                Column.ofExactValues(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
     }
 
     void openSegment(LeafReaderContext segment) throws IOException {

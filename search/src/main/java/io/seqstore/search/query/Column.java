@@ -1,13 +1,13 @@
 package io.seqstore.search.query;
 
-import java.util.List;
-import java.util.ArrayList;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.segment.SparseBatchReader;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
@@ -244,7 +244,10 @@ public final class Column {
 
     /** Returns whether the same document has this value at the previous index. */
     public boolean isRepeatedValue(int index) {
-        return index > 0 && positions[index] == positions[index - 1] && values[index] == values[index - 1] && (exactValues == null || getNumber(index).compareTo(getNumber(index - 1)) == 0);
+        return index > 0
+                && positions[index] == positions[index - 1]
+                && values[index] == values[index - 1]
+                && (exactValues == null || getNumber(index).compareTo(getNumber(index - 1)) == 0);
     }
 
     /** The last ordinal stands for the source's missing value. */

@@ -1,9 +1,8 @@
 package io.seqstore.search.query;
 
-import com.fasterxml.jackson.databind.node.BigIntegerNode;
-import java.math.BigInteger;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.StoreException;
@@ -12,6 +11,7 @@ import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.IpAddresses;
 import java.io.IOException;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.math.RoundingMode;
 import java.text.DecimalFormat;
 import java.text.DecimalFormatSymbols;

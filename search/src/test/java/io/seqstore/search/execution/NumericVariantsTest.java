@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -50,7 +49,9 @@ class NumericVariantsTest extends LocalSearchTestBase {
         documents.add(List.of(seed < NUMBERS.size() ? NUMBERS.getFirst() : NUMBERS.getLast()));
         documents.add(List.of(NUMBERS.getFirst(), NUMBERS.getLast()));
         while (documents.size() < 30) {
-            documents.add(random.ints(random.nextInt(5), 0, NUMBERS.size()).mapToObj(NUMBERS::get).toList());
+            documents.add(random.ints(random.nextInt(5), 0, NUMBERS.size())
+                    .mapToObj(NUMBERS::get)
+                    .toList());
         }
         addShard("{'k':1}");
         addShard(documents.stream().map("{'k':1,'n':%s}"::formatted).toArray(String[]::new));
@@ -62,12 +63,14 @@ class NumericVariantsTest extends LocalSearchTestBase {
                 .isEqualTo(formatKeys(counts.subMap(missing, true, missing, true)));
         assertThat(computeCardinality()).isEqualTo(counts.size());
         assertThat(pageThroughKeys("asc")).containsExactlyElementsOf(counts.entrySet());
-        assertThat(pageThroughKeys("desc")).containsExactlyElementsOf(counts.reversed().entrySet());
+        assertThat(pageThroughKeys("desc"))
+                .containsExactlyElementsOf(counts.reversed().entrySet());
 
         counts.merge(missing, 1 + documents.stream().filter(List::isEmpty).count(), Long::sum);
         String source = "{'field':'n','missing':" + missing + "}";
         assertThat(countBuckets(ALL, "{'terms':" + source + "}")).isEqualTo(formatKeys(counts));
-        assertThat(runAggregation(ALL, "{'multi_terms':{'terms':[" + source + ",{'field':'k'}]}}").get("buckets"))
+        assertThat(runAggregation(ALL, "{'multi_terms':{'terms':[" + source + ",{'field':'k'}]}}")
+                        .get("buckets"))
                 .map(bucket -> toEntry(bucket, "/key/0"))
                 .containsExactlyInAnyOrderElementsOf(counts.entrySet());
     }
@@ -115,8 +118,13 @@ class NumericVariantsTest extends LocalSearchTestBase {
     private List<Map.Entry<BigInteger, Long>> pageThroughKeys(String order) throws IOException {
         List<Map.Entry<BigInteger, Long>> entries = new ArrayList<>();
         for (int page = 0; page <= NUMBERS.size(); page++) {
-            String after = entries.isEmpty() ? "" : ",'after':{'n':" + entries.getLast().getKey() + "}";
-            runAggregation(ALL, "{'composite':{'size':1,'sources':[{'n':{'terms':{'field':'n','order':'%s'}}}]%s}}".formatted(order, after))
+            String after = entries.isEmpty()
+                    ? ""
+                    : ",'after':{'n':" + entries.getLast().getKey() + "}";
+            runAggregation(
+                            ALL,
+                            "{'composite':{'size':1,'sources':[{'n':{'terms':{'field':'n','order':'%s'}}}]%s}}"
+                                    .formatted(order, after))
                     .get("buckets")
                     .forEach(bucket -> entries.add(toEntry(bucket, "/key/n")));
         }
@@ -124,10 +132,13 @@ class NumericVariantsTest extends LocalSearchTestBase {
     }
 
     private static Map.Entry<BigInteger, Long> toEntry(JsonNode bucket, String keyPointer) {
-        return Map.entry(new BigInteger(bucket.at(keyPointer).asText()), bucket.get("doc_count").asLong());
+        return Map.entry(
+                new BigInteger(bucket.at(keyPointer).asText()),
+                bucket.get("doc_count").asLong());
     }
 
     private static Map<String, Long> formatKeys(Map<BigInteger, Long> counts) {
-        return counts.entrySet().stream().collect(Collectors.toMap(entry -> entry.getKey().toString(), Map.Entry::getValue));
+        return counts.entrySet().stream()
+                .collect(Collectors.toMap(entry -> entry.getKey().toString(), Map.Entry::getValue));
     }
 }

@@ -12,6 +12,7 @@ import io.seqstore.search.query.sort.Hit;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -185,6 +186,24 @@ class UnusualInputTest extends LocalSearchTestBase {
             }
         }
         assertThat(pagedNumbers).isEqualTo(order.equals("asc") ? numbers : numbers.reversed());
+    }
+
+    @Test
+    void countsADayThatResumesAfterMidnight() throws IOException {
+        addShard(
+                "{'t':'2009-10-31T23:30:00-03:30'}",
+                "{'t':'2009-11-01T00:00:30-02:30'}",
+                "{'t':['2009-10-31T23:30:00-02:30','2009-11-01T00:00:30-02:30','2009-10-31T23:30:00-03:30','2009-11-01T00:00:30-03:30']}");
+        String histogram = "{'date_histogram':{'field':'t','calendar_interval':'day','time_zone':'America/St_Johns'}}";
+
+        assertThat(countBuckets("{'match_all':{}}", histogram))
+                .isEqualTo(Map.of("1256956200000", 2L, "1257042600000", 2L));
+        assertThat(runAggregation(
+                                "{'match_all':{}}",
+                                "{'composite':{'sources':[{'t':" + histogram + "}],'after':{'t':1256956200000}}}")
+                        .at("/buckets/0/doc_count")
+                        .asInt())
+                .isEqualTo(2);
     }
 
     private long countHits(String query) throws IOException {

@@ -310,6 +310,13 @@ public record RestorePlan(
                 // The name of a backing index has its creation date and its generation.
                 members.subList(0, members.size() - (hasRolledOver(planner.getMetadata(), writeIndexName) ? 0 : 1))
                         .sort(Comparator.comparing(IndexGroup.Member::indexName));
+                if (!members.getLast().indexName().equals(writeIndexName)) {
+                    // As after a rollover, the age of the previous write index counts from its last write.
+                    planner.addChange(new MetadataChange.UpdateSettings(
+                            planner.getMetadata().getIndex(writeIndexName).indexId(),
+                            planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE),
+                            List.of()));
+                }
             }
             planner.addChange(new MetadataChange.RequireIndexAbsent(name));
             planner.addChange(

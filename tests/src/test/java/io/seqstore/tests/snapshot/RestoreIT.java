@@ -462,6 +462,22 @@ class RestoreIT {
     }
 
     @Test
+    void restartsTheAgeOfAWriteIndexThatARestoreReplaces() {
+        client.put("/_data_stream/logs-app-default", null).requireSuccess();
+        client.post("/logs-app-default/_rollover").requireSuccess();
+        List<String> names = createSnapshot("stream", "logs-app-default").stream().sorted().toList();
+        client.delete("/_data_stream/logs-app-default").requireSuccess();
+        restoreSnapshot("stream", Map.of("indices", names.getFirst())).requireSuccess();
+        client.put("/logs-app-default/_create/1", "{}").requireSuccess();
+        long writeMillis = System.currentTimeMillis();
+
+        restoreSnapshot("stream", Map.of("indices", names.getLast())).requireSuccess();
+
+        assertThat(client.get("/" + names.getFirst() + "/_settings").requireSuccess().findPath("rollover_date").asLong())
+                .isGreaterThanOrEqualTo(writeMillis);
+    }
+
+    @Test
     void refusesATemplateThatOverlapsAStoredOne() {
         Map<String, Object> template = Map.of("index_patterns", List.of("app-*"), "priority", 500);
         client.put("/_index_template/old", template).requireSuccess();

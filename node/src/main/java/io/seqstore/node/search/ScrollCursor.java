@@ -13,6 +13,7 @@ final class ScrollCursor {
     private boolean isPageLost;
     private boolean hasReusedFirstId;
     private boolean hasUsedLaterId;
+    private boolean hasReturnedHits;
 
     /** Returns the index of the last selected page or of its successor. Throws status 409 if the client may have missed a page. */
     synchronized long selectPage(ScrollId id, long requestId) {
@@ -20,7 +21,7 @@ final class ScrollCursor {
             pageIndex += isPageLost ? 0 : 1;
             hasReusedFirstId = pageIndex > id.pageIndex();
         } else if (hasReusedFirstId) {
-            throw createConflict(id, "may have skipped a page, because its first [scroll_id] was sent more than once");
+            throw createSkipError(id);
         } else if (id.pageIndex() == pageIndex || id.pageIndex() == pageIndex + 1) {
             pageIndex = id.pageIndex();
             hasUsedLaterId = true;
@@ -32,10 +33,25 @@ final class ScrollCursor {
         return pageIndex;
     }
 
+    /** Throws status 409 instead of the empty page that would end the scroll, if the client may have missed hits. */
+    synchronized void checkPage(ScrollId id, boolean hasHits) {
+        if (!hasHits && hasReturnedHits && hasReusedFirstId) {
+            throw createSkipError(id);
+        }
+        hasReturnedHits |= hasHits;
+    }
+
     /** Records that a request's page did not reach the client. Returns false if that is not the latest request. */
     synchronized boolean recordLostPage(long requestId) {
         isPageLost |= requestId == lastRequestId;
         return requestId == lastRequestId;
+    }
+
+    private static StoreException createSkipError(ScrollId id) {
+        return createConflict(
+                id,
+                "may have skipped a page, because its first [scroll_id] was sent more than once;"
+                        + " open a new scroll, and send the [_scroll_id] of the latest response for each page");
     }
 
     static StoreException createConflict(ScrollId id, String reason) {

@@ -229,6 +229,7 @@ public final class Scrolls {
                 scroll.search.setScrollKeepAlive(scroll.keepAlive);
             }
             SearchResult result = scroll.search.executePage(task);
+            scroll.cursor.checkPage(id, !result.getRenderedHits().isEmpty());
             scroll.nextPageIndex++;
             result.scrollId = id.withPageIndex(scroll.nextPageIndex).toString();
             return RawJson.renderObject(task, generator -> result.renderFields(generator, false, totalAsNumber));

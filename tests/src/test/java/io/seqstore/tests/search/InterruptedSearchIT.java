@@ -3,7 +3,6 @@ package io.seqstore.tests.search;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -98,11 +97,19 @@ class InterruptedSearchIT {
 
             JsonResponse retry = client.post("/_search/scroll", scroll);
 
-            KnownBug.expectFailure(
-                    "leads-19",
-                    () -> assertThat(retry.isSuccessful()
-                                    && retry.getJson().at("/hits/hits").isEmpty())
-                            .isFalse());
+            assertThat(retry.status()).isEqualTo(409);
+            assertThat(client.post("/_search/scroll", scroll).status()).isEqualTo(409);
+
+            String completeId = client.get("/logs/_search?scroll=10m")
+                    .requireSuccess()
+                    .required("_scroll_id")
+                    .asText();
+            for (int attempt = 0; attempt < 3; attempt++) {
+                assertThat(client.get("/_search/scroll/" + completeId)
+                                .requireSuccess()
+                                .at("/hits/hits"))
+                        .isEmpty();
+            }
         }
     }
 

@@ -217,7 +217,9 @@ class SearchApiIT {
             page.at("/hits/hits")
                     .forEach(hit -> numbers.add(hit.at("/_source/number").asInt()));
             page = cluster.getClient("node-" + (1 + pageIndex % 3))
-                    .post("/_search/scroll", continuation)
+                    .post(
+                            "/_search/scroll",
+                            Map.of("scroll_id", page.path("_scroll_id").asText()))
                     .requireSuccess();
         }
         assertThat(numbers.stream().sorted().toList())

@@ -465,7 +465,8 @@ class RestoreIT {
     void restartsTheAgeOfAWriteIndexThatARestoreReplaces() {
         client.put("/_data_stream/logs-app-default", null).requireSuccess();
         client.post("/logs-app-default/_rollover").requireSuccess();
-        List<String> names = createSnapshot("stream", "logs-app-default").stream().sorted().toList();
+        List<String> names =
+                createSnapshot("stream", "logs-app-default").stream().sorted().toList();
         client.delete("/_data_stream/logs-app-default").requireSuccess();
         restoreSnapshot("stream", Map.of("indices", names.getFirst())).requireSuccess();
         client.put("/logs-app-default/_create/1", "{}").requireSuccess();
@@ -473,7 +474,10 @@ class RestoreIT {
 
         restoreSnapshot("stream", Map.of("indices", names.getLast())).requireSuccess();
 
-        assertThat(client.get("/" + names.getFirst() + "/_settings").requireSuccess().findPath("rollover_date").asLong())
+        assertThat(client.get("/" + names.getFirst() + "/_settings")
+                        .requireSuccess()
+                        .findPath("rollover_date")
+                        .asLong())
                 .isGreaterThanOrEqualTo(writeMillis);
     }
 

@@ -1,13 +1,17 @@
 # known-35: A corrupt vote on most controllers can need `recover-metadata`
 
-**Found by** the check of the controller and the upgrade (394). It stays open. It needs corruption on most controllers at once, and a data
+**Found by** the check of the controller and the upgrade (394). It needs corruption on most controllers at once, and a data
 node that is down or was rebooted; otherwise the controllers continue by themselves. The command then loses nothing.
 
-**Cause.** Votes and entries share one file, and a corrupt frame does not show which of them it held. If it held an entry, continuing could
-lose a committed change, so this format allows no fix.
+**Cause.** Votes and entries share one file, and every corrupt frame counted as a lost entry.
 
-**Considered.** The length of the frame is no evidence, since names and entries vary in length. A separate file for the vote, as in 0.1.0,
-would tell the two apart. It needs a new format, and a second fsync in each election, and would remove the command only where every corrupt byte
-hits a vote, which is a few bytes of a log that is rewritten at each start. It was not built.
+**Fix.** A frame without entries is determined by its term and vote. The reader encodes each for the next 100 terms, and accepts the one
+whose header, with its length and checksum, or whose whole body equals the stored bytes. The format is unchanged.
 
-**Test.** `RaftGroupTest.corruptVoteOnMostVotersNeedsNoApproval`, expected to fail.
+**Wrong guess.** That this format allowed no fix, since the length of a frame is no evidence. Its checksum is.
+
+**Still open.** Damage to both parts, as from a bad sector, leaves nothing that tells a vote from an entry. A separate file for the vote would not help:
+the sector that takes its place in the log holds entries. The vote that begins a recovery's million of terms is not rebuilt either.
+
+**Test.** `RaftGroupTest.corruptVoteOnMostVotersNeedsNoApproval`, `RaftDirectoryTest.voteWithAnyFlippedBitIsRebuiltAndLaterEntriesAreKept`.
+`RaftGroupTest.voteWithACorruptHeaderAndBodyOnMostVotersNeedsNoApproval` is expected to fail.

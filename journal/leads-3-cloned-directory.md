@@ -9,8 +9,18 @@ health.
 ever whose address changed during a restart of the whole cluster: its heartbeats without an incarnation kept its predecessor live.
 They now count only from the registered address.
 
-**Cost.** A node that returns at a new address waits until its predecessor is absent. A clone that is left running registers then
-too, and is judged like any old image.
+That left a clone waiting, to register at the original's first absence. So a process now pings the registered address first. If the incarnation
+that its directory names answers there, under the same leader, it records incarnation 0, which no controller trusts, and exits. Without the
+comparison of leaders, a copy of a whole running cluster would have refused to start. And if an old copy does register, the controller remembers
+the original disk as it does after a start on an empty one (operator-10), so that disk is trusted again when it returns.
 
-**Test.** `PromotionTest.processOnACopiedDirectoryDoesNotReplaceTheRunningNode`,
-`ControllerClusterTest.nodeRegistersAtANewAddressAfterARestartOfAllNodes`.
+**Cost.** A node that returns at a new address waits until its predecessor is absent, and up to 1 s for the ping. The answer to a ping has two
+new fields; an original on 0.2.0 sends none, and is not detected.
+
+**What cannot be fixed.** A clone that never reaches the original, and holds the last log position that the original reported. In one run the
+original was cut off and acknowledged more writes; in another it lost power and its disk was moved. The clone and the controllers see the same in both, so a
+rule that distrusts the first refuses the intact disk of the second. As in known-1, writes are lost only if no other candidate is left.
+
+**Test.** `PromotionTest.processOnACopiedDirectoryDoesNotReplaceTheRunningNode` and `diskIsTrustedAgainAfterAStartOnAnOldCopyOfIt`;
+`ControllerClusterTest.processOnACopyOfARunningNodeStopsAndItsDirectoryIsNotTrustedLater`, `copyOfAWholeRunningClusterRegisters` and
+`nodeRegistersAtANewAddressAfterARestartOfAllNodes`. `PromotionTest.directoryThatWasCopiedFromACutOffNodeIsNotTrusted` is expected to fail.

@@ -43,6 +43,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -58,6 +59,7 @@ public final class ControllerClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
     private static final long REGISTRATION_RETRY_MILLIS = 1_000;
     private static final long USAGE_INTERVAL_MILLIS = 5_000;
     private static final long WITNESS_INTERVAL_MILLIS = 1_000;
@@ -112,7 +114,11 @@ public final class ControllerClient implements AutoCloseable {
                 new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), loop);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
-        network.registerHandler(MessageTypes.PING, (_, _) -> CompletableFuture.completedFuture(new WireWriter(0)));
+        network.registerHandler(
+                MessageTypes.PING,
+                (_, _) -> CompletableFuture.completedFuture(new WireWriter()
+                        .writeVarLong(incarnation)
+                        .writeString(String.valueOf(leaderRequests.getLeader()))));
         network.registerHandler(
                 MessageTypes.READ_WITNESS,
                 (_, _) -> CompletableFuture.supplyAsync(
@@ -139,8 +145,10 @@ public final class ControllerClient implements AutoCloseable {
      *
      * @param diskId changes when the data directory is erased
      * @param logPosition the durable log position; read now and for every heartbeat, so it must not block
+     * @param processRecorder notes that the process with this id has appended nothing, and returns the earlier ids with that note
      */
-    public CompletableFuture<Long> registerNode(Endpoint httpEndpoint, String diskId, LongSupplier logPosition) {
+    public CompletableFuture<Long> registerNode(
+            Endpoint httpEndpoint, String diskId, LongSupplier logPosition, LongFunction<List<Long>> processRecorder) {
         durableLogPosition = logPosition;
         List<String> roles = settings.get(NodeSettings.NODE_ROLES);
         var descriptor = new NodeDescriptor(
@@ -152,6 +160,7 @@ public final class ControllerClient implements AutoCloseable {
                 roles.contains("controller"),
                 roles.contains("data"));
         long processId = ports.getRandom().nextLong();
+        List<Long> unstartedProcessIds = processRecorder.apply(processId);
         long startPosition = logPosition.getAsLong();
         return attemptRegistration(metadata -> {
                     NodeMetadata previous = metadata.findNode(nodeName);
@@ -161,7 +170,8 @@ public final class ControllerClient implements AutoCloseable {
                             processId,
                             diskId,
                             incarnationFile.getIncarnation(),
-                            startPosition);
+                            startPosition,
+                            unstartedProcessIds);
                 })
                 .thenApplyAsync(
                         committed -> {
@@ -288,16 +298,52 @@ public final class ControllerClient implements AutoCloseable {
     private CompletableFuture<Committed> attemptRegistration(Function<ClusterMetadata, Command> commandFactory) {
         return subscription
                 .waitUntil(metadata -> metadata.getVersion() > 0)
-                .thenCompose(metadata -> commitCommand(commandFactory.apply(metadata), COMMAND_TIMEOUT))
-                .exceptionallyCompose(failure -> {
-                    LOG.warn(
-                            "registration failed and is retried: {}",
-                            StoreException.from(failure).getReason());
-                    return CompletableFuture.completedFuture(commandFactory)
-                            .thenComposeAsync(
-                                    this::attemptRegistration,
-                                    retry -> loop.schedule(REGISTRATION_RETRY_MILLIS, retry));
-                });
+                .thenCompose(this::verifyDirectoryIsNoCopy)
+                .thenCompose(metadata -> commitRegistration(metadata, commandFactory));
+    }
+
+    /**
+     * Fails if the process that last used this directory still runs in this cluster. The copy lacks that process's later
+     * writes, so it is never trusted again. The leader's address tells this cluster from a copy of all its nodes.
+     */
+    private CompletableFuture<ClusterMetadata> verifyDirectoryIsNoCopy(ClusterMetadata metadata) {
+        NodeMetadata node = metadata.findNode(nodeName);
+        NodeAddress leader = leaderRequests.getLeader();
+        if (node == null
+                || leader == null
+                || node.incarnation() != incarnationFile.getIncarnation()
+                || node.getAddress().equals(network.getLocalAddress())) {
+            return CompletableFuture.completedFuture(metadata);
+        }
+        return network.request(node.getAddress(), MessageTypes.PING, new WireWriter(0), PING_TIMEOUT)
+                .handleAsync(
+                        (response, failure) -> {
+                            // Release 0.2.0 sends an empty response.
+                            if (failure == null
+                                    && response.hasRemaining()
+                                    && response.readVarLong() == node.incarnation()
+                                    && response.readString().equals(leader.toString())) {
+                                incarnationFile.recordIncarnation(0);
+                                throw StoreException.ofIllegalArgument(
+                                        "path.data is a copy of the directory of node [" + nodeName
+                                                + "], which is running at " + node.transportEndpoint()
+                                                + "; start with an empty path.data and another node.name, or stop that node and copy its directory again");
+                            }
+                            return metadata;
+                        },
+                        diskLoop);
+    }
+
+    private CompletableFuture<Committed> commitRegistration(
+            ClusterMetadata metadata, Function<ClusterMetadata, Command> commandFactory) {
+        return commitCommand(commandFactory.apply(metadata), COMMAND_TIMEOUT).exceptionallyCompose(failure -> {
+            LOG.warn(
+                    "registration failed and is retried: {}",
+                    StoreException.from(failure).getReason());
+            return CompletableFuture.completedFuture(commandFactory)
+                    .thenComposeAsync(
+                            this::attemptRegistration, retry -> loop.schedule(REGISTRATION_RETRY_MILLIS, retry));
+        });
     }
 
     private long adoptIncarnation(long registeredIncarnation) {

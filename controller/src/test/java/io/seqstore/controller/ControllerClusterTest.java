@@ -470,6 +470,58 @@ class ControllerClusterTest {
     }
 
     @Test
+    void processOnACopyOfARunningNodeStopsAndItsDirectoryIsNotTrustedLater() throws IOException {
+        cluster.startMembers("d");
+        cluster.awaitRegistrations();
+        Path copy = Files.createDirectory(directory.resolve("copy"));
+        Files.copy(directory.resolve("d/node.incarnation"), copy.resolve("node.incarnation"));
+        cluster.changeAddress("d");
+        Settings settings = cluster.createSettings("d").withValue("path.data", copy);
+
+        assertThatThrownBy(() -> registerProcess(settings, "d")).hasMessageContaining("path.data is a copy");
+
+        cluster.killMembers("d");
+        long incarnation = registerProcess(settings, "d");
+        assertThat(putEntry("last", "1").getNode("d").oldestTrustedIncarnation())
+                .isEqualTo(incarnation);
+    }
+
+    @Test
+    void copyOfAWholeRunningClusterRegisters() throws IOException {
+        Path original = directory.resolve("original/cluster");
+        Path copy = Files.createDirectory(directory.resolve("copy")).resolve("cluster");
+        try (var _ = new EmbeddedControllers(original, "s")) {
+            Files.createDirectories(copy.resolve("s/raft"));
+            for (String name : List.of("s/node.incarnation", "s/raft/log")) {
+                Files.copy(original.resolve(name), copy.resolve(name));
+            }
+            try (var copiedCluster = new EmbeddedControllers(copy, "s")) {
+                assertThat(copiedCluster
+                                .getAnyClient()
+                                .getMetadata()
+                                .getNode("s")
+                                .oldestTrustedIncarnation())
+                        .isEqualTo(1);
+                assertThat(copiedCluster
+                                .getAnyClient()
+                                .getMetadata()
+                                .getNode("s")
+                                .incarnation())
+                        .isEqualTo(2);
+            }
+        }
+    }
+
+    private static long registerProcess(Settings settings, String diskId) throws IOException {
+        try (Transport transport = Transport.start(settings, null);
+                ControllerClient client = ControllerClient.start(settings, transport)) {
+            return client.registerNode(transport.getLocalEndpoint(), diskId, () -> 0, _ -> List.of())
+                    .orTimeout(60, TimeUnit.SECONDS)
+                    .join();
+        }
+    }
+
+    @Test
     void voterRemovalDoesNotCountALiveNodeThatDoesNotVote() {
         List<String> followers = cluster.findFollowers();
         cluster.getServer(followers.getFirst()).getCore().getRaft().stop().join();

@@ -97,7 +97,7 @@ final class EmbeddedControllers implements AutoCloseable {
                             transport,
                             server,
                             client,
-                            client.registerNode(transport.getLocalEndpoint(), name, () -> 0)));
+                            client.registerNode(transport.getLocalEndpoint(), name, () -> 0, _ -> List.of())));
         }
     }
 

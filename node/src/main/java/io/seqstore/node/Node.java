@@ -142,7 +142,10 @@ public final class Node implements AutoCloseable {
         NodeStorage storage = shards.getStorage();
         return stopOnFailure(shards.reportPreviousProcess()
                 .thenCompose(_ -> controller.registerNode(
-                        httpEndpoint, Long.toHexString(storage.getDiskId()), storage::getDurablePosition))
+                        httpEndpoint,
+                        Long.toHexString(storage.getDiskId()),
+                        storage::getDurablePosition,
+                        shards::beginRegistration))
                 .thenCompose(shards::startHosts)
                 .thenRun(() -> {
                     joined = true;

@@ -229,7 +229,7 @@ final class RandomFaults {
             }
             case NODE_REMOVAL -> {
                 stopAsOperator(node);
-                controller.commitCommand(new Command.RemoveNode(name));
+                cluster.removeNode(name);
             }
             case FORCED_PROMOTION -> {
                 ShardMetadata shard = cluster.getShard(shardId);

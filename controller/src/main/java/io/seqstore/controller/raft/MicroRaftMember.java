@@ -262,7 +262,7 @@ public final class MicroRaftMember implements Raft {
     @Override
     public CompletableFuture<RaftLog> readLog() {
         return callSession(current -> {
-            RaftLog log = current.store.getLog();
+            RaftLog log = current.store.getStoredLog();
             return completedFuture(new RaftLog(log.term(), log.votedFor(), log.snapshot(), List.copyOf(log.entries())));
         });
     }
@@ -281,7 +281,7 @@ public final class MicroRaftMember implements Raft {
     public void skipTerms() {
         loop.execute(() -> {
             if (session != null && session.node != null) {
-                RaftLog log = session.store.getLog();
+                RaftLog log = session.store.getStoredLog();
                 long minimumTerm = log.getLastEntry().getNextEpochTerm();
                 if (log.term() < minimumTerm) {
                     updateLeaderTerm(0);
@@ -485,17 +485,24 @@ public final class MicroRaftMember implements Raft {
             if (!current.gate.isOpen()) {
                 return true;
             }
+            long minimumTerm = current.gate.getMinimumTerm();
             if (current.gate.isLogSuperseded(getStatus(current))) {
-                LOG.warn("discarding the Raft log, because the controllers have recovered without it");
-                current.store.discardLog();
+                LOG.warn("replacing the Raft log, because the controllers have recovered without it");
+                minimumTerm =
+                        Math.max(minimumTerm, getStatus(current).lastEntry().getNextEpochTerm());
+                current.store.beginReplacement();
                 current.stateMachine.restoreSnapshot();
             }
             if (!current.isCaughtUp()) {
                 current.store.replaceInitialVoters(current.gate.findCommittedVoters(getStatus(current)));
             }
-            current.node = new MicroRaftNode(
-                    settings, ports, loop, current.store, current.stateMachine, current.gate.getMinimumTerm());
+            current.node = new MicroRaftNode(settings, ports, loop, current.store, current.stateMachine, minimumTerm);
             current.node.startElection();
+        } else if (current.store.isReplacing() && !current.gate.isLogSuperseded(getStatus(current))) {
+            // The entries of the later epoch are lost, so the stored log may be the last with a committed entry.
+            closeSession();
+            loop.execute(this::openDirectory);
+            return true;
         }
         MicroRaftNode node = current.node;
         if (!node.runTasks() || current.store.getFailure() != null) {
@@ -506,8 +513,9 @@ public final class MicroRaftMember implements Raft {
         current.stateMachine.applyVoterChanges(votersIndex);
         // A snapshot can restart the node, so a leader first commits the entries that have made the log large.
         boolean compactable = !node.isLeader() || current.hasAppliedAllEntries();
-        if (current.store.needsSnapshot(current.stateMachine.getAppliedIndex(), votersIndex, compactable)
-                || current.store.isTruncationReversed()) {
+        if (!current.store.isReplacing()
+                && (current.store.needsSnapshot(current.stateMachine.getAppliedIndex(), votersIndex, compactable)
+                        || current.store.isTruncationReversed())) {
             node.getNode().takeSnapshot();
             if (!node.runTasks()) {
                 return false;
@@ -591,7 +599,7 @@ public final class MicroRaftMember implements Raft {
     }
 
     private MemberStatus getStatus(Session current) {
-        RaftLog log = current.store.getLog();
+        RaftLog log = current.store.getStoredLog();
         return new MemberStatus(
                 current.gate.getId(),
                 log.term(),

@@ -40,6 +40,9 @@ final class MicroRaftStore implements RaftStore {
     private long term;
     private @Nullable String votedFor;
     private RaftLog.Snapshot snapshot;
+    /** What the directory keeps after {@link #beginReplacement}. Its term and vote are not used. */
+    private @Nullable RaftLog supersededLog;
+
     private long largeEntryBytes;
     /** The index up to which the node has dropped the entries from its memory. */
     private long truncatedIndex;
@@ -67,6 +70,18 @@ final class MicroRaftStore implements RaftStore {
     /** Returns a view that is valid until the next change. */
     RaftLog getLog() {
         return new RaftLog(term, votedFor, snapshot, entries);
+    }
+
+    /** Returns the log that the next write stores, as a view that is valid until the next change. */
+    RaftLog getStoredLog() {
+        return supersededLog != null && isReplacing()
+                ? new RaftLog(term, votedFor, supersededLog.snapshot(), supersededLog.entries())
+                : getLog();
+    }
+
+    /** Returns whether the node's log is only in memory. */
+    boolean isReplacing() {
+        return supersededLog != null && getLog().getLastEntry().compareTo(supersededLog.getLastEntry()) < 0;
     }
 
     /** Returns 0 if the log has no entry with {@code index}, or the snapshot has a later one. */
@@ -110,7 +125,7 @@ final class MicroRaftStore implements RaftStore {
     }
 
     void rewriteLog(DirectoryState state) throws IOException {
-        writeDirectory(() -> directory.writeLog(getLog(), state));
+        writeDirectory(() -> directory.writeLog(getStoredLog(), state));
     }
 
     /** Without a snapshot, the first voters are only this member's configuration or its past, in which it may be alone. */
@@ -121,11 +136,14 @@ final class MicroRaftStore implements RaftStore {
         }
     }
 
-    /** Keeps only the term, the vote and the voters. It must precede {@link #restoreState}. */
-    void discardLog() throws IOException {
+    /**
+     * Gives the node an empty log, which replaces the stored one once it is as advanced. Until then the node acknowledges entries
+     * that are not durable, so {@link #restoreState} must follow with a term above all of them: no leader then counts their replicas.
+     */
+    void beginReplacement() {
+        supersededLog = new RaftLog(term, votedFor, snapshot, List.copyOf(entries));
         snapshot = new RaftLog.Snapshot(EntryId.NONE, snapshot.voters(), new byte[0]);
         entries.clear();
-        rewriteLog(DirectoryState.REPLACED);
     }
 
     /** Must precede each message. */
@@ -213,8 +231,16 @@ final class MicroRaftStore implements RaftStore {
 
     @Override
     public void flush() throws IOException {
-        if (voteChanged || entriesChanged || failure != null) {
-            writeDirectory(() -> directory.appendChanges(getLog(), durableCount));
+        if (!voteChanged && !entriesChanged && failure == null) {
+            return;
+        }
+        RaftLog log = getStoredLog();
+        if (supersededLog == null) {
+            writeDirectory(() -> directory.appendChanges(log, durableCount));
+        } else if (isReplacing()) {
+            writeDirectory(() -> directory.appendChanges(log, log.entries().size()));
+        } else {
+            rewriteLog(directory.getState());
         }
     }
 
@@ -249,6 +275,7 @@ final class MicroRaftStore implements RaftStore {
             failure = e;
             throw e;
         }
+        supersededLog = isReplacing() ? supersededLog : null;
         durableCount = entries.size();
         voteChanged = false;
         entriesChanged = false;

@@ -15,6 +15,8 @@ import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The Raft log file: a length, a {@link FileFormat#RAFT_LOG} block with the snapshot, and one frame per fsync. A frame has
@@ -26,6 +28,11 @@ import org.jspecify.annotations.Nullable;
 final class RaftLogFormat {
     /** The encoded length of a frame's body length, body checksum, and checksum of these two. */
     private static final int FRAME_HEADER_BYTES = 16;
+
+    /** Each term that is tried adds to the chance of a checksum collision, 2^-32 per voter. */
+    private static final int MAX_REBUILT_TERM_INCREASE = 100;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RaftLogFormat.class);
 
     /**
      * @param sequenceNumber grows with every frame and every rewrite of the file
@@ -96,7 +103,15 @@ final class RaftLogFormat {
         var snapshot = new RaftLog.Snapshot(
                 EntryId.readFrom(block), ControllerMembership.readVoters(block), block.readByteArray());
         List<RaftLog.Entry> entries = new ArrayList<>();
-        for (byte[] body; (body = readBody(bytes, offset)) != null; offset += FRAME_HEADER_BYTES + body.length) {
+        while (true) {
+            byte[] body = readBody(bytes, offset);
+            if (body == null && !isTorn(bytes, offset)) {
+                body = rebuildVoteBody(new RaftLog(term, votedFor, snapshot, entries), bytes, offset, path);
+            }
+            if (body == null) {
+                break;
+            }
+            offset += FRAME_HEADER_BYTES + body.length;
             WireReader frame = new WireReader(Base64.getDecoder().decode(body));
             term = frame.readVarLong();
             votedFor = frame.readOptionalString();
@@ -110,6 +125,37 @@ final class RaftLogFormat {
                 fingerprint,
                 configuration,
                 missingFrameCount > 0 || !isTorn(bytes, offset));
+    }
+
+    /**
+     * A frame without entries holds only a term and a voter's name, so few can follow {@code log}. Returns the body of the one
+     * whose header or body is intact at {@code offset}, or null.
+     */
+    private static byte @Nullable [] rebuildVoteBody(RaftLog log, byte[] bytes, int offset, Path path) {
+        List<@Nullable String> votes = new ArrayList<>();
+        votes.add(null);
+        log.getVoters().forEach(voter -> votes.add(voter.name()));
+        int entryCount = log.entries().size();
+        for (long term = log.term(); term <= log.term() + MAX_REBUILT_TERM_INCREASE; term++) {
+            for (String vote : votes) {
+                byte[] frame =
+                        encodeFrame(new RaftLog(term, vote, log.snapshot(), log.entries()), entryCount, entryCount);
+                int bodyOffset = offset + FRAME_HEADER_BYTES;
+                if (frame.length <= bytes.length - offset
+                        && (Arrays.equals(frame, 0, FRAME_HEADER_BYTES, bytes, offset, bodyOffset)
+                                || Arrays.equals(
+                                        frame,
+                                        FRAME_HEADER_BYTES,
+                                        frame.length,
+                                        bytes,
+                                        bodyOffset,
+                                        offset + frame.length))) {
+                    LOG.warn("rebuilt a corrupt vote at offset={} of the Raft log [{}]", offset, path);
+                    return Arrays.copyOfRange(frame, FRAME_HEADER_BYTES, frame.length);
+                }
+            }
+        }
+        return null;
     }
 
     /** Returns whether the bytes from {@code offset} on are what a power loss can leave of one frame. */

@@ -199,7 +199,10 @@ public final class MetadataRecovery {
                                 exactWitnesses -> {
                                     List<String> problems = findProblems(state, statuses, witnesses, exactWitnesses);
                                     if (decideRecovery(state.metadata(), problems, witnesses.keySet())) {
-                                        sendApprovals(voters, statuses, !problems.isEmpty());
+                                        // An approval that no gate needs yet would cover a later loss of disks.
+                                        if (majorityReplaced || !problems.isEmpty()) {
+                                            sendApprovals(voters, statuses, !problems.isEmpty());
+                                        }
                                         withdrawReport();
                                     }
                                 },

@@ -40,7 +40,8 @@ public sealed interface Command {
                         reader.readLong(),
                         reader.readString(),
                         reader.readVarLong(),
-                        reader.readLong());
+                        reader.readLong(),
+                        reader.hasRemaining() ? reader.readList(WireReader::readLong) : List.of());
             case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
             case 4 -> new RecordLogPosition(reader.readString(), reader.readVarLong(), reader.readLong());
             case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
@@ -88,6 +89,7 @@ public sealed interface Command {
      * @param diskId random per data directory
      * @param diskIncarnation the last incarnation that ran on the disk. Each one records itself there before it sends anything.
      * @param logPosition the durable log position before this process appended anything
+     * @param unstartedProcessIds earlier processes that ended before they appended anything, so that their first position was final
      */
     record RegisterNode(
             NodeDescriptor descriptor,
@@ -95,13 +97,25 @@ public sealed interface Command {
             long processId,
             String diskId,
             long diskIncarnation,
-            long logPosition)
+            long logPosition,
+            List<Long> unstartedProcessIds)
             implements Command {
+        public RegisterNode(
+                NodeDescriptor descriptor,
+                long previousIncarnation,
+                long processId,
+                String diskId,
+                long diskIncarnation,
+                long logPosition) {
+            this(descriptor, previousIncarnation, processId, diskId, diskIncarnation, logPosition, List.of());
+        }
+
         @Override
         public void writeFields(WireWriter writer) {
             descriptor.writeTo(writer.writeByte(2));
             writer.writeVarLong(previousIncarnation).writeLong(processId);
             writer.writeString(diskId).writeVarLong(diskIncarnation).writeLong(logPosition);
+            writer.writeCollection(unstartedProcessIds, (id, output) -> output.writeLong(id));
         }
     }
 

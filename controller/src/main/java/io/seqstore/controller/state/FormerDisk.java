@@ -6,7 +6,7 @@ import io.seqstore.common.wire.WireWriter;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What was known about a disk when its node started on another, such as an empty mount point. A disk in that state is complete for
+ * What was known about a disk when its node started on another, such as an empty mount point or an old copy. A disk in that state is complete for
  * the node's candidates from {@code firstIncarnation} through {@code lastIncarnation}.
  *
  * @param maxDiskIncarnation an image that has run since has a later one, and may have used the lost log positions again

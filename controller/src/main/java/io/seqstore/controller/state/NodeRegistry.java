@@ -95,7 +95,9 @@ final class NodeRegistry {
                     && command.diskIncarnation() >= minDiskIncarnation
                     && command.logPosition() >= previous.logPosition) {
                 oldestTrustedIncarnation = node.oldestTrustedIncarnation();
-                oldestProvenIncarnation = previous.positionFinal ? node.oldestProvenIncarnation() : incarnation;
+                boolean positionFinal =
+                        previous.positionFinal || command.unstartedProcessIds().contains(previous.processId);
+                oldestProvenIncarnation = positionFinal ? node.oldestProvenIncarnation() : incarnation;
             } else {
                 returnedDisk = previous.formerDisks.stream()
                         .filter(disk -> disk.matchesRegistration(command))
@@ -103,7 +105,7 @@ final class NodeRegistry {
                         .orElse(null);
             }
             formerDisks.addAll(previous.formerDisks);
-            if (!sameDisk) {
+            if (oldestTrustedIncarnation == incarnation) {
                 formerDisks.add(new FormerDisk(
                         previous.diskId,
                         minDiskIncarnation,

@@ -52,6 +52,27 @@ class RaftDirectoryTest {
     }
 
     @Test
+    void voteWithAnyFlippedBitIsRebuiltAndLaterEntriesAreKept() throws IOException {
+        RaftDirectory directory = openAfterReboot(disk);
+        RaftLog log = createLog(1);
+        directory.writeLog(log, DirectoryState.CURRENT);
+        int start = (int) directory.getFileBytes();
+        directory.appendChanges(new RaftLog(2, "b", log.snapshot(), log.entries()), 1);
+        int end = (int) directory.getFileBytes();
+        directory.appendChanges(createLog(2), 1);
+        bytes = disk.openForRead(LOG_PATH).readBytes(0, (int) directory.getFileBytes());
+
+        for (int bit = start * Byte.SIZE; bit < end * Byte.SIZE; bit++) {
+            byte[] flipped = bytes.clone();
+            flipped[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            assertThat(readState(flipped, bytes.length)).as("bit=%d", bit).isEqualTo(DirectoryState.UNVERIFIED);
+            assertThat(openAfterReboot(disk).readLog(VOTERS))
+                    .usingRecursiveComparison()
+                    .isEqualTo(createLog(2));
+        }
+    }
+
+    @Test
     void zeroedLastFrameIsCorruptionOnceItsSyncIsRecorded() throws IOException {
         assertThat(readState(Arrays.copyOf(Arrays.copyOf(bytes, lastFrameOffset), bytes.length), bytes.length))
                 .isEqualTo(DirectoryState.REPLACED);

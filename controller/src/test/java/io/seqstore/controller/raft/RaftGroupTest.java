@@ -458,7 +458,6 @@ class RaftGroupTest {
         assertThat(group.findLeader()).isNotNull();
     }
 
-    /** Expected to fail: simulator-3. */
     @Test
     void intactLogThatMissedARecoveryIsKept() {
         SimulatedGroup group = createGroup(1, 3);
@@ -471,8 +470,35 @@ class RaftGroupTest {
         group.waitUntil(() -> directory.getState() == DirectoryState.UNVERIFIED);
         group.waitUntil(() -> directory.getState() != DirectoryState.UNVERIFIED);
 
-        assertThrows(
-                AssertionError.class, () -> assertThat(directory.getState()).isEqualTo(DirectoryState.CURRENT));
+        assertThat(directory.getState()).isEqualTo(DirectoryState.CURRENT);
+    }
+
+    /** Only "a" has an entry of the new epoch, and only "b" shares the last committed entry with it. */
+    @Test
+    void supersededLogIsUsedAgainIfTheRecoveredOneIsLost() throws IOException {
+        SimulatedGroup group = createGroup(1, 3);
+        group.losePower("c");
+        group.commitEntry(8);
+        group.runFor(1_000);
+        long committedIndex = group.getCommittedIndex();
+        RaftLog log = group.join(group.getMember("a").raft.readLog());
+        List.of("a", "b").forEach(group::losePower);
+        long term = log.getLastEntry().getNextEpochTerm();
+        List<RaftLog.Entry> entries = new ArrayList<>(log.entries());
+        entries.add(new RaftLog.Entry(term, new byte[0], List.of()));
+        var machine = group.getMachine("a");
+        new RaftDirectory(machine.disk, SimulatedGroup.DATA_DIRECTORY, machine.runtimeRecord, _ -> "")
+                .writeLog(new RaftLog(term, "a", log.snapshot(), entries), DirectoryState.UNVERIFIED);
+        group.blockedLinks.add("ac");
+        group.machines.keySet().forEach(group::startMember);
+        group.runFor(2_000);
+
+        group.losePower("a");
+        machine.disk = new MemoryDisk();
+        group.blockedLinks.clear();
+        group.startMember("a");
+
+        assertThat(group.waitForLeader().appliedIndex).isGreaterThan(committedIndex);
     }
 
     /** Expected to fail: known-3. */
@@ -512,9 +538,22 @@ class RaftGroupTest {
         assertThrows(AssertionError.class, () -> assertThat(group.findLeader()).isNotNull());
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2, 18})
+    void corruptVoteOnMostVotersNeedsNoApproval(int byteOffset) throws IOException {
+        assertThat(electAfterVoteCorruption(byteOffset)).isNotNull();
+    }
+
     /** Expected to fail: known-35. */
     @Test
-    void corruptVoteOnMostVotersNeedsNoApproval() throws IOException {
+    void voteWithACorruptHeaderAndBodyOnMostVotersNeedsNoApproval() throws IOException {
+        Member leader = electAfterVoteCorruption(2, 18);
+
+        assertThrows(AssertionError.class, () -> assertThat(leader).isNotNull());
+    }
+
+    /** Returns the leader, or null. The offsets are within the frame of a vote. */
+    private static Member electAfterVoteCorruption(int... byteOffsets) throws IOException {
         SimulatedGroup group = createGroup(1, 3);
         group.machines.keySet().forEach(group::losePower);
         for (String name : List.of("a", "b")) {
@@ -527,12 +566,13 @@ class RaftGroupTest {
             directory.appendChanges(
                     new RaftLog(log.term() + 1, "a", log.snapshot(), log.entries()),
                     log.entries().size());
-            machine.disk.corruptByte(directory.getPath().resolve("log"), frameOffset + 18);
+            for (int byteOffset : byteOffsets) {
+                machine.disk.corruptByte(directory.getPath().resolve("log"), frameOffset + byteOffset);
+            }
         }
         group.machines.keySet().forEach(group::startMember);
         group.runFor(60_000);
-
-        assertThrows(AssertionError.class, () -> assertThat(group.findLeader()).isNotNull());
+        return group.findLeader();
     }
 
     private static SimulatedGroup createGroup(long seed, int voterCount) {

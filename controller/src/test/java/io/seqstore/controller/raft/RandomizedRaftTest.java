@@ -33,14 +33,16 @@ class RandomizedRaftTest {
 
     /** MicroRaft retains a tenth of the interval behind a snapshot, so the smaller one retains a single entry. */
     @ParameterizedTest
-    @CsvSource({"16, 150", "256, 50"})
-    void keepsEveryCommittedEntryAndRecovers(int snapshotInterval, long defaultSeedCount) {
+    @CsvSource({"16, 150, false", "256, 50, false", "16, 40, true"})
+    void keepsEveryCommittedEntryAndRecovers(int snapshotInterval, long defaultSeedCount, boolean skippingTerms) {
         long firstSeed = Long.getLong("raft.firstSeed", 0);
         List<String> failures = new ArrayList<>();
         LongStream.range(firstSeed, firstSeed + Long.getLong("raft.seedCount", defaultSeedCount))
                 .forEach(seed -> {
                     try {
-                        new Run(seed, snapshotInterval).runFaults();
+                        Run run = new Run(seed, snapshotInterval);
+                        run.skippingTerms = skippingTerms;
+                        run.runFaults();
                     } catch (AssertionError | RuntimeException e) {
                         failures.add("seed=" + seed + ": " + e + "\n");
                     }
@@ -71,6 +73,9 @@ class RandomizedRaftTest {
 
         private List<NodeAddress> targetVoters;
         private boolean changingVoters;
+        /** Whether leaders start new epochs of terms, as a recovery does. */
+        private boolean skippingTerms;
+
         private CompletableFuture<?> voterChange = CompletableFuture.completedFuture(null);
 
         Run(long seed, int snapshotInterval) {
@@ -88,6 +93,9 @@ class RandomizedRaftTest {
             for (int round = 0; round < FAULT_COUNT; round++) {
                 damagedNames.removeIf(name -> group.isCurrent(name) && isVoter(name));
                 Member leader = group.findLeader();
+                if (skippingTerms && leader != null && random.nextInt(4) == 0) {
+                    leader.raft.skipTerms();
+                }
                 injectFault(
                         leader != null && random.nextInt(3) == 0
                                 ? leader.name

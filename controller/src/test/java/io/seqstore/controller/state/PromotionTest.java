@@ -2,6 +2,7 @@ package io.seqstore.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
@@ -269,6 +270,40 @@ class PromotionTest {
 
         cluster.setNodeState(NodeState.ABSENT, List.of(primary));
         assertThat(cluster.applyCommand(registration)).isGreaterThan(incarnation);
+    }
+
+    @Test
+    void diskIsTrustedAgainAfterAStartOnAnOldCopyOfIt() {
+        long incarnation = cluster.getMetadata().getNode(primary).incarnation();
+        cluster.applyCommand(new Command.RecordLogPosition(primary, incarnation, 100));
+        restartOnFirstDisk(primary, incarnation, 50);
+        assertThat(isDiskTrusted(primary)).isFalse();
+        // The copy has run since, and has used the positions again.
+        restartOnFirstDisk(primary, cluster.getMetadata().getNode(primary).incarnation(), 200);
+        assertThat(isDiskTrusted(primary)).isFalse();
+
+        restartOnFirstDisk(primary, incarnation, 100);
+
+        assertThat(isDiskTrusted(primary)).isTrue();
+    }
+
+    /** Expected to fail: leads-3. The node was cut off and copied at position 100, and may have acknowledged more since. */
+    @Test
+    void directoryThatWasCopiedFromACutOffNodeIsNotTrusted() {
+        long incarnation = cluster.getMetadata().getNode(primary).incarnation();
+        cluster.applyCommand(new Command.RecordLogPosition(primary, incarnation, 100));
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        Endpoint endpoint = new Endpoint("clone", 9300);
+        var descriptor = new NodeDescriptor(primary, "rack-0", "clone", endpoint, endpoint, false, true);
+
+        cluster.applyCommand(new Command.RegisterNode(descriptor, incarnation, -1, "disk", incarnation, 100));
+
+        boolean trusted = isDiskTrusted(primary);
+        assertThrows(AssertionError.class, () -> assertThat(trusted).isFalse());
+    }
+
+    private boolean isDiskTrusted(String nodeName) {
+        return cluster.getMetadata().isDiskTrusted(getShard(), getShard().findAssignedCopy(nodeName));
     }
 
     private ShardMetadata getShard() {

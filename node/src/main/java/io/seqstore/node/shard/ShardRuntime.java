@@ -124,6 +124,11 @@ public final class ShardRuntime implements Closeable {
         return command == null ? CompletableFuture.completedFuture(null) : commitWithRetries(command);
     }
 
+    /** Returns the earlier processes that ended during their registration. It must follow {@link #reportPreviousProcess}. */
+    public List<Long> beginRegistration(long processId) {
+        return positionRecord.beginRegistration(processId);
+    }
+
     private CompletableFuture<ClusterMetadata> commitWithRetries(Command command) {
         Executor retryExecutor =
                 CompletableFuture.delayedExecutor(FINAL_POSITION_RETRY_MILLIS, TimeUnit.MILLISECONDS, fileExecutor);

@@ -12,9 +12,11 @@ import io.seqstore.controller.port.RuntimeRecord;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.state.DivergedStateException;
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
@@ -64,6 +66,7 @@ final class CheckedClient {
     void joinCluster(
             String diskId,
             LongSupplier logPosition,
+            LongFunction<List<Long>> processRecorder,
             LongConsumer onRegistered,
             Consumer<ClusterMetadata> onMetadata,
             Runnable exit) {
@@ -71,7 +74,7 @@ final class CheckedClient {
             controller.getLog().checkMetadata(nodeName, metadata);
             onMetadata.accept(metadata);
         }));
-        client.registerNode(ports.getLocalAddress().endpoint(), diskId, logPosition)
+        client.registerNode(ports.getLocalAddress().endpoint(), diskId, logPosition, processRecorder)
                 .whenComplete((incarnation, failure) ->
                         scheduler.scheduleEvent(0, failure == null ? () -> onRegistered.accept(incarnation) : exit));
         client.getEviction().thenAccept(failure -> {

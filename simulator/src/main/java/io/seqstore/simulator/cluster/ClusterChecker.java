@@ -7,6 +7,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.DocumentVersion;
@@ -41,6 +42,9 @@ public final class ClusterChecker {
 
     /** The highest incarnation of each node whose record in {@code path.runtime} may have been lost. */
     private final Map<String, Long> rebootedIncarnationsByNode = new HashMap<>();
+
+    /** The nodes that an operator has declared lost. */
+    private final Set<String> declaredLostNames = new HashSet<>();
 
     private record CopyKey(ShardId shardId, String nodeName) {}
 
@@ -146,6 +150,10 @@ public final class ClusterChecker {
         rebootedIncarnationsByNode.put(nodeName, cluster.getController().getIncarnation(nodeName));
     }
 
+    void recordRemovalRequest(String nodeName) {
+        declaredLostNames.add(nodeName);
+    }
+
     void recordCorruptionReport(ShardId shardId, String nodeName, long incarnation) {
         corruptIncarnations.put(new CopyKey(shardId, nodeName), incarnation);
     }
@@ -178,7 +186,9 @@ public final class ClusterChecker {
             checkpointsAtDiskLoss.keySet().removeIf(key -> key.shardId().equals(shard.shardId()));
         } else if (shard.primaryNode() != null && shard.primaryTerm() > previous.primaryTerm()) {
             checkRule(
-                    previous.primaryNode() == null || shard.findCandidate(previous.primaryNode()) != null,
+                    previous.primaryNode() == null
+                            || shard.findCandidate(previous.primaryNode()) != null
+                            || isRemovedByOperator(shard, previous.primaryNode()),
                     "P1: a primary stopped being a candidate before its successor had acted",
                     previous,
                     shard);
@@ -207,6 +217,14 @@ public final class ClusterChecker {
         if (previous.primaryTerm() > 0 && shard.primaryTerm() > previous.primaryTerm()) {
             countPromotion(previous, shard);
         }
+    }
+
+    /** One log entry can hold a primary's resignation, its absence and the removal of its node. */
+    private boolean isRemovedByOperator(ShardMetadata shard, String nodeName) {
+        NodeMetadata node = cluster.getController().getMetadata().findNode(nodeName);
+        return declaredLostNames.contains(nodeName)
+                && shard.findAssignedCopy(nodeName) == null
+                && (node == null || !node.isReachable());
     }
 
     /** Ends the checks of the history if a restored disk is promoted without evidence, and no intact candidate was left that the controller could have waited for. */

@@ -109,7 +109,7 @@ public final class ControllerMachine {
                     scheduleRestart(started);
                 }
             });
-            client.joinCluster(name, () -> 0, _ -> {}, _ -> {}, () -> scheduleRestart(started));
+            client.joinCluster(name, () -> 0, _ -> List.of(), _ -> {}, _ -> {}, () -> scheduleRestart(started));
             ports.createEventLoop("checks").scheduleRepeated(STATUS_INTERVAL_MILLIS, () -> {
                 client.fetchLatestMetadata(_ -> {});
                 updateDiskState(started);
@@ -212,7 +212,7 @@ public final class ControllerMachine {
         return requireNonNull(process).core;
     }
 
-    long getLeaderTerm() {
+    public long getLeaderTerm() {
         return process == null ? 0 : process.core.getLeaderTerm();
     }
 

@@ -263,6 +263,7 @@ public final class NodeProcess {
                 controlClient.joinCluster(
                         diskId,
                         this::readHeartbeatPosition,
+                        node::beginRegistration,
                         this::startHost,
                         this::followMetadata,
                         this::restartProcess);

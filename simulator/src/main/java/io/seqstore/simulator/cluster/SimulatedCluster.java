@@ -114,6 +114,12 @@ public final class SimulatedCluster {
         return requireNonNull(nodesByName.get(name), name);
     }
 
+    /** Declares a node lost, as an operator does. The command may fail, or commit later. */
+    public void removeNode(String nodeName) {
+        getChecker().recordRemovalRequest(nodeName);
+        getController().commitCommand(new Command.RemoveNode(nodeName));
+    }
+
     public ShardMetadata getShard(ShardId shardId) {
         return controller.getMetadata().getShard(shardId);
     }

@@ -37,6 +37,9 @@ public final class SimulatedNode {
     /** The record in {@code path.runtime}. */
     private Command.@Nullable RecordFinalPosition memoryRecord;
 
+    /** Replaces {@link #memoryRecord} while a process registers. */
+    private final List<Long> unstartedProcessIds = new ArrayList<>();
+
     private @Nullable NodeProcess process;
     private long highestDurablePosition;
     private boolean withholdingLogPositions;
@@ -118,6 +121,7 @@ public final class SimulatedNode {
     /** Erases what outlives a process but not a reboot. */
     public void clearMemory() {
         memoryRecord = null;
+        unstartedProcessIds.clear();
         cluster.getChecker().recordReboot(name);
         witnessRecord = new MemoryRuntimeRecord();
     }
@@ -313,6 +317,14 @@ public final class SimulatedNode {
 
     void setMemoryRecord(Command.RecordFinalPosition record) {
         memoryRecord = record;
+        unstartedProcessIds.clear();
+    }
+
+    List<Long> beginRegistration(long processId) {
+        List<Long> earlierIds = List.copyOf(unstartedProcessIds);
+        memoryRecord = null;
+        unstartedProcessIds.add(processId);
+        return earlierIds;
     }
 
     RuntimeRecord getWitnessRecord() {
@@ -373,10 +385,6 @@ public final class SimulatedNode {
             return;
         }
         scheduler.traceEvent(name, description);
-        if (memoryRecord == null || memoryRecord.incarnation() != process.getIncarnation()) {
-            // Bug review-1: an incarnation that ends before its first record counts as rebooted.
-            cluster.getChecker().recordReboot(name);
-        }
         process.getControlPorts().cutPower();
         highestDurablePosition = Math.max(highestDurablePosition, process.getDurablePosition());
         process = null;

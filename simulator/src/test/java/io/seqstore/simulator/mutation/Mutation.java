@@ -264,7 +264,7 @@ enum Mutation {
             "AssignmentScenarioTest#corruptOnlyCopyOfANewShardIsReplacedWithoutARestart"),
     PROVE_DISK_WITHOUT_EVIDENCE(
             "state/NodeRegistry",
-            "previous.positionFinal ? node.oldestProvenIncarnation()",
+            "positionFinal ? node.oldestProvenIncarnation()",
             "true ? node.oldestProvenIncarnation()"),
     IGNORE_FINAL_POSITION(
             "state/NodeRegistry",

@@ -111,6 +111,24 @@ class ControllerScenarioTest extends Scenario {
         assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
     }
 
+    /** Without a leader, the nodes' witnesses start rounds of the recovery, which find nothing lost. */
+    @Test
+    void powerLossOfAllControllersStartsNoRecovery() {
+        ControllerGroup group = (ControllerGroup) controller;
+        // The second change is in no snapshot.
+        List.of(replicaA, replicaB).forEach(this::requestHandoff);
+        List<ControllerMachine> machines = group.beginFaults();
+        machines.forEach(ControllerMachine::cutPower);
+        network.blockLink(machines.get(1).getName(), machines.get(2).getName());
+        machines.forEach(ControllerMachine::startProcess);
+        scheduler.runFor(5_000);
+
+        network.unblockAllLinks();
+        group.repairControllers();
+
+        assertThat(group.findLeader().getLeaderTerm()).isLessThan(1_000_000);
+    }
+
     private void requestHandoff(SimulatedNode successor) {
         controller.submitCommand(new Command.MovePrimary(shardId, successor.getName()));
         scheduler.runFor(3_000);

@@ -1,9 +1,11 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.NodeProcess;
@@ -54,7 +56,6 @@ class EvidenceScenarioTest extends Scenario {
         assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
     }
 
-    /** Expected failure for bug review-1: the record names the incarnation before the one that only registered. */
     @Test
     void copyThatIsKilledAgainDuringItsRegistrationIsPromotedAlone() {
         indexDocument("a");
@@ -67,10 +68,34 @@ class EvidenceScenarioTest extends Scenario {
         replicaA.startProcess();
         scheduler.runFor(20_000);
 
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(controller.getMetadata().hasStartedPrimary(getShard()))
-                        .isTrue());
+        assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
+    }
+
+    /** The result equals that of three separate log entries. */
+    @Test
+    void formerPrimaryIsRemovedInTheLogEntryOfItsResignation() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        ShardMetadata shard = getShard();
+        primary.cutPower();
+        controller.setBatchMillis(1_000);
+        controller.submitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
+                shardId,
+                shard.primaryTerm(),
+                shard.inSyncVersion(),
+                shard.inSyncCopies().stream()
+                        .filter(copy -> !copy.equals(shard.findPrimary()))
+                        .toList(),
+                List.of(shard.findPrimary()),
+                replicaA.getName(),
+                null)));
+        controller.submitCommand(
+                new Command.SetNodeState(primary.getName(), shard.findPrimary().incarnation(), NodeState.ABSENT));
+        cluster.removeNode(primary.getName());
+        controller.repairControllers();
+
+        assertThat(controller.getMetadata().findNode(primary.getName())).isNull();
+        indexDocument("b");
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(seqNo);
     }
 
     @Test

@@ -83,6 +83,29 @@ class KnownLimitScenarioTest extends Scenario {
         expectFailure("known-40", () -> assertThat(durationMillis).isLessThan(2_500));
     }
 
+    @Test
+    void copyThatFailsAfterItsAdmissionWasRequestedBlocksNoWrite() {
+        stopAndAwaitRemoval(replicaA);
+        indexDocument("a");
+        network.blockLink(primary.getName(), replicaA.getName());
+        replicaA.startProcess();
+        scheduler.runFor(1_000);
+        cluster.setStageListener((stage, _, _, _) -> {
+            if (stage.equals("IN_SYNC_REQUEST")) {
+                controller.setQuorum(false);
+            }
+        });
+        network.unblockAllLinks();
+        cluster.runUntil("the admission is requested", () -> !controller.hasQuorum());
+        assertThat(isInSyncSet(replicaA)).isFalse();
+        replicaA.killProcess();
+
+        Reply<?> reply = startWrite(WriteAction.INDEX, "b");
+        cluster.runUntil("the write is answered", reply::isDone);
+
+        expectFailure("leads-8", () -> assertThat(reply.getFailure()).isNull());
+    }
+
     private static void expectFailure(String bugId, Executable mainAssertion) {
         assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
     }

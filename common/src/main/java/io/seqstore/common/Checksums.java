@@ -1,10 +1,21 @@
 package io.seqstore.common;
 
+import java.util.HexFormat;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
 import java.util.zip.CRC32C;
 
 /** CRC32C, the checksum of all wire and disk formats. */
 public final class Checksums {
     private Checksums() {}
+
+    public static String computeSha256(byte[] bytes) {
+        try {
+            return HexFormat.of().formatHex(MessageDigest.getInstance("SHA-256").digest(bytes));
+        } catch (NoSuchAlgorithmException e) {
+            throw new IllegalStateException(e);
+        }
+    }
 
     public static int computeCrc32c(byte[] bytes, int offset, int length) {
         CRC32C checksum = new CRC32C();

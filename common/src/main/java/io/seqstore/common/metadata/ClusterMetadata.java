@@ -1,5 +1,7 @@
 package io.seqstore.common.metadata;
 
+import java.util.Set;
+import java.util.HashSet;
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -108,6 +110,25 @@ public final class ClusterMetadata {
     /** Returns the encoded size of all records, each with its own mappings. */
     public long getRecordBytes() {
         return recordBytes;
+    }
+
+    /** Returns the part of {@link #getRecordBytes} that the encoding of the whole metadata omits. */
+    public long computeSharedMappingBytes() {
+        long repeatedBytes = 0;
+        if (sharesMappings()) {
+            Set<String> mappings = new HashSet<>();
+            for (IndexMetadata index : getIndices()) {
+                for (MappingVersion mapping : index.mappings()) {
+                    repeatedBytes += mappings.add(mapping.mappingJson()) ? 0 : mapping.mappingJson().length();
+                }
+            }
+        }
+        return repeatedBytes;
+    }
+
+    /** Returns a capacity for the encoding of the whole metadata. A buffer that grows needs three times its size. */
+    public int estimateEncodedBytes() {
+        return Math.toIntExact((recordBytes - computeSharedMappingBytes()) * 17 / 16);
     }
 
     /** Returns {@link MetadataDelta#sharesMappings} for a delta that leads to this version. */

@@ -90,8 +90,7 @@ final class MicroRaftCodec {
                         .writeBoolean(chunk != null);
                 yield chunk == null
                         ? writer
-                        : writer.writeVarInt(chunk.getSnapshotChunkIndex())
-                                .writeByteArray((byte[]) chunk.getOperation());
+                        : ((StateChunk) chunk.getOperation()).writeTo(writer.writeVarInt(chunk.getSnapshotChunkIndex()));
             }
             case InstallSnapshotResponse response ->
                 writer.writeEnum(Kind.SNAPSHOT_RESPONSE)
@@ -218,23 +217,15 @@ final class MicroRaftCodec {
                 .toList();
     }
 
-    /** Returns at least one chunk. */
-    static List<byte[]> splitState(byte[] state) {
-        return IntStream.rangeClosed(0, state.length / CHUNK_BYTES)
-                .map(chunkIndex -> chunkIndex * CHUNK_BYTES)
-                .mapToObj(start -> Arrays.copyOfRange(state, start, Math.min(state.length, start + CHUNK_BYTES)))
-                .toList();
-    }
-
     static SnapshotChunk createChunk(
-            EntryId lastEntry, List<NodeAddress> voters, int chunkCount, int chunkIndex, byte[] bytes) {
+            EntryId lastEntry, List<NodeAddress> voters, int chunkCount, int chunkIndex, StateChunk chunk) {
         return MODEL.createSnapshotChunkBuilder()
                 .setTerm(Math.toIntExact(lastEntry.term()))
                 .setIndex(lastEntry.index())
                 .setGroupMembersView(createMembersView(lastEntry.index(), voters))
                 .setSnapshotChunkCount(chunkCount)
                 .setSnapshotChunkIndex(chunkIndex)
-                .setOperation(bytes)
+                .setOperation(chunk)
                 .build();
     }
 
@@ -280,7 +271,7 @@ final class MicroRaftCodec {
                 .setSnapshotChunk(
                         reader.readBoolean()
                                 ? createChunk(
-                                        lastEntry, voters, chunkCount, reader.readVarInt(), reader.readByteArray())
+                                        lastEntry, voters, chunkCount, reader.readVarInt(), new StateChunk(reader.readByteArray()))
                                 : null)
                 .build();
     }

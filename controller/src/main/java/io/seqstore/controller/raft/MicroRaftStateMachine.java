@@ -53,7 +53,7 @@ final class MicroRaftStateMachine implements StateMachine {
     @Override
     public void takeSnapshot(long index, Consumer<Object> chunkConsumer) {
         applyVoterChanges(index);
-        callTarget(() -> MicroRaftCodec.splitState(target.takeSnapshot()).forEach(chunkConsumer));
+        callTarget(() -> StateChunk.splitState(target.takeSnapshot()).forEach(chunkConsumer));
     }
 
     /** The store has already joined the {@code chunks}. */

@@ -36,7 +36,7 @@ final class MicroRaftStore implements RaftStore {
 
     private final RaftDirectory directory;
     private final List<RaftLog.Entry> entries;
-    private final Map<Long, SortedMap<Integer, byte[]>> pendingChunks = new TreeMap<>();
+    private final Map<Long, SortedMap<Integer, StateChunk>> pendingChunks = new TreeMap<>();
     private long term;
     private @Nullable String votedFor;
     private RaftLog.Snapshot snapshot;
@@ -204,14 +204,12 @@ final class MicroRaftStore implements RaftStore {
     /** The last chunk replaces the file, so no crash leaves a snapshot with entries that conflict with it. */
     @Override
     public void persistSnapshotChunk(SnapshotChunk chunk) throws IOException {
-        SortedMap<Integer, byte[]> chunks = pendingChunks.computeIfAbsent(chunk.getIndex(), _ -> new TreeMap<>());
-        chunks.put(chunk.getSnapshotChunkIndex(), (byte[]) chunk.getOperation());
+        SortedMap<Integer, StateChunk> chunks = pendingChunks.computeIfAbsent(chunk.getIndex(), _ -> new TreeMap<>());
+        chunks.put(chunk.getSnapshotChunkIndex(), (StateChunk) chunk.getOperation());
         if (chunks.size() < chunk.getSnapshotChunkCount()) {
             return;
         }
-        WireWriter state = new WireWriter(
-                chunks.values().stream().mapToInt(bytes -> bytes.length).sum());
-        chunks.values().forEach(bytes -> state.writeRawBytes(bytes, 0, bytes.length));
+        byte[] state = StateChunk.joinChunks(chunks.values());
         pendingChunks.remove(chunk.getIndex());
         int coveredCount = getEntryTerm(chunk.getIndex()) == chunk.getTerm()
                 ? (int) (chunk.getIndex() - snapshot.lastEntry().index())
@@ -220,7 +218,7 @@ final class MicroRaftStore implements RaftStore {
         snapshot = new RaftLog.Snapshot(
                 new EntryId(chunk.getTerm(), chunk.getIndex()),
                 Voter.toAddresses(chunk.getGroupMembersView().getVotingMembers()),
-                state.getBuffer());
+                state);
         rewriteLog(directory.getState());
     }
 
@@ -282,7 +280,7 @@ final class MicroRaftStore implements RaftStore {
     }
 
     private SnapshotEntry createSnapshotEntry() {
-        List<byte[]> parts = MicroRaftCodec.splitState(snapshot.state());
+        List<StateChunk> parts = StateChunk.splitState(snapshot.state());
         List<SnapshotChunk> chunks = IntStream.range(0, parts.size())
                 .mapToObj(chunkIndex -> MicroRaftCodec.createChunk(
                         snapshot.lastEntry(), snapshot.voters(), parts.size(), chunkIndex, parts.get(chunkIndex)))

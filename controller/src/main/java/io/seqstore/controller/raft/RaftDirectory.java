@@ -104,7 +104,7 @@ public final class RaftDirectory {
         lowerProgress(log);
         disk.createDirectories(directory);
         for (Map.Entry<Path, byte[]> file : corruptFiles.entrySet()) {
-            writeFile(file.getKey(), file.getValue());
+            writeFile(file.getKey(), output -> output.write(file.getValue()));
         }
         corruptFiles.clear();
         syncMarker = new PositionMarker(disk, directory, SYNC_MARKER_PREFIX);
@@ -115,14 +115,15 @@ public final class RaftDirectory {
         String fingerprint = "";
         if (newState != DirectoryState.REPLACED) {
             // A new marker for each file also reveals a backup that was copied over the directory.
-            writeFile(directory.resolve(markerName), new byte[0]);
+            writeFile(directory.resolve(markerName), _ -> {});
             fingerprint = computeFingerprint(markerName);
         }
         recordedConfiguration = newState == DirectoryState.CURRENT ? configuration : recordedConfiguration;
-        byte[] bytes = RaftLogFormat.encodeFile(log, newSequenceNumber, fingerprint, recordedConfiguration);
+        String newFingerprint = fingerprint;
+        long byteCount = 0;
         List<String> names = LOG_NAMES.subList(0, countFiles(log));
         for (String name : names) {
-            writeFile(directory.resolve(name), bytes);
+            byteCount = writeFile(directory.resolve(name), output -> RaftLogFormat.writeFile(log, newSequenceNumber, newFingerprint, recordedConfiguration, output));
         }
         Path mirrorPath = directory.resolve(LOG_NAMES.getLast());
         if (names.size() == 1 && disk.exists(mirrorPath)) {
@@ -136,7 +137,7 @@ public final class RaftDirectory {
         }
         state = newState;
         sequenceNumber = newSequenceNumber;
-        fileBytes = bytes.length;
+        fileBytes = byteCount;
         fileCount = names.size();
         recordProgress(log.term(), log.getLastEntry());
     }
@@ -151,10 +152,11 @@ public final class RaftDirectory {
         // Nothing is acknowledged before both copies have it, so any intact one is complete.
         Comparator<Content> order = Comparator.comparing((Content content) -> !content.corrupt())
                 .thenComparingLong(Content::sequenceNumber);
+        Map<String, Content> intactContents = new HashMap<>();
         for (String name : LOG_NAMES) {
             Path path = directory.resolve(name);
             if (disk.exists(path)) {
-                Content content = readContent(path, best);
+                Content content = readContent(path, best, intactContents);
                 best = order.compare(content, best) > 0 ? content : best;
             }
         }
@@ -219,13 +221,19 @@ public final class RaftDirectory {
         return directory;
     }
 
-    /** Returns {@code fallback} if nothing of the file is readable. */
-    private Content readContent(Path path, Content fallback) throws IOException {
+    /** Returns {@code fallback} if nothing of the file is readable. {@code intactContents}, by digest, keeps an equal mirror from taking memory. */
+    private Content readContent(Path path, Content fallback, Map<String, Content> intactContents) throws IOException {
         byte[] bytes = BadSectors.readFile(disk, path);
+        String digest = Checksums.computeSha256(bytes);
+        Content equalContent = intactContents.get(digest);
+        if (equalContent != null) {
+            return equalContent;
+        }
         Content content = fallback;
         try {
             content = RaftLogFormat.decodeFile(bytes, path);
             if (!content.corrupt()) {
+                intactContents.put(digest, content);
                 return content;
             }
         } catch (CorruptDataException e) {
@@ -278,9 +286,9 @@ public final class RaftDirectory {
     }
 
     /** Leaves no temporary file, which would take the last free space of a disk. */
-    private void writeFile(Path path, byte[] bytes) throws IOException {
+    private long writeFile(Path path, Disk.ContentWriter content) throws IOException {
         try {
-            disk.writeAtomically(path, bytes);
+            return disk.streamAtomically(path, content);
         } finally {
             disk.deleteRecursively(Path.of(path + ".tmp"));
         }

@@ -1,5 +1,8 @@
 package io.seqstore.controller.raft;
 
+import java.io.OutputStream;
+import java.util.zip.CheckedOutputStream;
+import java.util.zip.CRC32C;
 import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.LittleEndian;
@@ -44,28 +47,27 @@ final class RaftLogFormat {
 
     private RaftLogFormat() {}
 
-    /** Returns a whole file, whose {@link Content#sequenceNumber} is {@code sequenceNumber}. */
-    static byte[] encodeFile(RaftLog log, long sequenceNumber, String fingerprint, String configuration) {
+    /** Writes a whole file, whose {@link Content#sequenceNumber} is {@code sequenceNumber}. It makes no copy of the snapshot. */
+    static void writeFile(RaftLog log, long sequenceNumber, String fingerprint, String configuration, OutputStream output) throws IOException {
         RaftLog.Snapshot snapshot = log.snapshot();
-        byte[] block = FileFormat.RAFT_LOG.encodeContent(writer -> {
-            writer.writeVarLong(sequenceNumber)
-                    .writeVarInt(log.entries().size())
-                    .writeString(fingerprint)
-                    .writeString(configuration)
-                    .writeVarLong(log.term())
-                    .writeOptionalString(log.votedFor());
-            ControllerMembership.writeVoters(snapshot.lastEntry().writeTo(writer), snapshot.voters())
-                    .writeByteArray(snapshot.state());
-        });
-        List<byte[]> parts = new ArrayList<>(List.of(block));
+        WireWriter header = FileFormat.RAFT_LOG
+                .createHeader()
+                .writeVarLong(sequenceNumber)
+                .writeVarInt(log.entries().size())
+                .writeString(fingerprint)
+                .writeString(configuration)
+                .writeVarLong(log.term())
+                .writeOptionalString(log.votedFor());
+        ControllerMembership.writeVoters(snapshot.lastEntry().writeTo(header), snapshot.voters())
+                .writeVarInt(snapshot.state().length);
+        output.write(new WireWriter().writeInt(header.getLength() + snapshot.state().length + Integer.BYTES).toByteArray());
+        var block = new CheckedOutputStream(output, new CRC32C());
+        block.write(header.toByteArray());
+        block.write(snapshot.state());
+        output.write(new WireWriter().writeInt((int) block.getChecksum().getValue()).toByteArray());
         for (int position = 0; position < log.entries().size(); position++) {
-            parts.add(encodeFrame(log, position, position + 1));
+            output.write(encodeFrame(log, position, position + 1));
         }
-        WireWriter file = new WireWriter(Integer.BYTES
-                        + parts.stream().mapToInt(part -> part.length).sum())
-                .writeInt(block.length);
-        parts.forEach(part -> file.writeRawBytes(part, 0, part.length));
-        return file.getBuffer();
     }
 
     /** Returns the frame that keeps the first {@code start} entries and appends those up to {@code end}. */
@@ -93,7 +95,7 @@ final class RaftLogFormat {
             throw new CorruptDataException(path + " has blockLength=" + blockLength + " and size=" + bytes.length);
         }
         int offset = Integer.BYTES + blockLength;
-        WireReader block = FileFormat.RAFT_LOG.decodeContent(Arrays.copyOfRange(bytes, Integer.BYTES, offset), path);
+        WireReader block = FileFormat.RAFT_LOG.decodeContent(bytes, Integer.BYTES, blockLength, path);
         long sequenceNumber = block.readVarLong();
         int missingFrameCount = block.readVarInt();
         String fingerprint = block.readString();

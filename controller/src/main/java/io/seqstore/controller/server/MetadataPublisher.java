@@ -44,6 +44,9 @@ public final class MetadataPublisher {
     private final long maxTransferBytes;
     private AppliedState state = AppliedState.INITIAL;
     private byte @Nullable [] snapshot;
+    /** An estimate, or -1 until a node needs the snapshot of this version. */
+    private int snapshotBytes = -1;
+
     private long historyBytes;
     private long leaderTerm;
 
@@ -87,6 +90,7 @@ public final class MetadataPublisher {
             return;
         }
         snapshot = null;
+        snapshotBytes = -1;
         MetadataDelta delta = applied.delta();
         if (delta == null || delta.version() != previousVersion + 1) {
             // Versions are skipped after a loss of metadata, when a node may hold another state under an earlier
@@ -125,8 +129,8 @@ public final class MetadataPublisher {
                 || !(behind || open.poll.leaderTerm() < leaderTerm)) {
             return false;
         }
-        Collection<byte[]> deltas = behind ? getDeltasAfter(open.poll.version()) : List.of();
-        int byteCount = 96 + deltas.stream().mapToInt(delta -> delta.length).sum();
+        Collection<byte[]> deltas = behind ? findDeltasAfter(open.poll.version()) : List.of();
+        int byteCount = 96 + (deltas == null ? snapshotBytes : deltas.stream().mapToInt(delta -> delta.length).sum());
         if (byteCount > MAX_SMALL_RESPONSE_BYTES) {
             if (transfersByNode.values().stream().mapToLong(Transfer::byteCount).sum() >= maxTransferBytes) {
                 return false;
@@ -136,8 +140,12 @@ public final class MetadataPublisher {
         WireWriter response = new WireWriter(byteCount);
         state.toWitness()
                 .writeTo(response.writeVarLong(leaderTerm))
-                .writeLong(state.metadata().getChecksum())
-                .writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
+                .writeLong(state.metadata().getChecksum());
+        if (deltas == null) {
+            response.writeCollection(List.of(computeSnapshot()), MetadataDelta::writeTo);
+        } else {
+            response.writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
+        }
         open.response.complete(response);
         return true;
     }
@@ -148,14 +156,20 @@ public final class MetadataPublisher {
                 && !witness.clusterUuid().equals(state.metadata().getClusterUuid());
     }
 
-    private Collection<byte[]> getDeltasAfter(long version) {
+    /** Returns null for a snapshot that is too large to be kept beside a response. */
+    private @Nullable Collection<byte[]> findDeltasAfter(long version) {
         if (version > 0 && deltasByBaseVersion.containsKey(version)) {
             return deltasByBaseVersion.tailMap(version).values();
         }
-        if (snapshot == null) {
-            snapshot = encodeDelta(state.metadata().computeDeltaFrom(ClusterMetadata.EMPTY));
+        if (snapshotBytes < 0) {
+            snapshotBytes = state.metadata().estimateEncodedBytes();
+            snapshot = snapshotBytes > maxTransferBytes ? null : encodeDelta(computeSnapshot());
         }
-        return List.of(snapshot);
+        return snapshot == null ? null : List.of(snapshot);
+    }
+
+    private MetadataDelta computeSnapshot() {
+        return state.metadata().computeDeltaFrom(ClusterMetadata.EMPTY);
     }
 
     private static byte[] encodeDelta(MetadataDelta delta) {

@@ -76,9 +76,14 @@ final class StateApplier implements Raft.StateMachine {
 
     @Override
     public byte[] takeSnapshot() {
-        WireWriter writer = new WireWriter();
+        // Two passes hold one copy at a time. Release 0.2.0 let the state grow to a fifth of the heap.
+        return encodeSnapshot(encodeSnapshot(state.getMetadata().estimateEncodedBytes()).getLength()).getBuffer();
+    }
+
+    private WireWriter encodeSnapshot(int capacity) {
+        WireWriter writer = new WireWriter(capacity);
         state.writeSnapshot(writer);
-        return writer.toByteArray();
+        return writer;
     }
 
     @Override

@@ -67,17 +67,7 @@ record MetadataSizeLimit(long maxBytes) {
     }
 
     private static long computeSizeBytes(ClusterMetadata metadata) {
-        long repeatedBytes = 0;
-        if (metadata.sharesMappings()) {
-            Set<String> mappings = new HashSet<>();
-            for (IndexMetadata index : metadata.getIndices()) {
-                for (MappingVersion version : index.mappings()) {
-                    repeatedBytes += mappings.add(version.mappingJson())
-                            ? 0
-                            : version.mappingJson().length();
-                }
-            }
-        }
+        long repeatedBytes = metadata.computeSharedMappingBytes();
         return metadata.getRecordBytes() - repeatedBytes + repeatedBytes / REPEATED_MAPPING_DIVISOR;
     }
 }

@@ -1,5 +1,7 @@
 package io.seqstore.storage.io;
 
+import java.io.OutputStream;
+import java.io.BufferedOutputStream;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -52,14 +54,29 @@ public interface Disk {
 
     /** Durably replaces {@code path}. After a crash it has either the old or the new content. */
     default void writeAtomically(Path path, byte[] content) throws IOException {
+        streamAtomically(path, output -> output.write(content));
+    }
+
+    /** As {@link #writeAtomically}, for content that is not in one array. Returns the size of the file. */
+    default long streamAtomically(Path path, ContentWriter content) throws IOException {
+        long size;
         Path temporaryPath = path.resolveSibling(path.getFileName() + ".tmp");
         deleteRecursively(temporaryPath);
         try (DiskFile file = openForWrite(temporaryPath)) {
-            file.write(0, ByteBuffer.wrap(content));
+            var output = new BufferedOutputStream(new DiskFileOutputStream(file), 64 << 10);
+            content.writeContent(output);
+            output.flush();
+            size = file.getSize();
             file.sync();
         }
         rename(temporaryPath, path);
         syncDirectory(getParent(path));
+        return size;
+    }
+
+    @FunctionalInterface
+    interface ContentWriter {
+        void writeContent(OutputStream output) throws IOException;
     }
 
     private static Path getParent(Path path) {

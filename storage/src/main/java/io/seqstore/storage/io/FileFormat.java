@@ -1,5 +1,6 @@
 package io.seqstore.storage.io;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.Checksums;
@@ -80,18 +81,22 @@ public enum FileFormat {
     }
 
     public WireReader decodeContent(byte[] bytes, Path path) throws IOException {
-        int length = bytes.length - Integer.BYTES;
+        return decodeContent(bytes, 0, bytes.length, path);
+    }
+
+    public WireReader decodeContent(byte[] bytes, int offset, int byteCount, Path path) throws IOException {
+        int length = byteCount - Integer.BYTES;
         if (length < HEADER_BYTES) {
-            throw new CorruptDataException(path + " is truncated to " + bytes.length + " bytes");
+            throw new CorruptDataException(path + " is truncated to " + byteCount + " bytes");
         }
-        Checksums.verifyCrc32c(bytes, 0, length, LittleEndian.getInt(bytes, length), path.toString());
-        int actualVersion = LittleEndian.getInt(bytes, 4);
+        Checksums.verifyCrc32c(bytes, offset, length, LittleEndian.getInt(bytes, offset + length), path.toString());
+        int actualVersion = LittleEndian.getInt(bytes, offset + 4);
         if (!isReadable(actualVersion)) {
             throw new UnsupportedFormatException(
                     path + " has formatVersion=" + actualVersion + ", this release reads 1 to " + version);
         }
-        verifyHeader(bytes, path);
-        return new WireReader(bytes, HEADER_BYTES, length - HEADER_BYTES);
+        verifyHeader(Arrays.copyOfRange(bytes, offset, offset + HEADER_BYTES), path);
+        return new WireReader(bytes, offset + HEADER_BYTES, length - HEADER_BYTES);
     }
 
     /** A later version only appends fields to the body. */

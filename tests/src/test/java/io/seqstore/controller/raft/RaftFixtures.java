@@ -16,9 +16,8 @@ public final class RaftFixtures {
         String markerName = content.fingerprint().split(" ", 2)[0];
         String fingerprint = markerName + " "
                 + new TreeMap<>(Files.readAttributes(raftDirectory.resolve(markerName), "unix:ino,creationTime"));
-        Files.write(
-                path,
-                RaftLogFormat.encodeFile(
-                        content.log(), content.sequenceNumber(), fingerprint, content.configuration()));
+        try (var output = Files.newOutputStream(path)) {
+            RaftLogFormat.writeFile(content.log(), content.sequenceNumber(), fingerprint, content.configuration(), output);
+        }
     }
 }

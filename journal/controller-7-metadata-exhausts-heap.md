@@ -10,9 +10,11 @@ several times. Nothing bounded the total.
 buffers of the exact size. `MetadataSizeLimit` refuses growth past 1/24 of the leader's heap. Deletions and the dynamic
 fields of acknowledged writes are not refused, and small changes have a reserve.
 
-**Remains.** A cluster that release 0.2.0 filled until its controllers crashed does not start with the same heap: with a log of
-110 MB, two of three controllers with 512 MB still exit. With 2 GB they start, delete indices and finalize. Below level 2 a
-snapshot must stay readable for 0.2.0, and the store, MicroRaft and the publisher each hold it whole. Buffers of the exact size
-were not enough; a fix needs all three to stream it.
+**Clusters that 0.2.0 filled.** With 512 MB, 0.2.0 crashes at about 400 such indices and a log of 140 MB. Below level 2 a snapshot must
+keep every mapping, and buffers of the exact size were not enough. Now MicroRaft's chunks are ranges of the store's array (`StateChunk`), the
+log file is written as a stream, an equal mirror is not decoded, and the publisher keeps no large snapshot beside its response. One
+and three controllers, with equal and with distinct mappings, then started with 512 MB and deleted every index.
 
-**Test.** `MetadataMemoryIT`; `MappingCodecTest`; `LargeMetadataUpgradeIT`, which is expected to fail.
+**Cost.** A snapshot is encoded twice, first to learn its size.
+
+**Test.** `MetadataMemoryIT`; `MappingCodecTest`; `LargeMetadataUpgradeIT`.

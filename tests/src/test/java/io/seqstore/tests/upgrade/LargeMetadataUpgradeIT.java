@@ -14,7 +14,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Release 0.2.0 wrote the mapping of a template once per index. The fill uses a larger heap, so that it does not crash. */
+/** Release 0.2.0 wrote the mapping of a template once per index. The fill uses a larger heap, so that it does not crash. The metadata is a fifth of the later heap, at which 0.2.0 exits. */
 class LargeMetadataUpgradeIT {
     @Test
     void deletesAnIndexOfMetadataThatThePreviousReleaseFilled(@TempDir Path directory) throws Exception {
@@ -39,7 +39,7 @@ class LargeMetadataUpgradeIT {
                 client.put("/large-" + number, null).requireSuccess();
             }
             cluster.stopNodes("node-1");
-            Files.writeString(optionsFile, "-Xmx192m");
+            Files.writeString(optionsFile, "-Xmx256m");
             cluster.setClassPath("node-1", System.getProperty("java.class.path"));
 
             cluster.launchNodes("node-1");
@@ -48,8 +48,10 @@ class LargeMetadataUpgradeIT {
                     () -> !cluster.isRunning("node-1")
                             || client.delete("/large-0").isSuccessful());
 
-            String log = cluster.readLog("node-1");
-            KnownBug.expectFailure("controller-7", () -> assertThat(log).doesNotContain("OutOfMemoryError"));
+            assertThat(cluster.readLog("node-1")).doesNotContain("OutOfMemoryError");
+            for (int number = 1; number < 60; number++) {
+                client.delete("/large-" + number).requireSuccess();
+            }
         }
     }
 }

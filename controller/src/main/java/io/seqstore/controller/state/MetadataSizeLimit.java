@@ -1,5 +1,7 @@
 package io.seqstore.controller.state;
 
+import org.jspecify.annotations.Nullable;
+import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -30,8 +32,10 @@ record MetadataSizeLimit(long maxBytes) {
             "lifecycle_policy",
             "snapshot_repository");
 
-    /** A change of an existing entry can be a revocation. */
+    /** A change that leaves an entry small, or no larger, can be a revocation. */
     private static final String CREDENTIAL_KIND_PREFIX = "security_";
+
+    private static final int MAX_SMALL_CREDENTIAL_CHARACTERS = 256;
 
     /** Throws a status 400 error unless {@code changes} may turn {@code before} into {@code after}. A deletion always may. */
     void checkTransaction(ClusterMetadata before, ClusterMetadata after, List<MetadataChange> changes) {
@@ -60,10 +64,14 @@ record MetadataSizeLimit(long maxBytes) {
             case MetadataChange.PutEntry put ->
                 LIMITED_KINDS.contains(put.kind())
                         || (put.kind().startsWith(CREDENTIAL_KIND_PREFIX)
-                                && before.findEntry(put.kind(), put.name()) == null);
+                                && isEnlarged(before.findEntry(put.kind(), put.name()), put));
             case MetadataChange.CreateIndex _, MetadataChange.PutMapping _, MetadataChange.UpdateSettings _ -> true;
             default -> false;
         };
+    }
+
+    private static boolean isEnlarged(@Nullable MetadataEntry existing, MetadataChange.PutEntry put) {
+        return existing == null || put.json().length() > Math.max(existing.json().length(), MAX_SMALL_CREDENTIAL_CHARACTERS);
     }
 
     private static long computeSizeBytes(ClusterMetadata metadata) {

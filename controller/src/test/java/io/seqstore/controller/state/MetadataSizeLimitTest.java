@@ -25,6 +25,8 @@ class MetadataSizeLimitTest {
     void refusesANewCredentialButAcceptsItsChange(String kind) {
         assertThatThrownBy(() -> checkEntry(kind, "{}")).hasMessageContaining("above the limit");
         assertThatCode(() -> checkEntry(kind, "{\"longer\":1}")).doesNotThrowAnyException();
+        assertThatThrownBy(() -> checkEntry(kind, "1".repeat(10_000))).hasMessageContaining("above the limit");
+        assertThatCode(() -> checkEntry(kind, "2".repeat(10_000))).doesNotThrowAnyException();
     }
 
     private void checkEntry(String kind, String json) {

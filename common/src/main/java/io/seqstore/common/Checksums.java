@@ -1,8 +1,8 @@
 package io.seqstore.common;
 
-import java.util.HexFormat;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.util.HexFormat;
 import java.util.zip.CRC32C;
 
 /** CRC32C, the checksum of all wire and disk formats. */

@@ -1,15 +1,15 @@
 package io.seqstore.common.metadata;
 
-import java.util.Set;
-import java.util.HashSet;
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -119,7 +119,9 @@ public final class ClusterMetadata {
             Set<String> mappings = new HashSet<>();
             for (IndexMetadata index : getIndices()) {
                 for (MappingVersion mapping : index.mappings()) {
-                    repeatedBytes += mappings.add(mapping.mappingJson()) ? 0 : mapping.mappingJson().length();
+                    repeatedBytes += mappings.add(mapping.mappingJson())
+                            ? 0
+                            : mapping.mappingJson().length();
                 }
             }
         }

@@ -23,7 +23,6 @@ import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ControllerMembership;
-import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -90,7 +89,8 @@ final class MicroRaftCodec {
                         .writeBoolean(chunk != null);
                 yield chunk == null
                         ? writer
-                        : ((StateChunk) chunk.getOperation()).writeTo(writer.writeVarInt(chunk.getSnapshotChunkIndex()));
+                        : ((StateChunk) chunk.getOperation())
+                                .writeTo(writer.writeVarInt(chunk.getSnapshotChunkIndex()));
             }
             case InstallSnapshotResponse response ->
                 writer.writeEnum(Kind.SNAPSHOT_RESPONSE)
@@ -271,7 +271,11 @@ final class MicroRaftCodec {
                 .setSnapshotChunk(
                         reader.readBoolean()
                                 ? createChunk(
-                                        lastEntry, voters, chunkCount, reader.readVarInt(), new StateChunk(reader.readByteArray()))
+                                        lastEntry,
+                                        voters,
+                                        chunkCount,
+                                        reader.readVarInt(),
+                                        new StateChunk(reader.readByteArray()))
                                 : null)
                 .build();
     }

@@ -14,7 +14,6 @@ import io.microraft.model.persistence.RaftTermPersistentState;
 import io.microraft.persistence.RaftStore;
 import io.microraft.persistence.RestoredRaftState;
 import io.seqstore.common.NodeAddress;
-import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

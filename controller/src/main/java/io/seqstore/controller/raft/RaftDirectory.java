@@ -123,7 +123,10 @@ public final class RaftDirectory {
         long byteCount = 0;
         List<String> names = LOG_NAMES.subList(0, countFiles(log));
         for (String name : names) {
-            byteCount = writeFile(directory.resolve(name), output -> RaftLogFormat.writeFile(log, newSequenceNumber, newFingerprint, recordedConfiguration, output));
+            byteCount = writeFile(
+                    directory.resolve(name),
+                    output -> RaftLogFormat.writeFile(
+                            log, newSequenceNumber, newFingerprint, recordedConfiguration, output));
         }
         Path mirrorPath = directory.resolve(LOG_NAMES.getLast());
         if (names.size() == 1 && disk.exists(mirrorPath)) {

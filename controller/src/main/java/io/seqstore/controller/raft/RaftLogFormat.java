@@ -1,8 +1,5 @@
 package io.seqstore.controller.raft;
 
-import java.io.OutputStream;
-import java.util.zip.CheckedOutputStream;
-import java.util.zip.CRC32C;
 import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.LittleEndian;
@@ -11,12 +8,15 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedOutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +48,9 @@ final class RaftLogFormat {
     private RaftLogFormat() {}
 
     /** Writes a whole file, whose {@link Content#sequenceNumber} is {@code sequenceNumber}. It makes no copy of the snapshot. */
-    static void writeFile(RaftLog log, long sequenceNumber, String fingerprint, String configuration, OutputStream output) throws IOException {
+    static void writeFile(
+            RaftLog log, long sequenceNumber, String fingerprint, String configuration, OutputStream output)
+            throws IOException {
         RaftLog.Snapshot snapshot = log.snapshot();
         WireWriter header = FileFormat.RAFT_LOG
                 .createHeader()
@@ -60,11 +62,14 @@ final class RaftLogFormat {
                 .writeOptionalString(log.votedFor());
         ControllerMembership.writeVoters(snapshot.lastEntry().writeTo(header), snapshot.voters())
                 .writeVarInt(snapshot.state().length);
-        output.write(new WireWriter().writeInt(header.getLength() + snapshot.state().length + Integer.BYTES).toByteArray());
+        output.write(new WireWriter()
+                .writeInt(header.getLength() + snapshot.state().length + Integer.BYTES)
+                .toByteArray());
         var block = new CheckedOutputStream(output, new CRC32C());
         block.write(header.toByteArray());
         block.write(snapshot.state());
-        output.write(new WireWriter().writeInt((int) block.getChecksum().getValue()).toByteArray());
+        output.write(
+                new WireWriter().writeInt((int) block.getChecksum().getValue()).toByteArray());
         for (int position = 0; position < log.entries().size(); position++) {
             output.write(encodeFrame(log, position, position + 1));
         }

@@ -25,7 +25,8 @@ final class StateChunk {
     static List<StateChunk> splitState(byte[] state) {
         return IntStream.rangeClosed(0, state.length / MicroRaftCodec.CHUNK_BYTES)
                 .map(chunkIndex -> chunkIndex * MicroRaftCodec.CHUNK_BYTES)
-                .mapToObj(start -> new StateChunk(state, start, Math.min(state.length - start, MicroRaftCodec.CHUNK_BYTES)))
+                .mapToObj(start ->
+                        new StateChunk(state, start, Math.min(state.length - start, MicroRaftCodec.CHUNK_BYTES)))
                 .toList();
     }
 

@@ -130,7 +130,10 @@ public final class MetadataPublisher {
             return false;
         }
         Collection<byte[]> deltas = behind ? findDeltasAfter(open.poll.version()) : List.of();
-        int byteCount = 96 + (deltas == null ? snapshotBytes : deltas.stream().mapToInt(delta -> delta.length).sum());
+        int byteCount = 96
+                + (deltas == null
+                        ? snapshotBytes
+                        : deltas.stream().mapToInt(delta -> delta.length).sum());
         if (byteCount > MAX_SMALL_RESPONSE_BYTES) {
             if (transfersByNode.values().stream().mapToLong(Transfer::byteCount).sum() >= maxTransferBytes) {
                 return false;

@@ -77,7 +77,9 @@ final class StateApplier implements Raft.StateMachine {
     @Override
     public byte[] takeSnapshot() {
         // Two passes hold one copy at a time. Release 0.2.0 let the state grow to a fifth of the heap.
-        return encodeSnapshot(encodeSnapshot(state.getMetadata().estimateEncodedBytes()).getLength()).getBuffer();
+        return encodeSnapshot(encodeSnapshot(state.getMetadata().estimateEncodedBytes())
+                        .getLength())
+                .getBuffer();
     }
 
     private WireWriter encodeSnapshot(int capacity) {

@@ -1,15 +1,12 @@
 package io.seqstore.controller.state;
 
-import org.jspecify.annotations.Nullable;
-import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
-import java.util.HashSet;
+import io.seqstore.common.metadata.MetadataEntry;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Refuses a transaction after which the metadata could not be snapshotted, published or loaded again. */
 record MetadataSizeLimit(long maxBytes) {
@@ -71,7 +68,8 @@ record MetadataSizeLimit(long maxBytes) {
     }
 
     private static boolean isEnlarged(@Nullable MetadataEntry existing, MetadataChange.PutEntry put) {
-        return existing == null || put.json().length() > Math.max(existing.json().length(), MAX_SMALL_CREDENTIAL_CHARACTERS);
+        return existing == null
+                || put.json().length() > Math.max(existing.json().length(), MAX_SMALL_CREDENTIAL_CHARACTERS);
     }
 
     private static long computeSizeBytes(ClusterMetadata metadata) {

@@ -42,7 +42,9 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                         .forEach(member -> membersByIndexAndName.computeIfPresent(member.indexName(), (_, members) -> {
                             // As in Elasticsearch, other names still select the indices of an alias that is excluded by
                             // name.
-                            boolean excludesIndex = isMatchedByPattern || name.equals(member.indexName()) || IndexGroup.isDataStream(metadata, name);
+                            boolean excludesIndex = isMatchedByPattern
+                                    || name.equals(member.indexName())
+                                    || IndexGroup.isDataStream(metadata, name);
                             members.remove(name);
                             return excludesIndex || members.isEmpty() ? null : members;
                         })));

@@ -51,10 +51,15 @@ class IndexResolverTest {
     @Test
     void dropsTheIndicesOfAFilteredAliasThatAnExcludedPatternMatches() {
         var alias = new IndexGroup(false, List.of(new IndexGroup.Member("secret", null, "{\"match_all\":{}}")));
-        var entry = new MetadataEntry(IndexGroup.ENTRIES.getKey("hold"), 2, Json.MAPPER.valueToTree(alias).toString());
-        ClusterMetadata aliased = metadata.applyDelta(new MetadataDelta(1, 2, "uuid", List.of(), List.of(), List.of(), List.of(), List.of(), List.of(entry), List.of()));
+        var entry = new MetadataEntry(
+                IndexGroup.ENTRIES.getKey("hold"),
+                2,
+                Json.MAPPER.valueToTree(alias).toString());
+        ClusterMetadata aliased = metadata.applyDelta(new MetadataDelta(
+                1, 2, "uuid", List.of(), List.of(), List.of(), List.of(), List.of(), List.of(entry), List.of()));
 
-        assertThat(new IndexResolver(aliased, IndexOptions.DEFAULT, _ -> true).resolveIndices("s*,-h*")).isEmpty();
+        assertThat(new IndexResolver(aliased, IndexOptions.DEFAULT, _ -> true).resolveIndices("s*,-h*"))
+                .isEmpty();
     }
 
     @Test

@@ -161,6 +161,7 @@ public final class AllocationEndpoints {
                 .toList();
         long blockedCount = shards.stream()
                 .filter(shard -> ClusterHealth.ofShard(metadata, shard).relocatingShards() == 0
+                        && !hasReplacement(metadata, shard, node)
                         && metadata.getNodes().stream()
                                 .allMatch(target -> NodeSelector.findObstacle(target, shard) != null))
                 .count();
@@ -170,6 +171,15 @@ public final class AllocationEndpoints {
                 .put("draining", node.draining())
                 .put("remaining_copies", shards.size())
                 .put("copies_without_target", blockedCount);
+    }
+
+    /** The replacement of a copy that is not started is no relocation. */
+    private static boolean hasReplacement(ClusterMetadata metadata, ShardMetadata shard, NodeMetadata node) {
+        return shard.assignedCopies().stream()
+                        .map(copy -> metadata.getNode(copy.nodeName()))
+                        .filter(holder -> !holder.equals(node) && holder.isLive() && !holder.draining())
+                        .count()
+                > metadata.getIndex(shard.shardId().indexId()).settings().getReplicaCount();
     }
 
     private static ObjectNode renderStopSafety(

@@ -1,11 +1,10 @@
 package io.seqstore.storage.io;
 
-import java.io.OutputStream;
-import java.io.BufferedOutputStream;
 import static java.util.Objects.requireNonNull;
 
+import java.io.BufferedOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.List;
 

@@ -17,7 +17,8 @@ public final class RaftFixtures {
         String fingerprint = markerName + " "
                 + new TreeMap<>(Files.readAttributes(raftDirectory.resolve(markerName), "unix:ino,creationTime"));
         try (var output = Files.newOutputStream(path)) {
-            RaftLogFormat.writeFile(content.log(), content.sequenceNumber(), fingerprint, content.configuration(), output);
+            RaftLogFormat.writeFile(
+                    content.log(), content.sequenceNumber(), fingerprint, content.configuration(), output);
         }
     }
 }

@@ -10,10 +10,9 @@ uses. Date math is stored for later rollovers only if the role also matches the 
 restore drops it.
 
 A policy also increments the number, from `customer-7` to `customer-000008`. So setting `index.lifecycle.rollover_alias` needs
-a role that matches the name with `*` for the number. Storing the creator's role with the index would have been more exact, but
+a role that matches the name with `*` for the number, and so does a restore of such an index under another name. Storing the creator's role with the index would have been more exact, but
 outlives a change of that role.
 
-**Remains.** Settings that an earlier release stored have no record of their creator, and still apply. So does the rollover
-alias of an index that a user with the cluster privilege `manage` restores under another name.
+**Remains.** Settings that an earlier release stored have no record of their creator, and still apply.
 
-**Test.** `SecuredClusterIT.rollsOverOnlyToNamesThatTheCreatorMayUse` and `refusesRolloverAliasUnlessTheRoleCoversEverySuccessor`.
+**Test.** `SecuredClusterIT.rollsOverOnlyToNamesThatTheCreatorMayUse`, `renamedRestoreRequiresPrivilegeOnSuccessors` and `refusesRolloverAliasUnlessTheRoleCoversEverySuccessor`.

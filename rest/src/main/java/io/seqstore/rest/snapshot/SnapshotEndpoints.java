@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
@@ -197,8 +198,20 @@ public final class SnapshotEndpoints {
         for (String name : selectIndices(
                 snapshot.indices().stream().map(Snapshot.Index::name).toList(), fields, request)) {
             String targetName = renameIndex(name, fields);
+            if (targetName.equals(name)) {
+                rejectRenamedDataStream(name, fields);
+            }
             authorizeIndex(request, Privilege.ADMIN, targetName);
             targetNames.put(name, targetName);
+        }
+        for (Snapshot.Index index : snapshot.indices()) {
+            String targetName = targetNames.getOrDefault(index.name(), index.name());
+            if (!targetName.equals(index.name())) {
+                IndexPlanner.authorizeSuccessors(
+                        targetName,
+                        index.settings(),
+                        name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name));
+            }
         }
         RestorePlan plan = new RestorePlan(
                 snapshot,
@@ -235,6 +248,17 @@ public final class SnapshotEndpoints {
         } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
             throw StoreException.ofIllegalArgument(
                     "invalid [rename_pattern] or [rename_replacement]: " + e.getMessage());
+        }
+    }
+
+    /** A backing index that keeps its name rejoins its data stream, which a pattern for the stream's name does not intend. */
+    private static void rejectRenamedDataStream(String indexName, JsonFields fields) {
+        String streamName = IndexNames.getResourceName(indexName);
+        for (String name : List.of(streamName, indexName.replaceFirst("^\\.ds-", ""))) {
+            if (!renameIndex(name, fields).equals(name)) {
+                throw StoreException.ofIllegalArgument("[rename_pattern] cannot rename data stream [" + streamName
+                        + "]; match the whole name of its backing index [" + indexName + "] instead");
+            }
         }
     }
 

@@ -423,6 +423,29 @@ class SecuredClusterIT {
     }
 
     @Test
+    void renamedRestoreRequiresPrivilegeOnSuccessors() {
+        admin.put("/rolling-000001", Map.of("settings", Map.of("lifecycle.rollover_alias", "client-7-writes")))
+                .requireSuccess();
+        admin.put("/_snapshot/rolling", Map.of("type", "fs", "settings", Map.of("location", "rolling")))
+                .requireSuccess();
+        admin.put("/_snapshot/rolling/first?wait_for_completion", Map.of("indices", "rolling-000001"))
+                .requireSuccess();
+        JsonClient tenant = createApiKey(
+                "restorer",
+                "1d",
+                "{\"cluster\": [\"manage\"], \"indices\": [{\"names\": [\"client-7*\"], \"privileges\": [\"all\"]}]}");
+        String restorePath = "/_snapshot/rolling/first/_restore?wait_for_completion";
+
+        // The successor would be client-000008.
+        assertThat(tenant.post(restorePath, Map.of("rename_pattern", ".+", "rename_replacement", "client-7"))
+                        .status())
+                .isEqualTo(403);
+        tenant.post(restorePath, Map.of("rename_pattern", ".+", "rename_replacement", "client-7-000001"))
+                .requireSuccess();
+        admin.delete("/rolling-000001,client-7-000001").requireSuccess();
+    }
+
+    @Test
     void refusesRestrictionsThatItCannotEnforce() {
         JsonResponse response = admin.put(
                 "/_security/role/filtered",

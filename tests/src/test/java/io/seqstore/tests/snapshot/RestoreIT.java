@@ -482,6 +482,22 @@ class RestoreIT {
     }
 
     @Test
+    void refusesToRenameADataStream() {
+        client.put("/_data_stream/logs-app-default", null).requireSuccess();
+        createSnapshot("stream", "logs-app-default");
+        client.delete("/_data_stream/logs-app-default").requireSuccess();
+
+        for (String pattern : List.of("^logs-(.+)", "^logs-(.+)-default$", "^logs-(.+)-000001")) {
+            assertThat(restoreSnapshot("stream", Map.of("rename_pattern", pattern, "rename_replacement", "copy-$1"))
+                            .status())
+                    .isEqualTo(400);
+        }
+        restoreSnapshot("stream", Map.of("rename_pattern", "^\\.ds-(.+)", "rename_replacement", "copy-$1"))
+                .requireSuccess();
+        assertThat(client.get("/_data_stream/logs-app-default").status()).isEqualTo(404);
+    }
+
+    @Test
     void refusesATemplateThatOverlapsAStoredOne() {
         Map<String, Object> template = Map.of("index_patterns", List.of("app-*"), "priority", 500);
         client.put("/_index_template/old", template).requireSuccess();

@@ -433,7 +433,7 @@ class SecuredClusterIT {
         JsonClient tenant = createApiKey(
                 "restorer",
                 "1d",
-                "{\"cluster\": [\"manage\"], \"indices\": [{\"names\": [\"client-7*\"], \"privileges\": [\"all\"]}]}");
+                "{\"cluster\": [\"manage\"], \"indices\": [{\"names\": [\"client-7*\", \"rolling-*\"], \"privileges\": [\"all\"]}]}");
         String restorePath = "/_snapshot/rolling/first/_restore?wait_for_completion";
 
         // The successor would be client-000008.

@@ -1,9 +1,11 @@
 package io.seqstore.tests.startup;
 
+import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.ServerProcesses;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -41,6 +43,18 @@ class StartupCheckIT {
             servers.launchNode(1, Map.of(), "-XX:+UseParallelGC", "-Xlog:gc", "-version")
                     .waitFor();
             assertThat(servers.readLog(1)).contains("Using Parallel");
+        }
+    }
+
+    /** Each safepoint writes these counters, and a write to a mapped file waits for its file system. */
+    @Test
+    void mapsNoFileForTheCountersOfTheJvm() throws Exception {
+        try (ServerProcesses servers = new ServerProcesses(directory, 1)) {
+            Path mappings = Path.of("/proc/" + servers.launchNode(1, Map.of()).pid() + "/maps");
+            waitUntil("the node has started", () -> Files.exists(servers.getDataDirectory(1).resolve("node.name")));
+            assertThat(Files.readAllLines(mappings))
+                    .anyMatch(line -> line.endsWith("libjvm.so"))
+                    .noneMatch(line -> line.contains("hsperfdata"));
         }
     }
 

@@ -121,7 +121,9 @@ public final class LifecycleService implements AutoCloseable {
         String groupName = findWrittenGroup(metadata, index);
         if (groupName != null && conditions != null) {
             RolloverService.Result result = rolloverService.rollOverIndex(
-                    RolloverService.Request.ofPolicy(groupName, conditions), name -> true);
+                    RolloverService.Request.ofPolicy(groupName, conditions),
+                    name -> true,
+                    latest -> requireSameRollover(latest, index, groupName, conditions));
             if (result.isRolledOver()) {
                 LOGGER.info("rolled [{}] over to [{}]: {}", groupName, result.newIndexName(), result.conditions());
             }
@@ -140,6 +142,18 @@ public final class LifecycleService implements AutoCloseable {
             if (committed.findIndex(index.indexId()) == null) {
                 LOGGER.info("deleted index [{}]: it reached the delete phase of its lifecycle policy", index.name());
             }
+        }
+    }
+
+    private static void requireSameRollover(
+            ClusterMetadata latest, IndexMetadata index, String groupName, RolloverConditions conditions) {
+        IndexMetadata current = latest.findIndex(index.indexId());
+        if (current == null
+                || current.settings().get(LifecyclePolicy.SKIP)
+                || !groupName.equals(findWrittenGroup(latest, current))
+                || !conditions.equals(LifecyclePolicy.getPolicy(latest, current).rollover())) {
+            throw StoreException.ofIllegalArgument(
+                    "the policy or the write index of [" + groupName + "] changed during its rollover");
         }
     }
 

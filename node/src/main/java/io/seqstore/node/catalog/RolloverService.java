@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -82,18 +83,25 @@ public final class RolloverService {
 
     /** Rolls over if the conditions hold. A request that loses against another starts again with the new write index. Blocks. */
     public Result rollOverIndex(Request request, Predicate<String> isAllowed) {
+        return rollOverIndex(request, isAllowed, _ -> {});
+    }
+
+    /** @param precondition sees the metadata of each attempt and transaction, and throws to end the rollover */
+    Result rollOverIndex(Request request, Predicate<String> isAllowed, Consumer<ClusterMetadata> precondition) {
         while (true) {
             try {
-                return attemptRollover(request, isAllowed);
+                return attemptRollover(request, isAllowed, precondition);
             } catch (WriteIndexChangedException changed) {
                 LOGGER.debug("the write index of [{}] changed during its rollover", request.groupName);
             }
         }
     }
 
-    private Result attemptRollover(Request request, Predicate<String> isAllowed) {
+    private Result attemptRollover(
+            Request request, Predicate<String> isAllowed, Consumer<ClusterMetadata> precondition) {
         ClusterMetadata metadata =
                 catalog.getMetadataAccess().fetchConfirmedMetadata().join();
+        precondition.accept(metadata);
         IndexMetadata source = Catalog.findWriteIndex(metadata, request.groupName, isAllowed);
         if (source == null || source.name().equals(request.groupName)) {
             throw StoreException.ofIllegalArgument(
@@ -106,17 +114,22 @@ public final class RolloverService {
         if (request.isDryRun || !evaluation.isSatisfied()) {
             return new Result(source.name(), plannedName, false, evaluation.results());
         }
-        String successorName = findSuccessor(
-                        catalog.commitPlan(planner -> planSuccessor(planner, request, source, isAllowed)),
-                        request,
-                        source)
-                .orElseThrow(WriteIndexChangedException::new);
+        ClusterMetadata committed = catalog.commitPlan(planner -> {
+            precondition.accept(planner.getMetadata());
+            planSuccessor(planner, request, source, isAllowed);
+        });
+        String successorName = findSuccessor(committed, request, source).orElseThrow(WriteIndexChangedException::new);
         if (!catalog.waitForActiveShards(successorName, 1, request.timeout)) {
             throw StoreException.ofUnavailableShard(
                     "the shards of index [" + successorName + "] did not start within timeout="
                             + request.timeout.toMillis() + "ms; [" + source.name() + "] is still the write index");
         }
-        catalog.commitPlan(planner -> planSwitch(planner, request, source, successorName), request.acceptsDataLoss);
+        catalog.commitPlan(
+                planner -> {
+                    precondition.accept(planner.getMetadata());
+                    planSwitch(planner, request, source, successorName);
+                },
+                request.acceptsDataLoss);
         return new Result(source.name(), successorName, true, evaluation.results());
     }
 

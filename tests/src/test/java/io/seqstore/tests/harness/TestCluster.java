@@ -39,8 +39,8 @@ public final class TestCluster implements AutoCloseable {
         private final int nodeCount;
         private final Map<String, String> settings = new LinkedHashMap<>(Map.of("node.processors", "2"));
         // Short-lived processes never recover the cost of the optimizing compiler.
-        private final List<String> jvmOptions =
-                new ArrayList<>(List.of("-ea", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-XX:+PerfDisableSharedMem"));
+        private final List<String> jvmOptions = new ArrayList<>(
+                List.of("-ea", "-XX:TieredStopAtLevel=1", "-XX:ActiveProcessorCount=2", "-XX:+PerfDisableSharedMem"));
         private int rackCount;
         private boolean dedicatedControllers;
         private String heap = "384m";

@@ -1,10 +1,14 @@
 package io.seqstore.tests.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Settings and policies take effect, are refused, or say why they cannot proceed. */
 class LifecycleApiIT extends SharedCluster {
@@ -89,6 +93,37 @@ class LifecycleApiIT extends SharedCluster {
                 "another poll has run", () -> first.client().get("/expiring").status() == 404);
 
         first.checkText("GET /_cat/indices/kept-*?h=index&s=index", "kept-explicit\nkept-implicit\nkept-skipped\n");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            skipped | PUT /%1$s-1/_settings {'lifecycle.skip':true}
+            raised  | PUT /_ilm/policy/%1$s {'policy':{'phases':{'hot':{'actions':{'rollover':{'max_docs':9}}}}}}
+            moved   | POST /_aliases {'actions':[{'remove':{'index':'%1$s-1','alias':'%1$s'}},{'add':{'index':'other-%1$s-1','alias':'%1$s'}}]}
+            """)
+    void abandonsARolloverWhosePolicyNoLongerApplies(String alias, String change) {
+        for (String request : List.of(
+                "PUT /_ilm/policy/%s {'policy':{'phases':{'hot':{'actions':{'rollover':{'max_docs':1}}}}}}",
+                "PUT /%1$s-1 {'aliases':{'%1$s':{}},'settings':{'lifecycle.name':'%1$s','lifecycle.rollover_alias':'%1$s'}}",
+                "PUT /_template/%1$s {'index_patterns':['%1$s-*'],'settings':{'number_of_replicas':4,'min_in_sync_copies':5}}",
+                "PUT /other-%1$s-1/_doc/1?refresh=true {}",
+                "PUT /%1$s/_doc/1?refresh=true {}")) {
+            first.sendRequest(request.formatted(alias));
+        }
+        String successorPath = "/" + alias + "-000002";
+        Polling.waitUntil(
+                "the rollover waits for shards",
+                () -> first.client().get(successorPath).status() == 200);
+        first.sendRequest(change.formatted(alias));
+        JsonNode expectedIndices = first.sendRequest("GET /_alias/" + alias);
+
+        first.sendRequest("PUT " + successorPath + "/_settings {'number_of_replicas':1,'min_in_sync_copies':1}");
+        Polling.waitUntil("the step has ended", () -> {
+            String log = contentOf(cluster.getNode("node-1").getLogFile().toFile());
+            return log.contains("rolled [" + alias + "] over") || log.contains("step for index [" + alias + "-1]");
+        });
+
+        assertThat(first.sendRequest("GET /_alias/" + alias)).isEqualTo(expectedIndices);
     }
 
     @Test

@@ -51,7 +51,9 @@ class StartupCheckIT {
     void mapsNoFileForTheCountersOfTheJvm() throws Exception {
         try (ServerProcesses servers = new ServerProcesses(directory, 1)) {
             Path mappings = Path.of("/proc/" + servers.launchNode(1, Map.of()).pid() + "/maps");
-            waitUntil("the node has started", () -> Files.exists(servers.getDataDirectory(1).resolve("node.name")));
+            waitUntil(
+                    "the node has started",
+                    () -> Files.exists(servers.getDataDirectory(1).resolve("node.name")));
             assertThat(Files.readAllLines(mappings))
                     .anyMatch(line -> line.endsWith("libjvm.so"))
                     .noneMatch(line -> line.contains("hsperfdata"));

@@ -9,7 +9,8 @@ Found by a review of the documented limits. With all its data nodes cut off from
 
 **Remains.** `_cat` listings and other reports still use that metadata. No exact answer exists: the node receives the same
 messages whether the controllers are down or run behind a partition, where they can register a node and create an index on it.
-A 503 would remove the listings that an operator needs during the loss of a quorum. [200](200-stale-names.md) has the rejected
-alternative, in which the controllers wait for an older data node.
+The node must answer alike in both cases, so one of three promises has to go: that listings are served without a quorum, that a quorum
+can create an index on a new node while all old data nodes are away, or that a listing is current. The manual has given up the last since
+0.2.0, because no document depends on it. [200](200-stale-names.md) rejected giving up the second.
 
 **Test.** `MetadataChangeIT.resolvesNoPatternOrAliasFromStaleMetadata`, in which the listing is expected to fail.

@@ -21,8 +21,13 @@ deletion of keys by name announces the name, because its repetition finds no ids
 then unavailable there anyway. With a node down, a revocation takes 5 to 11 s, and with most data nodes down it is stored
 but gets 503. A busy node asks the leader every 1.5 s, and the first request after 5 s of silence waits for it.
 
-**Remains.** The majorities need not overlap if the set of data nodes changed during the partition: the metadata does not
-record which nodes an absent node knows. Counting only nodes that started before it would fail revocations after any restart. Below feature level 2
-nothing is announced, and a node that was cut off before the finalization has no lease.
+**Changes of the data nodes.** The majorities did not overlap if nodes joined during the partition. Counting only nodes that started before it
+would fail revocations after any restart. The set that renews leases is now a metadata entry (`LeaseQuorum`), which changes as in joint
+consensus: an announcement needs half of both sets, until half of the old one has recorded its replacement and so ends the leases under it.
 
-**Test.** `CredentialPartitionIT`, whose second test is expected to fail; `CredentialVersionsTest`.
+**Upgrades.** Below feature level 2 a node has no lease, and may run 0.2.0. A revocation that such a node misses gets 503, where 0.2.0
+answered 200 with `unconfirmed_nodes`. The entry lists the nodes that have not confirmed the finalization.
+
+**Assumption.** A removed node is stopped, as the procedure demands. Otherwise the loss of most data nodes would fail every later revocation.
+
+**Test.** `CredentialPartitionIT`; `LeaseQuorumTest`; `CredentialVersionsTest`.

@@ -10,6 +10,9 @@ with a lower version, and deletes it once it sees the accepted loss. The lost va
 deleted too. Disabling every credential after a recovery was rejected: most recoveries lose nothing, and every shipper would
 need a new key.
 
+An update of only the roles gave a revived user a new version, and so hid the lost password, and the reverse. A user now keeps the version
+of the part that an update left, and both parts are announced.
+
 **Cost.** One fsync per node and change of a credential.
 
 **Remains.** A node that missed the announcement accepts the credential until one that has it joins. A change is lost if all

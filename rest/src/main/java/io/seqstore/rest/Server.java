@@ -91,7 +91,7 @@ public final class Server implements AutoCloseable {
         int processorCount = settings.get(NodeSettings.NODE_PROCESSORS);
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
         RolloverService rollover = new RolloverService(catalog, node.getAdminService());
-        Revocations revocations = new Revocations(node, catalog.getMetadataAccess());
+        Revocations revocations = new Revocations(node, catalog.getMetadataAccess(), security.isEnabled());
         node.getStorage().setEarliestClock(catalog.getMetadataAccess()::sampleEarliestClockMillis);
         HttpLimits limits = HttpLimits.from(settings);
         services = new HttpServices(

@@ -13,6 +13,7 @@ import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -64,14 +65,31 @@ final class CredentialVersions {
 
     /** Returns for each key the version below which an entry differs from that in {@code metadata}. */
     static Map<EntryKey, Long> computeMinimumVersions(ClusterMetadata metadata, Collection<EntryKey> keys) {
-        return keys.stream()
-                .distinct()
-                .collect(Collectors.toMap(
-                        key -> key,
-                        key -> listEntries(metadata, key)
-                                .mapToLong(MetadataEntry::version)
-                                .min()
-                                .orElse(metadata.getVersion())));
+        Map<EntryKey, Long> versions = new HashMap<>();
+        for (EntryKey key : keys) {
+            versions.put(
+                    key,
+                    listEntries(metadata, key)
+                            .mapToLong(MetadataEntry::version)
+                            .min()
+                            .orElse(metadata.getVersion()));
+            versions.putAll(getPartVersions(metadata, key));
+        }
+        return versions;
+    }
+
+    /** Returns the versions of a user's password and roles, which change separately, or nothing for another {@code key}. */
+    private static Map<EntryKey, Long> getPartVersions(ClusterMetadata metadata, EntryKey key) {
+        if (!key.kind().equals(SecurityEntries.USERS.getKind())) {
+            return Map.of();
+        }
+        SecurityEntries.User user = SecurityEntries.USERS.findValue(metadata, key.name());
+        long entryVersion = SecurityEntries.USERS.getVersion(metadata, key.name());
+        return Map.of(
+                new EntryKey("security_user_password", key.name()),
+                user == null ? metadata.getVersion() : user.getPasswordVersion(entryVersion),
+                new EntryKey("security_user_roles", key.name()),
+                user == null ? metadata.getVersion() : user.getRolesVersion(entryVersion));
     }
 
     private static Stream<MetadataEntry> listEntries(ClusterMetadata metadata, EntryKey key) {
@@ -113,7 +131,9 @@ final class CredentialVersions {
 
             minimumVersion = Math.max(minimumVersion, minimumVersions.getOrDefault(getNameKey(metadata, entry), 0L));
         }
-        return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersion;
+        return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersion
+                || getPartVersions(metadata, key).entrySet().stream()
+                        .anyMatch(part -> part.getValue() < minimumVersions.getOrDefault(part.getKey(), 0L));
     }
 
     synchronized void recordVersions(Map<EntryKey, Long> versions) {

@@ -53,6 +53,10 @@ public final class NodeSecurity {
         browserGuard = new BrowserGuard(hostPatterns);
     }
 
+    public boolean isEnabled() {
+        return directory != null;
+    }
+
     public @Nullable TransportTls createTransportTls() throws IOException {
         return directory == null ? null : directory.createTransportTls();
     }

@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.MetadataAccess;
@@ -27,14 +28,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Puts a change of a user, role or key in force on nodes that reach no controller, from feature level 2 on. A change is announced
- * to at least half of the data nodes. A node accepts stored credentials only under a lease, which it renews with the controller
- * leader or with more than half of the data nodes. So it learns of the change, or its lease ends. Thread-safe.
+ * to at least half of the {@link LeaseQuorum}. A node accepts stored credentials only under a lease, which it renews with the controller
+ * leader or with more than half of that quorum. So it learns of the change, or its lease ends. Thread-safe.
  */
 public final class Revocations {
     private static final Logger LOGGER = LoggerFactory.getLogger(Revocations.class);
@@ -48,11 +51,14 @@ public final class Revocations {
     private static final long REPAIR_RETRY_MILLIS = 1_000;
 
     private final MetadataAccess metadataAccess;
+    private final ControllerClient controller;
     private final Transport transport;
+    private final AtomicBoolean isUpdatingQuorum = new AtomicBoolean();
     private final CredentialVersions versions;
     private final CredentialLease lease = new CredentialLease(this::renewLease);
 
-    public Revocations(Node node, MetadataAccess metadataAccess) {
+    public Revocations(Node node, MetadataAccess metadataAccess, boolean isSecured) {
+        controller = node.getController();
         this.metadataAccess = metadataAccess;
         transport = node.getTransport();
         versions = new CredentialVersions(
@@ -74,6 +80,9 @@ public final class Revocations {
         });
         node.getController().addListener((metadata, delta) -> {
             versions.adoptCluster(metadata);
+            if (isSecured) {
+                startQuorumUpdate();
+            }
             if (delta.changedEntries().stream()
                     .anyMatch(entry -> entry.key().kind().equals(Command.AcceptMetadataLoss.ENTRY_KIND))) {
                 deleteRevivedEntries();
@@ -102,31 +111,18 @@ public final class Revocations {
     }
 
     /**
-     * Announces the state of {@code keys} in {@code committed}, and returns the nodes that do not confirm it. Blocks.
+     * Announces the state of {@code keys} in the local metadata, and returns the nodes that do not confirm it. Blocks.
      *
      * @param isRevocation true to return only once those accept no earlier state either, or to throw a status 503 error
      */
-    List<String> announceChange(ClusterMetadata committed, Collection<EntryKey> keys, boolean isRevocation) {
-        if (!isEnabled(committed)) {
-            return metadataAccess.listUnconfirmedNodes();
-        }
-        var announcement = new EntryConditions(CredentialVersions.computeMinimumVersions(committed, keys));
-        List<NodeMetadata> confirmed = Futures.collectSuccesses(
-                        committed.getNodes(),
-                        node -> sendRequest(
-                                        node,
-                                        MessageTypes.ANNOUNCE_CREDENTIALS,
-                                        announcement.writeTo(new WireWriter()),
-                                        node.isReachable() ? ANNOUNCEMENT_TIMEOUT : PEER_TIMEOUT)
-                                .thenApply(_ -> node))
-                .join();
-        List<String> unconfirmedNames = committed.getNodes().stream()
-                .filter(node -> !confirmed.contains(node))
-                .map(NodeMetadata::name)
-                .toList();
+    List<String> announceChange(Collection<EntryKey> keys, boolean isRevocation) {
+        tryUpdateQuorum();
+        ClusterMetadata committed = metadataAccess.getMetadata();
+        List<String> unconfirmedNames =
+                isEnabled(committed) ? sendAnnouncement(committed, keys) : metadataAccess.listUnconfirmedNodes();
         if (isRevocation && !unconfirmedNames.isEmpty()) {
-            if (2 * listDataNodes(confirmed).size()
-                    < listDataNodes(committed.getNodes()).size()) {
+            LeaseQuorum quorum = LeaseQuorum.findQuorum(committed);
+            if (quorum == null || !quorum.enforcesAnnouncement(unconfirmedNames)) {
                 throw createUnavailableError(
                         "the change is stored, but nodes " + unconfirmedNames
                                 + " do not answer and may still accept the old credential; start or remove them, and repeat it");
@@ -137,6 +133,85 @@ public final class Revocations {
                     .join();
         }
         return unconfirmedNames;
+    }
+
+    /** Returns the nodes that do not confirm it. Blocks. */
+    private List<String> sendAnnouncement(ClusterMetadata committed, Collection<EntryKey> keys) {
+        var announcement = new EntryConditions(CredentialVersions.computeMinimumVersions(committed, keys));
+        List<NodeMetadata> confirmed = Futures.collectSuccesses(
+                        committed.getNodes(),
+                        node -> sendRequest(
+                                        node,
+                                        MessageTypes.ANNOUNCE_CREDENTIALS,
+                                        announcement.writeTo(new WireWriter()),
+                                        node.isReachable() ? ANNOUNCEMENT_TIMEOUT : PEER_TIMEOUT)
+                                .thenApply(_ -> node))
+                .join();
+        return listNodeNames(committed, node -> !confirmed.contains(node));
+    }
+
+    /** The first reachable node follows changes of the data nodes, so that a replaced set is retired while it still runs. */
+    private void startQuorumUpdate() {
+        ClusterMetadata metadata = metadataAccess.getMetadata();
+        boolean isResponsible = metadata.getNodes().stream()
+                .filter(NodeMetadata::isReachable)
+                .limit(1)
+                .anyMatch(node -> node.getAddress().equals(transport.getLocalAddress()));
+        if (isResponsible && isQuorumOutdated(metadata) && isUpdatingQuorum.compareAndSet(false, true)) {
+            var _ = CompletableFuture.runAsync(this::tryUpdateQuorum, Thread::startVirtualThread)
+                    .thenRunAsync(
+                            () -> {
+                                isUpdatingQuorum.set(false);
+                                startQuorumUpdate();
+                            },
+                            CompletableFuture.delayedExecutor(REPAIR_RETRY_MILLIS, TimeUnit.MILLISECONDS));
+        }
+    }
+
+    private void tryUpdateQuorum() {
+        try {
+            updateQuorum();
+        } catch (RuntimeException failure) {
+            LOGGER.warn(
+                    "cannot update the credential lease quorum: {}",
+                    StoreException.from(failure).getReason());
+        }
+    }
+
+    private static boolean isQuorumOutdated(ClusterMetadata metadata) {
+        return isEnabled(metadata)
+                && !new LeaseQuorum(listDataNodes(metadata), List.of(), List.of())
+                        .equals(LeaseQuorum.findQuorum(metadata));
+    }
+
+    /** Advances the quorum as far as the nodes that answer allow. Blocks. */
+    private void updateQuorum() {
+        for (ClusterMetadata metadata = metadataAccess.getMetadata(); isQuorumOutdated(metadata); metadata = metadataAccess.getMetadata()) {
+            LeaseQuorum quorum = LeaseQuorum.findQuorum(metadata);
+            LeaseQuorum successor = quorum == null
+                    ? new LeaseQuorum(listDataNodes(metadata), List.of(), listNodeNames(metadata, _ -> true))
+                    : quorum.computeSuccessor(listDataNodes(metadata), announceQuorum(metadata, quorum));
+            if (successor.equals(quorum)) {
+                return;
+            }
+            controller
+                    .executeTransaction(
+                            List.of(LeaseQuorum.ENTRIES.createChange(metadata, LeaseQuorum.KEY.name(), successor)))
+                    .exceptionallyCompose(
+                            failure -> StoreException.from(failure).getType().equals(MetadataChange.CONFLICT_TYPE)
+                                    ? metadataAccess.fetchConfirmedMetadata()
+                                    : CompletableFuture.failedFuture(failure))
+                    .join();
+        }
+    }
+
+    /** Returns the nodes that do not confirm {@code quorum}. An unleased one must also have {@code metadata}. Blocks. */
+    private List<String> announceQuorum(ClusterMetadata metadata, LeaseQuorum quorum) {
+        List<String> staleNames = quorum.unleasedNodes().isEmpty() ? List.of() : metadataAccess.listUnconfirmedNodes();
+        return Stream.concat(
+                        sendAnnouncement(metadata, List.of(LeaseQuorum.KEY)).stream(),
+                        staleNames.stream().filter(quorum.unleasedNodes()::contains))
+                .toList();
     }
 
     private CompletableFuture<?> renewLease() {
@@ -151,12 +226,15 @@ public final class Revocations {
                         isRenewed ? CompletableFuture.completedFuture(true) : confirmed.thenApply(_ -> true));
     }
 
-    /** Returns whether more than half of the data nodes have answered. */
+    /** Returns whether more than half of the quorum has answered, and none knows a later quorum. */
     private CompletableFuture<Boolean> readVersionsFromDataNodes() {
         ClusterMetadata metadata = metadataAccess.getMetadata();
-        List<NodeMetadata> dataNodes = listDataNodes(metadata.getNodes());
+        LeaseQuorum quorum = LeaseQuorum.findQuorum(metadata);
+        List<String> members = quorum == null ? List.of() : quorum.members();
         return Futures.collectSuccesses(
-                        dataNodes,
+                        members.stream()
+                                .flatMap(name -> Stream.ofNullable(metadata.findNode(name)))
+                                .toList(),
                         node -> sendRequest(
                                         node,
                                         MessageTypes.READ_CREDENTIAL_VERSIONS,
@@ -165,7 +243,9 @@ public final class Revocations {
                                 .thenApply(EntryConditions::readFrom))
                 .thenApply(answers -> {
                     answers.forEach(answer -> versions.recordVersions(answer.versions()));
-                    return 2 * answers.size() > dataNodes.size();
+                    return 2 * answers.size() > members.size()
+                            && answers.stream()
+                                    .noneMatch(answer -> answer.versions().containsKey(LeaseQuorum.KEY));
                 });
     }
 
@@ -212,12 +292,19 @@ public final class Revocations {
         return transport.request(node.getAddress(), Lane.SEARCH, messageType, payload, timeout);
     }
 
-    private static boolean isEnabled(ClusterMetadata metadata) {
+    static boolean isEnabled(ClusterMetadata metadata) {
         return FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
     }
 
-    private static List<NodeMetadata> listDataNodes(Collection<NodeMetadata> nodes) {
-        return nodes.stream().filter(node -> node.descriptor().hasDataRole()).toList();
+    private static List<String> listDataNodes(ClusterMetadata metadata) {
+        return listNodeNames(metadata, node -> node.descriptor().hasDataRole());
+    }
+
+    private static List<String> listNodeNames(ClusterMetadata metadata, Predicate<NodeMetadata> filter) {
+        return metadata.getNodes().stream()
+                .filter(filter)
+                .map(NodeMetadata::name)
+                .toList();
     }
 
     private static StoreException createUnavailableError(String reason) {

@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.EntryType;
@@ -36,7 +37,6 @@ import java.util.UUID;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** The {@code /_security} API: users, roles and API keys. */
@@ -108,16 +108,27 @@ public final class SecurityEndpoints {
                     "[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
         }
         Optional<String> newHash = Optional.ofNullable(password).map(Secrets::hashPassword);
-        boolean existed = updateEntry(
-                USERS,
-                name,
-                existing -> Optional.of(new User(
-                        newHash.or(() -> existing.map(User::passwordHash))
-                                .orElseThrow(() -> StoreException.ofIllegalArgument(
-                                        "new user [" + name + "] requires [password]")),
-                        body.has("roles")
-                                ? fields.getStrings("roles")
-                                : existing.map(User::roles).orElse(List.of()))));
+        boolean existed = updateEntry(USERS, name, (metadata, existing) -> {
+            long version = USERS.getVersion(metadata, name);
+            Optional<User> versioned = existing.filter(_ -> Revocations.isEnabled(metadata));
+            return Optional.of(new User(
+                    newHash.or(() -> existing.map(User::passwordHash))
+                            .orElseThrow(() ->
+                                    StoreException.ofIllegalArgument("new user [" + name + "] requires [password]")),
+                    body.has("roles")
+                            ? fields.getStrings("roles")
+                            : existing.map(User::roles).orElse(List.of()),
+                    password != null
+                            ? null
+                            : versioned
+                                    .map(user -> user.getPasswordVersion(version))
+                                    .orElse(null),
+                    body.has("roles")
+                            ? null
+                            : versioned
+                                    .map(user -> user.getRolesVersion(version))
+                                    .orElse(null)));
+        });
         return respondToChange(
                 List.of(USERS.getKey(name)),
                 existed,
@@ -128,7 +139,7 @@ public final class SecurityEndpoints {
     private RestResponse putRole(RestRequest request) {
         Role role = Role.parseRole(request.parseJsonBody());
         String name = parseName(request, Role.SUPERUSER_NAME);
-        boolean existed = updateEntry(ROLES, name, existing -> Optional.of(role));
+        boolean existed = updateEntry(ROLES, name, (_, _) -> Optional.of(role));
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("role").put("created", !existed);
         return respondToChange(List.of(ROLES.getKey(name)), existed, 200, response);
@@ -153,7 +164,7 @@ public final class SecurityEndpoints {
                 nowMillis,
                 expiration == null ? null : parseExpiration(expiration, nowMillis),
                 roles);
-        updateEntry(API_KEYS, id, existing -> Optional.of(key));
+        updateEntry(API_KEYS, id, (_, _) -> Optional.of(key));
         return respondToChange(
                 List.of(API_KEYS.getKey(id)),
                 /* isRevocation= */ false,
@@ -228,7 +239,7 @@ public final class SecurityEndpoints {
     }
 
     private <T> RestResponse deleteEntry(EntryType<T> type, String name) {
-        boolean existed = updateEntry(type, name, existing -> Optional.empty());
+        boolean existed = updateEntry(type, name, (_, _) -> Optional.empty());
         return respondToChange(
                 List.of(type.getKey(name)),
                 /* isRevocation= */ true,
@@ -240,17 +251,18 @@ public final class SecurityEndpoints {
     private RestResponse respondToChange(
             Collection<EntryKey> keys, boolean isRevocation, int status, ObjectNode response) {
         revocations
-                .announceChange(metadataAccess.getMetadata(), keys, isRevocation)
+                .announceChange(keys, isRevocation)
                 .forEach(name -> response.withArrayProperty("unconfirmed_nodes").add(name));
         return RestResponse.ofJson(status, response);
     }
 
     /** Returns whether the entry existed. */
-    private <T> boolean updateEntry(EntryType<T> type, String name, UnaryOperator<Optional<T>> update) {
+    private <T> boolean updateEntry(
+            EntryType<T> type, String name, BiFunction<ClusterMetadata, Optional<T>, Optional<T>> update) {
         AtomicBoolean existed = new AtomicBoolean();
         metadataAccess.commitChanges(metadata -> {
             Optional<T> existing = Optional.ofNullable(type.findValue(metadata, name));
-            Optional<T> updated = update.apply(existing);
+            Optional<T> updated = update.apply(metadata, existing);
             existed.set(existing.isPresent());
             return updated.equals(existing)
                     ? List.of()

@@ -1,5 +1,8 @@
 package io.seqstore.rest.security;
 
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.annotation.JsonInclude;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.catalog.EntryType;
 import java.util.List;
@@ -12,7 +15,21 @@ final class SecurityEntries {
     static final EntryType<Role> ROLES = new EntryType<>("security_role", Role.class);
     static final EntryType<ApiKey> API_KEYS = new EntryType<>("security_api_key", ApiKey.class);
 
-    record User(String passwordHash, List<String> roles) {}
+    /** A part that an update has kept has the entry version that set it, so that the update cannot hide a lost change of it. */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
+    record User(
+            String passwordHash,
+            List<String> roles,
+            @Nullable Long passwordVersion,
+            @Nullable Long rolesVersion) {
+        long getPasswordVersion(long entryVersion) {
+            return requireNonNullElse(passwordVersion, entryVersion);
+        }
+
+        long getRolesVersion(long entryVersion) {
+            return requireNonNullElse(rolesVersion, entryVersion);
+        }
+    }
 
     record ApiKey(
             String name,

@@ -83,6 +83,17 @@ class CredentialVersionsTest {
         assertThat(versions.isOutdated(current, recreated.key())).isFalse();
     }
 
+    @Test
+    void findsALostChangeBehindAPartialUpdate() {
+        versions.recordVersions(CredentialVersions.computeMinimumVersions(
+                createMetadata("uuid", 11, new MetadataEntry(USER, 11, "{}")), List.of(USER)));
+
+        assertThat(List.of("{\"passwordVersion\":5}", "{\"rolesVersion\":5}", "{\"passwordVersion\":11}", "{}"))
+                .map(json -> versions.isOutdated(
+                        createMetadata("uuid", 10_000, new MetadataEntry(USER, 10_000, json)), USER))
+                .containsExactly(true, true, false, false);
+    }
+
     private CredentialVersions reopenVersions(ClusterMetadata firstMetadata) {
         var opened = new CredentialVersions(new LocalDisk(), path);
         opened.adoptCluster(firstMetadata);

@@ -4,12 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.ProxyNetwork;
+import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,8 @@ class CredentialPartitionIT {
             Polling.waitUntil(
                     "node-2 has joined",
                     () -> clients.connectAdmin("node-2").get("/_count").isSuccessful());
+            // A change of a credential also brings the lease quorum up to date.
+            clients.connectAdmin("node-2").put("/_security/user/other", USER).requireSuccess();
             user.get("/").requireSuccess();
             List.of("controller-1", "controller-2", "controller-3", "node-1")
                     .forEach(name -> network.blockOneWay(name, "node-2"));
@@ -97,9 +100,44 @@ class CredentialPartitionIT {
             JsonResponse deletion = admin.delete("/_security/user/revoked");
             int status = user.get("/").status();
 
-            KnownBug.expectFailure(
-                    "known-47",
-                    () -> assertThat(deletion.isSuccessful() && status == 200).isFalse());
+            assertThat(deletion.isSuccessful() && status == 200).isFalse();
+            assertThat(deletion.text()).contains("the change is stored, but nodes");
+        }
+    }
+
+    @Test
+    void confirmsNoRevocationThatANodeWithoutALeaseHasMissed(@TempDir Path directory) throws Exception {
+        Path testClasses = Path.of(
+                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
+        String previousRelease =
+                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+        try (TestCluster cluster = createCluster(2, directory);
+                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
+            String[] names =
+                    cluster.getNodes().stream().map(node -> node.name()).toArray(String[]::new);
+            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            JsonClient admin = clients.connectAdmin("node-1");
+            for (String classPath : List.of(previousRelease, System.getProperty("java.class.path"))) {
+                Stream.of(names).forEach(name -> cluster.setClassPath(name, classPath));
+                cluster.startNodes(names);
+                for (String name : names) {
+                    Polling.waitUntil(
+                            name + " is ready",
+                            () -> clients.connectAdmin(name)
+                                    .get("/_health/ready")
+                                    .isSuccessful());
+                }
+                if (classPath.equals(previousRelease)) {
+                    admin.put("/_security/user/revoked", USER).requireSuccess();
+                    cluster.killNodes(names);
+                }
+            }
+            List.of("controller-1", "controller-2", "controller-3", "node-1")
+                    .forEach(name -> network.blockOneWay(name, "node-2"));
+
+            assertThat(admin.delete("/_security/user/revoked").text()).contains("the change is stored, but nodes");
+            admin.put("/_cluster/feature_level/2", null).requireSuccess();
+            assertThat(admin.delete("/_security/user/revoked").text()).contains("the change is stored, but nodes");
         }
     }
 

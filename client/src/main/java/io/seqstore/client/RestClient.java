@@ -44,7 +44,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -157,11 +156,6 @@ public final class RestClient implements AutoCloseable {
     /** As {@link #sendRequest}, without blocking. The future completes on an I/O thread. */
     public CompletableFuture<ClientResponse> startRequest(
             String method, String path, ByteBuf body, boolean gzipped, Duration timeout) {
-        return startRequest(method, path, body, gzipped ? Map.of("content-encoding", "gzip") : Map.of(), timeout);
-    }
-
-    public CompletableFuture<ClientResponse> startRequest(
-            String method, String path, ByteBuf body, Map<String, String> headers, Duration timeout) {
         FullHttpRequest request = new DefaultFullHttpRequest(
                 HttpVersion.HTTP_1_1, HttpMethod.valueOf(method), pathPrefix + path, body.duplicate());
         request.headers()
@@ -170,7 +164,9 @@ public final class RestClient implements AutoCloseable {
         if (body.isReadable()) {
             request.headers().set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON);
         }
-        headers.forEach(request.headers()::set);
+        if (gzipped) {
+            request.headers().set(HttpHeaderNames.CONTENT_ENCODING, HttpHeaderValues.GZIP);
+        }
         if (authorization != null) {
             request.headers().set(HttpHeaderNames.AUTHORIZATION, authorization);
         }

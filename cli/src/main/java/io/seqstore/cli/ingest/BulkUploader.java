@@ -174,8 +174,7 @@ final class BulkUploader {
             response = sendRequest(
                     client,
                     "/" + RestClient.encodeComponent(index) + "/_mget?_source=false",
-                    body.toString(),
-                    Map.of());
+                    body.toString());
         } catch (IOException e) {
             return new Retry(prefix + e.getMessage(), true);
         }
@@ -204,10 +203,8 @@ final class BulkUploader {
         return clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()));
     }
 
-    private static ClientResponse sendRequest(RestClient client, String path, String body, Map<String, String> headers)
-            throws IOException {
-        return RestClient.awaitResult(client.startRequest(
-                "POST", path, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), headers, REQUEST_TIMEOUT));
+    private static ClientResponse sendRequest(RestClient client, String path, String body) throws IOException {
+        return client.sendRequest("POST", path, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), false, REQUEST_TIMEOUT);
     }
 
     /** Leaves in {@code remaining} the items to resend, and returns the reason for them. */
@@ -221,15 +218,15 @@ final class BulkUploader {
                     .append(item.line.json())
                     .append('\n');
         }
+        String pinParameter = mayBeStored ? "resend_index" : "write_index";
+        String path = indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status";
         ClientResponse response;
         try {
-            response = sendRequest(
-                    client,
-                    indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status",
-                    body.toString(),
-                    Map.of(
-                            mayBeStored ? "x-seqstore-resend-index" : "x-seqstore-write-index",
-                            RestClient.encodeComponent(pinnedIndex)));
+            response = sendRequest(client, path + "&" + pinParameter + "=" + RestClient.encodeComponent(pinnedIndex), body.toString());
+            if (response.status() == 400 && response.describeError().contains("unrecognized parameter: [" + pinParameter)) {
+                // A node of release 0.2.0 cannot pin a bulk.
+                response = sendRequest(client, path, body.toString());
+            }
         } catch (IOException e) {
             return new Retry(String.valueOf(e.getMessage()), !(e instanceof ConnectException));
         }

@@ -17,14 +17,14 @@ import org.jspecify.annotations.Nullable;
  * @param isResend whether the index may also be an earlier member of the alias or data stream
  */
 record PinnedIndex(String indexName, boolean isResend) {
-    static @Nullable PinnedIndex parseHeaders(RestRequest request) {
-        String resendValue = request.getHeader("x-seqstore-resend-index");
-        String value = resendValue != null ? resendValue : request.getHeader("x-seqstore-write-index");
-        try {
-            return value == null ? null : new PinnedIndex(URLDecoder.decode(value, UTF_8), resendValue != null);
-        } catch (IllegalArgumentException e) {
-            throw StoreException.ofIllegalArgument("the index name [" + value + "] in a header is not percent-encoded");
+    static @Nullable PinnedIndex parseParameters(RestRequest request) {
+        String writeIndex = request.getParameter("write_index");
+        String resendIndex = request.getParameter("resend_index");
+        if (writeIndex != null && resendIndex != null) {
+            throw StoreException.ofIllegalArgument("only one of [write_index] and [resend_index] is allowed");
         }
+        String indexName = resendIndex != null ? resendIndex : writeIndex;
+        return indexName == null ? null : new PinnedIndex(indexName, resendIndex != null);
     }
 
     boolean isMemberOf(@Nullable IndexGroup group) {

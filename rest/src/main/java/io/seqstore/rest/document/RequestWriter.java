@@ -51,7 +51,7 @@ final class RequestWriter {
         timeout = request.getRemainingTimeout(DEFAULT_TIMEOUT);
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
-        pinnedIndex = PinnedIndex.parseHeaders(request);
+        pinnedIndex = PinnedIndex.parseParameters(request);
         request.getChoiceParameter("_source", "false");
     }
 

@@ -38,6 +38,7 @@ public final class WriteEndpoints {
     public void register(Router router) {
         addWriteRoute(router, "POST,PUT", "/_bulk", "/{index}/_bulk")
                 .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream", "_source")
+                .acceptParameters("write_index", "resend_index")
                 .handleAsync(this::writeBulk);
         // rsyslog posts to the path of a mapping type, which defaults to "events".
         addWriteRoute(router, "POST", "/{index}/_doc", "/{index}/events")

@@ -169,14 +169,7 @@ class LostResponseIT {
                     exchange.sendResponseHeaders(readStatus, -1);
                     return;
                 }
-                JsonClient sender = client;
-                for (String header : exchange.getRequestHeaders().keySet()) {
-                    if (header.startsWith("X-")) {
-                        sender = sender.withHeader(
-                                header, exchange.getRequestHeaders().getFirst(header));
-                    }
-                }
-                JsonResponse response = sender.send(exchange.getRequestMethod(), uri, body.isEmpty() ? null : body);
+                JsonResponse response = client.send(exchange.getRequestMethod(), uri, body.isEmpty() ? null : body);
                 if (!isResponseLost.get() && losesResponse.test(exchange.getRequestMethod() + " " + uri)) {
                     isResponseLost.set(true);
                     return;

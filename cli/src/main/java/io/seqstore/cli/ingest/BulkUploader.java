@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -172,9 +171,7 @@ final class BulkUploader {
         ClientResponse response;
         try {
             response = sendRequest(
-                    client,
-                    "/" + RestClient.encodeComponent(index) + "/_mget?_source=false",
-                    body.toString());
+                    client, "/" + RestClient.encodeComponent(index) + "/_mget?_source=false", body.toString());
         } catch (IOException e) {
             return new Retry(prefix + e.getMessage(), true);
         }
@@ -222,8 +219,10 @@ final class BulkUploader {
         String path = indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status";
         ClientResponse response;
         try {
-            response = sendRequest(client, path + "&" + pinParameter + "=" + RestClient.encodeComponent(pinnedIndex), body.toString());
-            if (response.status() == 400 && response.describeError().contains("unrecognized parameter: [" + pinParameter)) {
+            response = sendRequest(
+                    client, path + "&" + pinParameter + "=" + RestClient.encodeComponent(pinnedIndex), body.toString());
+            if (response.status() == 400
+                    && response.describeError().contains("unrecognized parameter: [" + pinParameter)) {
                 // A node of release 0.2.0 cannot pin a bulk.
                 response = sendRequest(client, path, body.toString());
             }

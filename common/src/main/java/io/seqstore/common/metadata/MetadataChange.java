@@ -75,8 +75,12 @@ public sealed interface MetadataChange {
         }
     }
 
-    /** Adds a mapping version. {@code mappingJson} is the whole merged mapping. */
+    /** Adds a mapping version. {@code mappingJson} is the whole merged mapping. From feature level 2 on, an empty one repeats the previous one of the transaction. */
     record PutMapping(long indexId, int expectedMappingVersion, String mappingJson) implements MetadataChange {
+        public PutMapping withMappingJson(String json) {
+            return new PutMapping(indexId, expectedMappingVersion, json);
+        }
+
         @Override
         public void writeFields(WireWriter writer) {
             writer.writeByte(2).writeVarLong(indexId);

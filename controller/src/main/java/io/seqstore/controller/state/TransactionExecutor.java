@@ -39,7 +39,12 @@ final class TransactionExecutor {
         }
         ClusterMetadata metadata = editor.getMetadata();
         List<MetadataDelta> edits = new ArrayList<>();
+        String mappingJson = "{}";
         for (MetadataChange change : transaction.changes()) {
+            if (change instanceof MetadataChange.PutMapping put) {
+                mappingJson = put.mappingJson().isEmpty() ? mappingJson : put.mappingJson();
+                change = put.withMappingJson(mappingJson);
+            }
             edits.add(computeEdit(metadata, change, nowMillis));
             metadata = metadata.applyDelta(edits.getLast());
         }
@@ -93,6 +98,7 @@ final class TransactionExecutor {
             case MetadataChange.RequireIndexAbsent require -> requireIndexAbsent(metadata, require.name());
             case MetadataChange.PutEntry put -> {
                 requireEntryVersion(metadata, put.kind(), put.name(), put.expectedVersion());
+                requireEntryCapacity(metadata, put.kind(), put.name());
                 entries.add(
                         new MetadataEntry(new EntryKey(put.kind(), put.name()), editor.getNextVersion(), put.json()));
             }
@@ -188,7 +194,10 @@ final class TransactionExecutor {
             requireVersion(
                     kind + " [" + name + "]", entry == null ? MetadataEntry.ABSENT : entry.version(), expectedVersion);
         }
-        if (entry == null && metadata.getEntries(kind).size() >= MAX_ENTRIES_PER_KIND) {
+    }
+
+    private static void requireEntryCapacity(ClusterMetadata metadata, String kind, String name) {
+        if (metadata.findEntry(kind, name) == null && metadata.getEntries(kind).size() >= MAX_ENTRIES_PER_KIND) {
             throw StoreException.ofIllegalArgument(
                     "the limit of " + MAX_ENTRIES_PER_KIND + " entries of kind [" + kind + "] is reached");
         }

@@ -1,5 +1,6 @@
 package io.seqstore.controller.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,8 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -27,6 +30,20 @@ class MetadataSizeLimitTest {
         assertThatCode(() -> checkEntry(kind, "{\"longer\":1}")).doesNotThrowAnyException();
         assertThatThrownBy(() -> checkEntry(kind, "1".repeat(10_000))).hasMessageContaining("above the limit");
         assertThatCode(() -> checkEntry(kind, "2".repeat(10_000))).doesNotThrowAnyException();
+    }
+
+    @Test
+    void limitsOnlyTheAdditionOfEntriesByTheirCount() {
+        cluster.executeTransaction(IntStream.range(0, 50_000)
+                .mapToObj(number -> new MetadataChange.PutEntry("test", "name-" + number, "{}", MetadataEntry.ABSENT))
+                .toArray(MetadataChange[]::new));
+
+        cluster.executeTransaction(
+                new MetadataChange.RequireEntry("test", "absent", MetadataEntry.ABSENT),
+                new MetadataChange.PutEntry("other", "name", "{}", MetadataEntry.ABSENT));
+
+        assertThat(cluster.getMetadata().getEntries("test")).hasSize(50_000);
+        assertThat(cluster.getMetadata().findEntry("other", "name")).isNotNull();
     }
 
     private void checkEntry(String kind, String json) {

@@ -25,7 +25,7 @@ public final class IndexNames {
 
     private static final Pattern INVALID_PART = Pattern.compile("[\\\\/*?\"<>| ,#:\\p{Cc}\\p{Cs}]|^[-_+]|^\\.{0,2}$");
     private static final Pattern BACKING_INDEX =
-            Pattern.compile("\\.ds-(.+)-\\d{4}\\.\\d{2}\\.\\d{2}-\\d+", Pattern.DOTALL);
+            Pattern.compile("\\.ds-(.+)-\\d{4}\\.\\d{2}\\.\\d{2}-\\d{1,255}", Pattern.DOTALL);
     private static final Pattern NUMBERED_NAME = Pattern.compile("(.*-)(\\d{1,18})(>?)", Pattern.DOTALL);
     /** An escaped brace, <code>{math}</code>, <code>{math{format}}</code> or <code>{math{format|zone}}</code>. */
     private static final Pattern DATE_PLACEHOLDER =

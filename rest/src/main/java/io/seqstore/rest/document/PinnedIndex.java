@@ -1,13 +1,10 @@
 package io.seqstore.rest.document;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.rest.http.RestRequest;
-import java.net.URLDecoder;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -50,7 +50,7 @@ final class WriteItems {
         WriteTarget.Name name;
         WriteItem item;
         try {
-            if (indexName.isEmpty() || indexName.length() > IndexNames.MAX_NAME_BYTES) {
+            if (indexName.isEmpty() || IndexNames.getResourceName(indexName).length() > IndexNames.MAX_NAME_BYTES) {
                 throw WriteHeader.createValidationError(
                         "[_index] is missing or exceeds " + IndexNames.MAX_NAME_BYTES + " bytes");
             }

@@ -43,6 +43,9 @@ import java.util.function.Function;
 
 /** Creates, describes and deletes indices, and reads and changes their settings and mappings. */
 public final class IndexEndpoints {
+    /** A repeated mapping is not sent, but the controller checksums it. */
+    private static final int MAX_MAPPING_EXPANSION = 32;
+
     private final Catalog catalog;
     private final Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader;
 
@@ -284,10 +287,19 @@ public final class IndexEndpoints {
             indices.forEach(index -> shardIds.addAll(index.getShardIds()));
             List<MetadataChange> changes = new ArrayList<>();
             WireWriter encoded = new WireWriter();
+            String lastMappingJson = "";
+            long repeatedBytes = 0;
             for (IndexMetadata index : indices) {
                 for (MetadataChange change : planner.apply(metadata, index)) {
+                    if (change instanceof MetadataChange.PutMapping put && metadata.sharesMappings()) {
+                        if (put.mappingJson().equals(lastMappingJson)) {
+                            change = put.withMappingJson("");
+                            repeatedBytes += lastMappingJson.length();
+                        }
+                        lastMappingJson = put.mappingJson();
+                    }
                     change.writeTo(encoded);
-                    MetadataChange.checkTransactionSize(encoded.getLength());
+                    MetadataChange.checkTransactionSize(encoded.getLength() + repeatedBytes / MAX_MAPPING_EXPANSION);
                     changes.add(change);
                 }
             }

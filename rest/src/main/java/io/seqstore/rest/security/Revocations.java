@@ -186,7 +186,9 @@ public final class Revocations {
 
     /** Advances the quorum as far as the nodes that answer allow. Blocks. */
     private void updateQuorum() {
-        for (ClusterMetadata metadata = metadataAccess.getMetadata(); isQuorumOutdated(metadata); metadata = metadataAccess.getMetadata()) {
+        for (ClusterMetadata metadata = metadataAccess.getMetadata();
+                isQuorumOutdated(metadata);
+                metadata = metadataAccess.getMetadata()) {
             LeaseQuorum quorum = LeaseQuorum.findQuorum(metadata);
             LeaseQuorum successor = quorum == null
                     ? new LeaseQuorum(listDataNodes(metadata), List.of(), listNodeNames(metadata, _ -> true))

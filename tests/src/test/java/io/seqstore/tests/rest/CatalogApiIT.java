@@ -10,11 +10,43 @@ import io.seqstore.tests.http.JsonResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class CatalogApiIT extends SharedCluster {
+    @Test
+    void updatesALargeMappingOfManyIndices() {
+        for (int number = 0; number < 12; number++) {
+            first.sendRequest("PUT /repeated-" + number + " {'mappings':{'_meta':{'text':'"
+                    + (number == 5 ? "y" : "x").repeat(400_000) + "'}}}");
+        }
+
+        first.sendRequest("PUT /repeated-*/_mapping {'properties':{'added':{'type':'ip'}}}");
+
+        for (int number = 4; number < 8; number++) {
+            assertThat(second.sendRequest("GET /repeated-" + number + "/_mapping")
+                            .toString())
+                    .contains("added", number == 5 ? "yyy" : "xxx");
+        }
+        first.sendRequest("DELETE /"
+                + IntStream.range(0, 12)
+                        .mapToObj(number -> "repeated-" + number)
+                        .collect(Collectors.joining(",")));
+    }
+
+    @Test
+    void deletesADocumentOfADataStreamWithALongName() {
+        String index = first.sendRequest("PUT /logs-long-" + "x".repeat(245) + "/_create/1 {'@timestamp':1}")
+                .path("_index")
+                .asText();
+
+        first.checkResponse("DELETE /" + index + "/_doc/1", 200, "{'result':'deleted'}");
+        first.sendRequest("DELETE /_data_stream/logs-long-" + "x".repeat(245));
+    }
+
     @Test
     void managesIndicesSettingsAndMappings() {
         first.checkResponse(

@@ -16,6 +16,13 @@ record FieldPatterns(List<String> patterns) {
         return resolvePatterns(context).contains("*");
     }
 
+    /** Only {@code *} reads all untyped paths through one text field, so an equivalent pattern selects each of them. */
+    FieldPatterns expandUntypedPaths(QueryContext context) {
+        return new FieldPatterns(resolvePatterns(context).stream()
+                .map(pattern -> pattern.replaceFirst("^\\*(?=\\^|$)", "**"))
+                .toList());
+    }
+
     private Map<String, Float> resolveBoosts(QueryContext context) {
         Map<String, Float> boosts = new LinkedHashMap<>();
         for (String pattern : resolvePatterns(context)) {

@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
@@ -23,7 +22,6 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause;
-import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.DisjunctionMaxQuery;
 import org.apache.lucene.search.Query;
@@ -152,28 +150,19 @@ public final class FieldQueries {
         };
     }
 
-    /** Extends {@code query} to the strings of {@code field} that are the same number as one of {@code values}. */
+    /** Makes {@code query} match a numeric string of {@code field} if, and only if, it is the same number as one of {@code values}. */
     static Query addNumericStrings(QueryContext context, SearchField field, List<JsonNode> values, Query query) {
         Query numbers = NumericStringsQuery.matchValues(context, field, values);
         if (numbers.equals(Queries.NONE)) {
             return query;
         }
-        // A token has no sign, so it also occurs in the negative number. This excludes whole documents, so it applies
-        // only
-        // to the integers that no numeric variant can hold.
-        List<JsonNode> negatedValues = values.stream()
-                .filter(value -> value.asText().matches("\\d{19,}"))
-                .<JsonNode>map(value -> TextNode.valueOf("-" + value.asText()))
-                .toList();
-        Query signed = field.getKind() != FieldKind.TEXT
-                ? query
-                : new BooleanQuery.Builder()
-                        .add(query, BooleanClause.Occur.MUST)
-                        .add(
-                                NumericStringsQuery.matchValues(context, field, negatedValues),
-                                BooleanClause.Occur.MUST_NOT)
-                        .build();
-        return new DisjunctionMaxQuery(List.of(signed, numbers), 0);
+        return new DisjunctionMaxQuery(
+                List.of(
+                        field.getKind() == FieldKind.TEXT
+                                ? NumericStringsQuery.excludeNumericTokens(context, field, values, query)
+                                : query,
+                        numbers),
+                0);
     }
 
     static Query createTermsQuery(QueryContext context, String name, List<JsonNode> values) {

@@ -4,8 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.Analyzers;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Set;
@@ -13,28 +16,36 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.FilteredTermsEnum;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.AttributeSource;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compares numbers exactly with the strings of a numeric path that are numbers too: integers beyond 64 bits, and numeric
  * strings past the field limit.
  */
 final class NumericStringsQuery extends MultiTermQuery {
+    /** Padding, the signs, the decimal point and the digits sort before this term. */
+    private static final BytesRef NUMBERS_UPPER_TERM = new BytesRef(":");
+
     private final MultiTermQuery candidates;
     private final int prefixLength;
-    private final Predicate<BigDecimal> predicate;
+    private final Predicate<String> predicate;
 
-    private NumericStringsQuery(SearchField keyword, Predicate<BigDecimal> predicate) {
+    private NumericStringsQuery(SearchField keyword, @Nullable BytesRef upperTerm, Predicate<String> predicate) {
         super(keyword.getIndexedName(), CONSTANT_SCORE_BLENDED_REWRITE);
-        // Padding, the signs, the decimal point and the digits lie in this range.
-        candidates = keyword.newTermRangeQuery(new BytesRef(), new BytesRef(":"), true, false);
+        candidates = keyword.newTermRangeQuery(new BytesRef(), upperTerm, true, false);
         prefixLength = keyword.toIndexedTerm(new BytesRef()).length;
         this.predicate = predicate;
     }
@@ -45,6 +56,58 @@ final class NumericStringsQuery extends MultiTermQuery {
                 .map(NumericStringsQuery::parseNumber)
                 .collect(Collectors.toCollection(TreeSet::new));
         return numbers.isEmpty() ? Queries.NONE : createQuery(context, field, numbers::contains);
+    }
+
+    /**
+     * Removes the matches of {@code query} that have the tokens of {@code values} only in numeric strings, since "-7" has
+     * the token 7 too. Another string of the same array can still match, including one that is too long for a keyword.
+     */
+    static Query excludeNumericTokens(QueryContext context, SearchField field, List<JsonNode> values, Query query) {
+        SearchField keyword = findKeyword(context, field);
+        if (keyword == null) {
+            return query;
+        }
+        Set<String> operands = values.stream().map(JsonNode::asText).collect(Collectors.toSet());
+        Set<BytesRef> terms = operands.stream()
+                .flatMap(operand ->
+                        Token.analyzeText(field, field.getSearchAnalyzer(), operand, Queries.MAX_CLAUSE_COUNT).stream())
+                .map(Token::term)
+                .collect(Collectors.toSet());
+        Analyzer analyzer = Analyzers.getAnalyzer(field.getMapping().getAnalyzerName());
+        Predicate<String> hasToken = text -> {
+            context.getTask().checkActive();
+            return !Token.analyzeText(field, analyzer, text, 1, terms::contains).isEmpty();
+        };
+        Query numbers = new BudgetedTermsQuery(
+                new NumericStringsQuery(
+                        keyword,
+                        NUMBERS_UPPER_TERM,
+                        text -> ValueFormat.isDecimal(text) && !operands.contains(text) && hasToken.test(text)),
+                context);
+        // Most paths have no such string, which saves the analysis of all others.
+        if (!hasMatch(context, numbers)) {
+            return query;
+        }
+        Query otherStrings = new BudgetedTermsQuery(
+                new NumericStringsQuery(keyword, null, text -> !ValueFormat.isDecimal(text) && hasToken.test(text)),
+                context);
+        Query longStrings = new TermQuery(new Term(FieldCatalog.IGNORED.getIndexedName(), keyword.getName()));
+        return excludeMatches(query, excludeMatches(excludeMatches(numbers, longStrings), otherStrings));
+    }
+
+    private static boolean hasMatch(QueryContext context, Query query) {
+        try {
+            return context.getSearcher().count(query) > 0;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static Query excludeMatches(Query query, Query excluded) {
+        return new BooleanQuery.Builder()
+                .add(query, BooleanClause.Occur.MUST)
+                .add(excluded, BooleanClause.Occur.MUST_NOT)
+                .build();
     }
 
     static Query matchRange(QueryContext context, SearchField field, RangeBounds bounds) {
@@ -74,6 +137,19 @@ final class NumericStringsQuery extends MultiTermQuery {
     }
 
     private static Query createQuery(QueryContext context, SearchField field, Predicate<BigDecimal> predicate) {
+        SearchField keyword = findKeyword(context, field);
+        return keyword == null
+                ? Queries.NONE
+                : new BudgetedTermsQuery(
+                        new NumericStringsQuery(
+                                keyword,
+                                NUMBERS_UPPER_TERM,
+                                text -> ValueFormat.isDecimal(text)
+                                        && predicate.test(ValueFormat.RAW.parseDecimal(text))),
+                        context);
+    }
+
+    private static @Nullable SearchField findKeyword(QueryContext context, SearchField field) {
         return Stream.concat(
                         Stream.of(field),
                         field.getMapping().multiFields().stream()
@@ -81,8 +157,7 @@ final class NumericStringsQuery extends MultiTermQuery {
                 .filter(keyword -> keyword.getKind() == FieldKind.KEYWORD
                         && keyword.getMapping().isSearchable())
                 .findFirst()
-                .<Query>map(keyword -> new BudgetedTermsQuery(new NumericStringsQuery(keyword, predicate), context))
-                .orElse(Queries.NONE);
+                .orElse(null);
     }
 
     @Override
@@ -91,9 +166,7 @@ final class NumericStringsQuery extends MultiTermQuery {
             @Override
             protected AcceptStatus accept(BytesRef term) {
                 String text = new String(term.bytes, term.offset + prefixLength, term.length - prefixLength, UTF_8);
-                return ValueFormat.isDecimal(text) && predicate.test(ValueFormat.RAW.parseDecimal(text))
-                        ? AcceptStatus.YES
-                        : AcceptStatus.NO;
+                return predicate.test(text) ? AcceptStatus.YES : AcceptStatus.NO;
             }
         };
     }

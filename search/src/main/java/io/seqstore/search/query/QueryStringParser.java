@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.queryparser.classic.ParseException;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -102,9 +103,11 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             @Nullable String upper,
             boolean includesLower,
             boolean includesUpper) {
+        boolean hasNumberOrDate =
+                Stream.of(lower, upper).anyMatch(bound -> bound != null && RangeBounds.isNumberOrDate(bound));
         return options.combineFields(
                 context,
-                selectFields(name),
+                hasNumberOrDate ? selectFields(name).expandUntypedPaths(context) : selectFields(name),
                 lower + " TO " + upper,
                 new RangeQuery(
                         context,

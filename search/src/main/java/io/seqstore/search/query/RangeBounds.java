@@ -50,8 +50,10 @@ record RangeBounds(
 
     boolean hasNumberOrDate() {
         return datePattern != null
-                || Stream.of(lower, upper)
-                        .anyMatch(bound -> bound != null
-                                && NUMBER_OR_DATE_START.matcher(bound.asText()).lookingAt());
+                || Stream.of(lower, upper).anyMatch(bound -> bound != null && isNumberOrDate(bound.asText()));
+    }
+
+    static boolean isNumberOrDate(String bound) {
+        return NUMBER_OR_DATE_START.matcher(bound).lookingAt();
     }
 }

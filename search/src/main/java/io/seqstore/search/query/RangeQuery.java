@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
-import io.seqstore.search.mapping.KeyedFields;
 import java.time.ZoneOffset;
 import java.util.function.Function;
 import org.apache.lucene.search.Query;
@@ -17,9 +16,6 @@ record RangeQuery(QueryContext context, Function<SearchField, RangeBounds> bound
     @Override
     public Query createQuery(SearchField field) {
         RangeBounds bounds = boundsByField.apply(field);
-        if (field.getMapping().equals(KeyedFields.UNTYPED_TEXT) && bounds.hasNumberOrDate()) {
-            return Queries.NONE;
-        }
         try {
             return field.getKind().isNumeric()
                     ? NumericRange.resolve(context, field, bounds).toQuery(context, field)

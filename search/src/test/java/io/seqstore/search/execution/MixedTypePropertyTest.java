@@ -41,7 +41,8 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
             List.of("'2001-01-08'", "'2099-01-08T10:00:00Z'", "'2027/01/08 10:00:00'", "'2026/01/10'");
     private static final List<String> TEXTS =
             List.of("'unknown'", "'-'", "'us'", "'5 ms'", "'500f'", "'7d'", "'2099-08-15 10:00:00'");
-    private static final List<String> NUMERIC_TEXTS = List.of("'200'", "'503'", "'1000'");
+    private static final List<String> NUMERIC_TEXTS =
+            List.of("'200'", "'503'", "'1000'", "'-7'", "'-200'", "'+500'", "' -500'", "'007'");
     private static final List<String> BOOLEANS = List.of("true", "false");
     private static final List<List<String>> VALUE_GROUPS =
             List.of(INTEGERS, LARGE_INTEGERS, DATES, TEXTS, NUMERIC_TEXTS, BOOLEANS);
@@ -156,13 +157,20 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
         for (int count = 0; count < QUERY_COUNT; count++) {
             String query = pickQuery();
             Set<String> expected = findMatches(query, typed);
-            // Only a string that is not coerced to a number has a keyword.
-            boolean dependsOnCoercion = laterValues.equals(NUMERIC_TEXTS) && query.contains("keyword");
+            // Only a string that is not coerced to a number has a keyword, and tokens for a fuzzy query.
+            boolean dependsOnCoercion =
+                    laterValues.equals(NUMERIC_TEXTS) && (query.contains("keyword") || query.contains("~"));
             if (!dependsOnCoercion && (expected != null || query.contains("range"))) {
                 assertThat(findMatches(query, untypedShards))
                         .as("%s on %s", query, values)
                         .isEqualTo(expected);
             }
+        }
+        for (String range : List.of("[6 TO 8]", "[99 TO 600]", "*:[2001-01-01 TO now]", "[now TO now+200y]")) {
+            String query = "{'query_string':{'query':'" + range + "'}}";
+            assertThat(findMatches(query, untypedShards))
+                    .as("%s on %s", query, values)
+                    .isEqualTo(findMatches(query, typed));
         }
     }
 
@@ -183,6 +191,28 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
                     .containsExactlyInAnyOrderElementsOf(integers.stream()
                             .filter(other -> new BigInteger(other).compareTo(new BigInteger(value)) > 0)
                             .toList());
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void arrayPastTheLimitMatchesAsOneBelowIt(int seed) throws IOException {
+        setSeed(seed);
+        List<String> elements = List.of("5", "-7", "'5'", "'-5'", "'-7'", "'5 ms'", "'retry -7'", "'75 ms'", "'us'");
+        List<String> values = Stream.concat(
+                        Stream.of("0", "['-5','5" + " ms".repeat(100) + "']"),
+                        Stream.generate(() -> List.of(pickElement(elements), pickElement(elements))
+                                        .toString())
+                                .limit(20))
+                .toList();
+        TestIndex typed = createIndex(values);
+        TestIndex untyped = createIndex(values);
+        untyped.getHistory().setFieldLimit(0);
+        for (String operand : List.of("5", "-5", "7", "-7")) {
+            for (String query : List.of(
+                    formatTerm(operand), "{'match':{'v':" + operand + "}}", "{'terms':{'v':['us'," + operand + "]}}")) {
+                assertThat(findMatches(query, untyped)).as(query).isNotNull().isEqualTo(findMatches(query, typed));
+            }
         }
     }
 

@@ -44,6 +44,12 @@ class UnusualInputTest extends LocalSearchTestBase {
             params.n + -7 * 3 / -2                | true
             params.whole / 2                      | true
             (params.n > 0.5 ? 1 : 0) / (1 + 1)    | true
+            60000 / 1000 / 7                      | true
+            1 / 2 * 4 / 2                         | true
+            params.n + 1 / 0                      | true
+            params.n * (60000 / 1000)             | false
+            return -(2 + 4) / -params.whole / 2;  | false
+            params.n + 2 * (8 / 2) / (1 + 3)      | false
             params.n * 100 / 60                   | false
             params.n / 1024 / 1024                | false
             params.n * -1 / 2                     | false

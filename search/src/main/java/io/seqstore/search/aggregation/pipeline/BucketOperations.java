@@ -80,12 +80,17 @@ final class BucketOperations {
         }
         Expression expression = EXPRESSIONS.get(source, BucketOperations::compileScript);
         if (isPainless
-                && IntegerDivisions.containsAny(
-                        source.strip().replaceFirst("^return\\b", ""),
-                        variable -> !variables.containsKey(getParameterName(variable))
-                                && constants.path(getParameterName(variable)).isIntegralNumber())) {
-            throw StoreException.ofIllegalArgument("[script] divides two integers in [" + source
-                    + "], which is not supported; write one of them as a decimal, such as 1.0");
+                && !IntegerDivisions.findAll(
+                                source.strip().replaceFirst("^return\\b", ""),
+                                variable -> !variables.containsKey(getParameterName(variable))
+                                        && constants
+                                                .path(getParameterName(variable))
+                                                .isIntegralNumber())
+                        .stream()
+                        .allMatch(division -> isConstantInteger(division, variables, constants))) {
+            throw StoreException.ofIllegalArgument(
+                    "[script] divides two integers in [" + source
+                            + "] with a possible remainder, which is not supported; write one of them as a decimal, such as 1.0");
         }
         List<ToDoubleFunction<JsonNode>> arguments = Stream.of(expression.variables)
                 .<ToDoubleFunction<JsonNode>>map(variable -> {
@@ -102,6 +107,21 @@ final class BucketOperations {
                 .toList();
         return bucket -> evaluateExpression(
                 expression, arguments.stream().mapToDouble(argument -> argument.applyAsDouble(bucket)));
+    }
+
+    private static boolean isConstantInteger(String source, Map<String, BucketPath> variables, JsonNode constants) {
+        Expression expression = EXPRESSIONS.get(source, BucketOperations::compileScript);
+        List<String> names = Stream.of(expression.variables)
+                .map(BucketOperations::getParameterName)
+                .toList();
+        return names.stream().noneMatch(variables::containsKey)
+                && evaluateExpression(
+                                        expression,
+                                        names.stream()
+                                                .mapToDouble(name ->
+                                                        constants.path(name).asDouble()))
+                                % 1
+                        == 0;
     }
 
     private static String getParameterName(String variable) {

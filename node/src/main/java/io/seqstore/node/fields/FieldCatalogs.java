@@ -11,6 +11,7 @@ import io.seqstore.node.fields.FieldEntries.IndexEntry;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.MappingUpdates;
 import java.util.ArrayList;
@@ -64,13 +65,20 @@ public final class FieldCatalogs {
     /** Returns a transaction that applies a PUT _mapping body, unless a dynamic field is decided meanwhile. */
     public static List<MetadataChange> planMappingUpdate(
             ClusterMetadata metadata, IndexMetadata index, JsonNode update) {
-        DynamicFields fields = getCatalog(metadata, index).getDynamicFields();
-        Mapping updated =
-                MappingUpdates.applyUpdate(getMapping(index, index.getMappingVersion()), fields.listVariants(), update);
+        FieldCatalog catalog = getCatalog(metadata, index);
+        DynamicFields fields = catalog.getDynamicFields();
+        DynamicFieldsBuilder builder = new DynamicFieldsBuilder(catalog);
+        List<FieldMapping> addedFields =
+                isUpgrading(metadata, index.indexId()) ? List.of() : MappingUpdates.addListedFields(builder, update);
+        Mapping updated = MappingUpdates.applyUpdate(
+                getMapping(index, index.getMappingVersion()), fields.listVariants(), addedFields, update);
         List<MetadataChange> changes = new ArrayList<>();
         changes.add(new MetadataChange.PutMapping(
                 index.indexId(), index.getMappingVersion(), updated.toJson().toString()));
-        changes.addAll(FieldEntries.planRewrite(metadata, index.indexId(), fields));
+        changes.addAll(
+                addedFields.isEmpty()
+                        ? FieldEntries.planRewrite(metadata, index.indexId(), fields)
+                        : FieldEntries.planUpdate(metadata, index.indexId(), builder.build()));
         return changes;
     }
 

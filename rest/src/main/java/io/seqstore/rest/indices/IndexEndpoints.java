@@ -103,7 +103,7 @@ public final class IndexEndpoints {
     private void addDescriptionRoute(Router router, List<String> sections, String... paths) {
         router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", paths)
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
-                .acceptParameters("flat_settings", "include_defaults")
+                .acceptParameters("flat_settings", "include_defaults", "list_dynamic_fields")
                 .handleBlocking(request -> describeIndices(request, sections));
     }
 
@@ -143,7 +143,8 @@ public final class IndexEndpoints {
                 : IndexParameters.resolveIndices(catalog, request);
         Map<String, FieldCatalog> fieldCatalogs =
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
-        MappingRenderer renderer = MappingRenderer.ofWholeMapping();
+        MappingRenderer renderer =
+                MappingRenderer.ofWholeMapping(request.getBooleanParameter("list_dynamic_fields", false));
         IndexAliases aliases =
                 new IndexAliases(resolved.metadata(), sections.contains("aliases") ? List.of("*") : List.of(), request);
         return LargeResponses.generateJson(request, generator -> {

@@ -20,8 +20,9 @@ final class MappingRenderer {
         this.renderer = renderer;
     }
 
-    static MappingRenderer ofWholeMapping() {
-        return new MappingRenderer(catalog -> catalog.toMappingJson());
+    static MappingRenderer ofWholeMapping(boolean listsDynamicFields) {
+        return new MappingRenderer(
+                listsDynamicFields ? FieldCatalog::toCopyableMappingJson : FieldCatalog::toMappingJson);
     }
 
     /** For {@code _mapping/field}. */

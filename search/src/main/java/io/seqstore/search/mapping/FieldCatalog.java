@@ -78,6 +78,17 @@ public final class FieldCatalog {
                 .toList());
     }
 
+    /** As {@link #toMappingJson}, but also lists the dynamic fields, so that an update of another index leaves them dynamic. */
+    public ObjectNode toCopyableMappingJson() {
+        DynamicFields listedFields = new DynamicFields(dynamicFields.getFields().stream()
+                .filter(field -> mapping.getField(field.getPath()) == null)
+                .toList());
+        return toMappingJson()
+                .set(
+                        Mapping.RESTORED_FIELDS,
+                        mapping.toRestorableJson(listedFields).get(Mapping.RESTORED_FIELDS));
+    }
+
     /** Returns the dynamic containers whose definition applies to every operation, because no update can have changed it. */
     public List<FieldMapping> listUnchangedContainers() {
         return dynamicFields.getContainers().stream()

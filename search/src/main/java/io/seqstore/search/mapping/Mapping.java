@@ -25,8 +25,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The validated explicit mapping of an index. Immutable. Invalid input throws a status 400 {@link StoreException}. */
 public final class Mapping {
-    /** The dynamic fields of a snapshot's index, so that the restored documents get the types that they had. */
-    private static final String RESTORED_FIELDS = "_restored_fields";
+    /** The dynamic fields of a restored or copied index, so that its documents get the types that they had. */
+    static final String RESTORED_FIELDS = "_restored_fields";
 
     static final Set<String> OBJECT_PARAMETERS =
             Set.of("type properties dynamic enabled subobjects include_in_parent include_in_root".split(" "));
@@ -68,11 +68,6 @@ public final class Mapping {
         }
         dynamicRules = new DynamicRules(root);
         rootMode = addObject("", root, ObjectMode.DYNAMIC);
-        aliases.forEach((name, target) -> {
-            if (!fields.containsKey(target) && !fields.containsKey(getParentPath(target))) {
-                throw createError("alias [" + name + "] has path=[" + target + "], which is not a mapped field");
-            }
-        });
         Stream.concat(fields.keySet().stream(), objectModes.keySet().stream())
                 .filter(Mapping::exceedsMaxDepth)
                 .findFirst()
@@ -126,14 +121,28 @@ public final class Mapping {
     public static Mapping compose(List<JsonNode> mappings) {
         ObjectNode root = Json.MAPPER.createObjectNode();
         mappings.forEach(mapping -> MappingMerger.REPLACE.mergeRoot(root, mapping));
-        return new Mapping(root);
+        return new Mapping(root).validateAliases();
     }
 
     /** Applies a PUT _mapping body, which may add fields but not change how a mapped field is indexed. */
     public Mapping merge(JsonNode update) {
+        return mergeWithUnresolvedAliases(update).validateAliases();
+    }
+
+    /** As {@link #merge}, but the target of an alias may be unmapped. */
+    Mapping mergeWithUnresolvedAliases(JsonNode update) {
         ObjectNode merged = root.deepCopy();
         MappingMerger.UPDATE.mergeRoot(merged, update);
         return new Mapping(merged);
+    }
+
+    private Mapping validateAliases() {
+        aliases.forEach((name, target) -> {
+            if (!fields.containsKey(target) && !fields.containsKey(getParentPath(target))) {
+                throw createError("alias [" + name + "] has path=[" + target + "], which is not a mapped field");
+            }
+        });
+        return this;
     }
 
     /** Returns a mapping in which the dynamic {@code containers} act as if they were explicit. Its JSON is unchanged. */

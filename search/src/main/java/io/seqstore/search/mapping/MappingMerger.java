@@ -6,9 +6,11 @@ import io.seqstore.common.StoreException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Merges mapping JSON into a normalized tree. The constants differ in how they treat a field defined twice. */
 enum MappingMerger {
@@ -131,7 +133,7 @@ enum MappingMerger {
                     + "] to [" + updatedType + "]");
         }
         for (String key : keys) {
-            if (!existing.path(key).equals(update.path(key))) {
+            if (!Objects.equals(getEffectiveValue(existing, key), getEffectiveValue(update, key))) {
                 throw StoreException.ofIllegalArgument(
                         "Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter [" + key
                                 + "] from [" + existing.path(key).asText("default") + "] to ["
@@ -139,9 +141,11 @@ enum MappingMerger {
             }
         }
         // An omitted parameter returns to its default, whereas an omitted multi-field stays.
-        existing.retain("type", "fields");
+        existing.remove(UPDATABLE_PARAMETERS.stream()
+                .filter(key -> !key.equals("fields"))
+                .toList());
         update.forEachEntry((key, value) -> {
-            if (!key.equals("fields")) {
+            if (UPDATABLE_PARAMETERS.contains(key) && !key.equals("fields")) {
                 existing.set(key, value.deepCopy());
             }
         });
@@ -152,6 +156,48 @@ enum MappingMerger {
                 existing.withObjectProperty("fields").set(key, value.deepCopy());
             }
         });
+    }
+
+    /** Returns equal objects for all spellings of a parameter's value, including the omission of its default. */
+    private static @Nullable Object getEffectiveValue(JsonNode definition, String parameter) {
+        String typeName = getTypeName(definition);
+        if (!definition.hasNonNull(parameter)) {
+            return getDefaultValue(typeName, parameter);
+        }
+        JsonNode value = definition.get(parameter);
+        boolean isDecimal = parameter.equals("scaling_factor")
+                || (parameter.equals("null_value") && (typeName.endsWith("float") || typeName.equals("double")));
+        if (isDecimal && !Double.isNaN(value.asDouble(Double.NaN))) {
+            return Double.toString(value.asDouble());
+        }
+        String text = value.asText();
+        return switch (parameter) {
+            case "analyzer" -> text.equals("default") ? Analyzers.STANDARD : text;
+            case "locale" -> text.replace('_', '-');
+            case "index_prefixes" ->
+                List.of(
+                        value.path("min_chars").asInt(2),
+                        value.path("max_chars").asInt(5));
+            // OpenSearch has one default for both date types.
+            case "format" -> text.equals(DateFormat.DEFAULT.getPattern()) ? getDefaultValue(typeName, parameter) : text;
+            default -> value.isValueNode() ? text : value;
+        };
+    }
+
+    private static @Nullable String getDefaultValue(String typeName, String parameter) {
+        return switch (parameter) {
+            case "index" -> "true";
+            case "store", "index_phrases", "time_series_dimension" -> "false";
+            case "doc_values" -> Boolean.toString(!typeName.endsWith("text") && !typeName.equals("binary"));
+            case "norms" -> Boolean.toString(typeName.equals("text"));
+            case "index_options" -> typeName.equals("text") ? "positions" : "docs";
+            case "analyzer" -> Analyzers.STANDARD;
+            case "term_vector" -> "no";
+            case "position_increment_gap" -> "100";
+            case "format" ->
+                (typeName.equals("date_nanos") ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT).getPattern();
+            default -> null;
+        };
     }
 
     private static void requireObject(String name, JsonNode value) {

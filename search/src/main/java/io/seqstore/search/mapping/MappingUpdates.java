@@ -1,8 +1,12 @@
 package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /** Checks a mapping update against the dynamic fields of its index. */
 public final class MappingUpdates {
@@ -10,20 +14,91 @@ public final class MappingUpdates {
 
     /**
      * Returns the updated mapping. Each dynamic field that the update redefines becomes explicit first, so it keeps its multi-fields, and a change of its type throws a status 400 error.
+     * One that it only restates stays dynamic, because an explicit field takes no variants and no paths below it.
      */
     public static Mapping applyUpdate(Mapping current, List<FieldMapping> dynamicFields, JsonNode update) {
-        Mapping requested = current.merge(update);
+        return applyUpdate(current, dynamicFields, List.of(), update);
+    }
+
+    /** @param addedFields the fields that {@link #addListedFields} has accepted */
+    public static Mapping applyUpdate(
+            Mapping current, List<FieldMapping> dynamicFields, List<FieldMapping> addedFields, JsonNode update) {
+        Mapping requested = current.mergeWithUnresolvedAliases(update);
+        Set<String> aliasTargets = Set.copyOf(requested.getAliases().values());
         List<FieldMapping> redefinedFields = Mapping.omitScalarsAtObjects(dynamicFields).stream()
                 .filter(field -> requested.isDefined(field.name())
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
-                        || needsDefinition(requested, field.name()))
+                        || needsDefinition(requested, field.name())
+                        || isAliasTarget(field, aliasTargets))
                 .toList();
-        Mapping updated = Mapping.parse(current.toJson(redefinedFields)).merge(update);
+        Mapping merged = Mapping.parse(current.toJson(redefinedFields)).merge(update);
+        Mapping previous = current.withContainers(
+                dynamicFields.stream().filter(FieldMapping::isContainer).toList());
+        ObjectNode json = merged.toJson();
+        for (FieldMapping field :
+                Stream.concat(redefinedFields.stream(), addedFields.stream()).toList()) {
+            if (hasSameDefinition(merged, field)
+                    && !previous.isDefined(field.name())
+                    && merged.getObjectMode(field.name()) == ObjectMode.DYNAMIC
+                    && field.getConstantValue() == null
+                    && !isAliasTarget(field, aliasTargets)) {
+                removeProperty(json, field.name(), 0, previous);
+            }
+        }
+        Mapping updated = Mapping.parse(json);
         return updated.withScalarsAt(dynamicFields.stream()
                 .filter(field -> !field.isContainer())
                 .map(FieldMapping::name)
                 .filter(updated::isObject)
                 .toList());
+    }
+
+    /**
+     * Adds to {@code builder}, and returns, the new fields that {@code update} both defines and lists as dynamic; see
+     * {@link FieldCatalog#toCopyableMappingJson}. One that is past the field limit becomes explicit instead.
+     */
+    public static List<FieldMapping> addListedFields(DynamicFieldsBuilder builder, JsonNode update) {
+        Mapping requested = update.has(Mapping.RESTORED_FIELDS) ? Mapping.parse(update) : Mapping.EMPTY;
+        List<FieldMapping> addedFields = new ArrayList<>();
+        for (FieldMapping field : requested.getRestoredFields()) {
+            String path = field.name();
+            if ((hasSameDefinition(requested, field) || requested.isObject(path))
+                    && !field.isContainer()
+                    && !FieldCatalog.isMetadataName(path)
+                    && !builder.hasDefinition(path)
+                    && builder.proposeField(field, 0)) {
+                addedFields.add(field);
+            }
+        }
+        return addedFields;
+    }
+
+    private static boolean hasSameDefinition(Mapping mapping, FieldMapping field) {
+        FieldMapping explicitField = mapping.getField(field.name());
+        return explicitField != null && explicitField.definition().equals(field.definition());
+    }
+
+    private static boolean isAliasTarget(FieldMapping field, Set<String> aliasTargets) {
+        return aliasTargets.contains(field.name())
+                || field.multiFields().stream().anyMatch(multiField -> isAliasTarget(multiField, aliasTargets));
+    }
+
+    /** Removes {@code path}, from {@code nameOffset} on, and the objects that exist only for it and not in {@code previous}. */
+    private static void removeProperty(ObjectNode object, String path, int nameOffset, Mapping previous) {
+        ObjectNode properties = object.withObjectProperty("properties");
+        int dotIndex = path.indexOf('.', nameOffset);
+        if (dotIndex < 0) {
+            properties.remove(path.substring(nameOffset));
+        } else {
+            String name = path.substring(nameOffset, dotIndex);
+            removeProperty(properties.withObjectProperty(name), path, dotIndex + 1, previous);
+            if (properties.path(name).isEmpty() && !previous.isDefined(path.substring(0, dotIndex))) {
+                properties.remove(name);
+            }
+        }
+        if (properties.isEmpty()) {
+            object.remove("properties");
+        }
     }
 
     /** Returns whether {@code path} is indexed only if it is explicit, and is a valid name for an explicit field. */

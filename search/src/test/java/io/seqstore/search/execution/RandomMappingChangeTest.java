@@ -27,6 +27,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -120,7 +121,7 @@ class RandomMappingChangeTest {
         updateMapping(createTemplateUpdate());
         for (int step = 0; step < STEP_COUNT; step++) {
             int copyNumber = random.nextInt(COPY_COUNT);
-            switch (random.nextInt(19)) {
+            switch (random.nextInt(21)) {
                 case 0, 1, 2 -> updateMapping(createUpdate());
                 case 3, 12 -> changeLimit();
                 case 4 -> changeQuorum(random.nextBoolean());
@@ -130,16 +131,29 @@ class RandomMappingChangeTest {
                 case 9 -> verifyCopies();
                 case 10 -> writeToOtherShard();
                 case 11 -> decideFieldsOfOtherShard();
+                case 13 -> restateMapping();
                 default -> writeValue();
             }
         }
         verifyCopies();
     }
 
+    /** Sends {@code _mapping} back, which must not stop the indexing of any kind of value that the index has. */
+    private void restateMapping() throws IOException {
+        Map<String, Value> indexedValues = new TreeMap<>(valuesById);
+        indexedValues.values().removeIf(value -> !Objects.equals(predictIndexing(value.path, value.token), true));
+        updateMapping(history.getCatalog().toMappingJson().toString());
+        indexedValues.forEach((id, value) -> {
+            writeValue(id, value.path, value.token);
+            valuesById.put(id, new Value(value.path, value.token, true));
+        });
+    }
+
     private void writeValue() {
-        String id = "id-" + random.nextInt(12);
-        String path = selectOne(PATHS);
-        String token = createToken();
+        writeValue("id-" + random.nextInt(12), selectOne(PATHS), createToken());
+    }
+
+    private void writeValue(String id, String path, String token) {
         String source = createSource(path, token);
         steps.add("write " + id + " " + source);
         history.appendOperation(id, source.replace('\'', '"'));

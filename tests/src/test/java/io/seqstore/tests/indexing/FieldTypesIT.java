@@ -83,6 +83,27 @@ class FieldTypesIT {
     }
 
     @Test
+    void keepsDynamicFieldsDynamicInACopy() {
+        String document = "{'status':'timeout','app':'web','app.name':'shop','items':{'size':1}}";
+        createIndex("original", "{'properties':{'items':{'type':'nested'}}}");
+        client.put("/original/_doc/first?refresh=true", "{\"status\":200}").requireSuccess();
+        writeDocuments("original", List.of(document));
+        JsonNode mappings = client.get("/original?list_dynamic_fields=true")
+                .requireSuccess()
+                .at("/original/mappings");
+
+        createIndex("copy", "{}");
+        for (int runCount = 1; runCount <= 2; runCount++) {
+            client.put("/copy/_mapping", mappings.toString()).requireSuccess();
+            client.post("/copy/_doc?refresh=true", toJson(document)).requireSuccess();
+            assertThat(countHits("copy", "{'query_string':{'query':'status:timeout AND app:web AND app.name:shop'}}"))
+                    .isEqualTo(runCount);
+        }
+        assertThat(client.get("/copy/_mapping").requireSuccess().get("copy"))
+                .isEqualTo(client.get("/original/_mapping").requireSuccess().get("original"));
+    }
+
+    @Test
     void keepsTheTypeAfterItsFirstValueIsDeletedAndEveryCopyIsRebuiltOrRestored() throws Exception {
         createIndex("kept", "{}");
         client.put("/kept/_doc/first?refresh=true", "{\"status\":200}").requireSuccess();

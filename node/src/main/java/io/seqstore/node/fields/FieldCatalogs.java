@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads the fields of an index from the cluster metadata. Thread-safe. */
 public final class FieldCatalogs {
+    /** The error of an index whose operations name a mapping version that a recovery of the metadata has undone. */
+    public static final String LOST_MAPPING_ERROR_TYPE = "lost_mapping_exception";
+
     private static final int MAX_CACHED_MAPPING_CHARACTERS = 8 << 20;
 
     private record CachedCatalog(@Nullable IndexEntry entry, int fieldLimit, FieldCatalog catalog) {}
@@ -80,6 +83,17 @@ public final class FieldCatalogs {
                         ? FieldEntries.planRewrite(metadata, index.indexId(), fields)
                         : FieldEntries.planUpdate(metadata, index.indexId(), builder.build()));
         return changes;
+    }
+
+    /** As {@link #planMappingUpdate}, but adds a version even if the mapping is unchanged, to take the number of a lost one. */
+    public static List<MetadataChange> planLostVersion(ClusterMetadata metadata, IndexMetadata index, JsonNode update) {
+        return planMappingUpdate(metadata, index, update).stream()
+                .map(change -> change instanceof MetadataChange.PutMapping put
+                                && put.mappingJson().equals(index.getMappingJson())
+                        ? new MetadataChange.PutMapping(
+                                index.indexId(), index.getMappingVersion(), put.mappingJson() + " ")
+                        : change)
+                .toList();
     }
 
     /** Returns the metadata version that last changed the dynamic fields of the index, or 0. */

@@ -61,6 +61,10 @@ public final class FieldTypeService implements AutoCloseable {
     private final FieldDecider decider;
     private final Map<Long, CompletableFuture<Void>> overdueRequests = new ConcurrentHashMap<>();
     private final Map<Long, CompletableFuture<Void>> upgrades = new ConcurrentHashMap<>();
+
+    /** By index id, a mapping version that an operation names and the controllers lack, or else -1. */
+    private final Map<Long, CompletableFuture<Long>> lostVersionChecks = new ConcurrentHashMap<>();
+
     private volatile boolean lastRequestOverdue;
     private volatile boolean closed;
 
@@ -78,6 +82,21 @@ public final class FieldTypeService implements AutoCloseable {
     public int getReleaseMappingCount(long indexId) {
         FieldEntries.IndexEntry entry = FieldEntries.findEntry(peers.getMetadata(), indexId);
         return entry == null || entry.releaseMappingCount() == 0 ? Integer.MAX_VALUE : entry.releaseMappingCount();
+    }
+
+    /**
+     * Returns true if the controllers lack {@code mappingVersion} although an operation names it, as after a recovery of lost
+     * metadata. It does not block: one call starts the check, and a later one has its result.
+     */
+    public boolean isMappingLost(long indexId, long mappingVersion) {
+        CompletableFuture<Long> check = lostVersionChecks.computeIfAbsent(
+                indexId,
+                _ -> controller
+                        .fetchLatestMetadata()
+                        .thenApply(metadata ->
+                                metadata.getIndex(indexId).getMappingVersion() < mappingVersion ? mappingVersion : -1)
+                        .exceptionally(_ -> -1L));
+        return check.isDone() && lostVersionChecks.remove(indexId, check) && check.join() >= mappingVersion;
     }
 
     /** Returns false while a request for the index is overdue. */

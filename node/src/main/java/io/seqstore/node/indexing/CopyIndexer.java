@@ -2,6 +2,7 @@ package io.seqstore.node.indexing;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
+import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.indexing.IndexingPool.Priority;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.search.index.ExportedSegments;
@@ -480,6 +481,9 @@ final class CopyIndexer implements DerivedData {
     private void handleFailure(Throwable failure) {
         if (lifecycle.recordFailure(failure)) {
             closeIndex(createFailureError(failure));
+        } else if (failure instanceof StoreException error
+                && error.getType().equals(FieldCatalogs.LOST_MAPPING_ERROR_TYPE)) {
+            viewWaiters.failAll(error);
         }
     }
 

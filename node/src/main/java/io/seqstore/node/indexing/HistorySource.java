@@ -92,6 +92,14 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
     public Mapping getMapping(long mappingVersion) {
         IndexMetadata index = metadata.get().getIndex(indexId);
         if (mappingVersion > index.getMappingVersion()) {
+            if (fieldTypes.isMappingLost(indexId, mappingVersion)) {
+                throw new StoreException(
+                        503,
+                        FieldCatalogs.LOST_MAPPING_ERROR_TYPE,
+                        "documents of index [" + index.name() + "] have mappingVersion=" + mappingVersion
+                                + ", but the recovered metadata ends at version " + index.getMappingVersion()
+                                + "; repeat the lost mapping updates, and then the last one until this error ends");
+            }
             throw StoreException.ofUnavailableShard(
                     "mappingVersion=" + mappingVersion + " of index [" + index.name() + "] has not reached this node");
         }

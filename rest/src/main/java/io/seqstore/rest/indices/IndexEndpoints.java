@@ -262,18 +262,32 @@ public final class IndexEndpoints {
     private RestResponse updateMappings(RestRequest request) {
         ObjectNode update = MappingBodies.parseBody(request);
         MappingLevels.requireFeatureLevel(catalog.getMetadataAccess().getMetadata(), update);
-        // This decides the fields of the acknowledged writes, against which the update is checked.
-        var _ = fieldCatalogReader.apply(
-                IndexParameters.resolveIndices(catalog, request).indices());
-        boolean isConfirmed = changeIndices(
-                request,
-                (metadata, index) ->
-                        FieldCatalogs.planMappingUpdate(metadata, RestoreBlock.requireRestored(index), update));
+        boolean hasAllVersions =
+                decideFields(IndexParameters.resolveIndices(catalog, request).indices());
+        boolean isConfirmed = changeIndices(request, (metadata, index) -> {
+            RestoreBlock.requireRestored(index);
+            return hasAllVersions
+                    ? FieldCatalogs.planMappingUpdate(metadata, index, update)
+                    : FieldCatalogs.planLostVersion(metadata, index, update);
+        });
         if (!isConfirmed) {
             throw StoreException.ofUnavailableShard(
                     "the mapping is stored, but not every primary has confirmed it; repeat the request before writing the new fields");
         }
         return RestResponse.ofAcknowledged();
+    }
+
+    /** Decides the fields of the acknowledged writes, against which an update is checked. Returns false if that needs a lost mapping version. */
+    private boolean decideFields(List<IndexMetadata> indices) {
+        try {
+            var _ = fieldCatalogReader.apply(indices);
+            return true;
+        } catch (StoreException error) {
+            if (!error.getType().equals(FieldCatalogs.LOST_MAPPING_ERROR_TYPE)) {
+                throw error;
+            }
+            return false;
+        }
     }
 
     /** Commits the change, and returns whether every later write is known to follow it. */

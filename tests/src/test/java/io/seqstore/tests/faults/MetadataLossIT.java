@@ -1,6 +1,7 @@
 package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.retryUntilSuccess;
+import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -71,6 +72,50 @@ class MetadataLossIT {
             assertThat(cluster.getClient().get("/next/_doc/1").status()).isEqualTo(404);
             putDocument(cluster, "newest");
             assertAllCopiesHold(cluster, "newest");
+        }
+    }
+
+    @Test
+    void lostMappingUpdatesCanBeRepeated() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("indexing.max_delay", "1h")
+                .withDedicatedControllers()
+                .start()) {
+            JsonClient client = cluster.getClient();
+            client.put(
+                            "/logs",
+                            Map.of("settings", Map.of("number_of_replicas", 0), "mappings", Map.of("dynamic", false)))
+                    .requireSuccess();
+            putDocument(cluster, "old");
+            waitUntil(
+                    "the survivor has the index",
+                    () -> cluster.getClient("controller-3")
+                            .get("/logs/_settings")
+                            .isSuccessful());
+            cluster.killNodes("controller-3");
+            Map<String, ?> update = Map.of("properties", Map.of("value", Map.of("type", "keyword")));
+            client.put("/logs/_mapping", update).requireSuccess();
+            client.put("/logs/_settings", Map.of("mapping.total_fields.limit", 2000))
+                    .requireSuccess();
+            putDocument(cluster, "new");
+            // The data node loses its uncommitted search index.
+            cluster.killNodes("controller-1", "controller-2", "node-1");
+            replaceMachines(cluster, "controller-1", "controller-2");
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1");
+            acceptLoss(cluster);
+            assertAllCopiesHold(cluster, "new");
+            waitUntil(
+                    "the loss is reported",
+                    () -> client.get("/logs/_count").text().contains("lost_mapping_exception"));
+
+            client.put("/logs/_mapping", update).requireSuccess();
+            client.put("/logs/_mapping", update).requireSuccess();
+
+            assertThat(client.get("/logs/_count?q=value:new")
+                            .requireSuccess()
+                            .path("count")
+                            .asInt())
+                    .isOne();
         }
     }
 

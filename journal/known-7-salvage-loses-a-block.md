@@ -1,13 +1,17 @@
-# known-7: The salvage of a corrupt only copy loses a block or a batch
+# known-7: The salvage of a corrupt only copy lost a block or a batch (narrowed)
 
-**Found by** the tests of corruption (121, 251). **Not fixed.**
+**Found by** the tests of corruption (121, 251). One byte in a batch's metadata cost 5,000 of 20,000 lines.
 
-**Why.** Once a copy is flushed, each source is on that disk once. A sector that is lost or overwritten takes its information with it, so no reader can
+**Cause.** The salvage used checksums only to reject, and found blocks only through their batch's metadata.
+
+**Fix.** `BatchRepair` runs the CRC32C backward, which locates one damaged byte in linear time. If the metadata has more damage, `SourceScanner` finds the blocks by
+their structure, and the salvage exports their documents without ids.
+
+**Wrong guess.** The repair was first rejected because other damage of n bytes matches by chance, with a probability of n / 2^24. But a repair must also
+decode, is limited to 128 KiB, and is reported with its offset.
+
+**What remains.** Once a copy is flushed, each source and id is on that disk once. A lost sector takes more information than a checksum holds, so no reader can
 restore it. The redundancy against that is a replica or a snapshot.
 
-**Considered.** A CRC32C can locate one flipped bit. To locate one damaged byte in 32 KiB takes 8 million candidates, of which one matches by chance for 0.2% of
-all other damage, and salvage would then export a wrong document as intact. Disks lose sectors rather than bits, so the safe variant would
-repair almost nothing. Parity blocks would be a new format, and a second kind of replication.
-
-**Test.** `CopySalvageTest#flippedByteInASegmentLosesNoOperation` is expected to fail.
-`CopySalvageTest` checks that every loss is reported, with its ids where the metadata survives.
+**Test.** `CopySalvageTest#flippedByteInASegmentLosesNoOperation`, for every offset, and `#batchWhoseMetadataIsLostKeepsItsSources`.
+`#damagedSectorLosesNoOperation` is expected to fail.

@@ -41,7 +41,10 @@ final class SalvageCommand implements Callable<Integer> {
 
     private final Disk disk = new LocalDisk();
     private final ByteArrayOutputStream body = new ByteArrayOutputStream();
+    private final ByteArrayOutputStream sourcesWithoutIds = new ByteArrayOutputStream();
     private int fileCount;
+    private int sourceFileCount;
+    private long sourceCount;
     private long operationCount;
     private long damageCount;
 
@@ -54,12 +57,19 @@ final class SalvageCommand implements Callable<Integer> {
         }
         try (var _ = readsLog ? DirectoryLock.acquire(CopySalvage.getDataDirectory(copyPath)) : null) {
             disk.createDirectories(outputDirectory);
-            CopySalvage.readOperations(disk, copyPath, fromSeqNo, this::exportOperation, this::reportDamage);
+            CopySalvage.readOperations(
+                    disk, copyPath, fromSeqNo, this::exportOperation, this::exportSource, this::reportDamage);
             writeFile();
+            writeSourceFile();
         }
         System.out.printf(
                 "wrote %d operations to %d files in %s, and reported %d damaged parts%n",
                 operationCount, fileCount, outputDirectory, damageCount);
+        if (sourceCount > 0) {
+            System.out.printf(
+                    "wrote %d documents whose ids are lost to %s; they can include versions that were overwritten, deleted or rejected%n",
+                    sourceCount, outputDirectory.resolve("without-ids-*.jsonl"));
+        }
         return 0;
     }
 
@@ -75,23 +85,44 @@ final class SalvageCommand implements Callable<Integer> {
             if (operationCount % MAX_FILE_OPERATIONS == 0 || body.size() + stored.source().length > MAX_FILE_BYTES) {
                 writeFile();
             }
-            appendLine(RestClient.MAPPER.writeValueAsBytes(action));
+            appendLine(body, RestClient.MAPPER.writeValueAsBytes(action));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
         if (!delete) {
-            appendLine(stored.source());
+            appendLine(body, stored.source());
         }
         operationCount++;
     }
 
+    private void exportSource(byte[] source) {
+        appendLine(sourcesWithoutIds, source);
+        sourceCount++;
+        try {
+            if (sourcesWithoutIds.size() >= MAX_FILE_BYTES) {
+                writeSourceFile();
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void writeSourceFile() throws IOException {
+        if (sourcesWithoutIds.size() > 0) {
+            disk.writeAtomically(
+                    outputDirectory.resolve("without-ids-%08d.jsonl".formatted(sourceFileCount++)),
+                    sourcesWithoutIds.toByteArray());
+            sourcesWithoutIds.reset();
+        }
+    }
+
     /** A line feed in valid JSON is whitespace, so a space can replace it. */
-    private void appendLine(byte[] json) {
+    private static void appendLine(ByteArrayOutputStream output, byte[] json) {
         for (int index = 0; index < json.length; index++) {
             json[index] = json[index] == '\n' ? (byte) ' ' : json[index];
         }
-        body.writeBytes(json);
-        body.write('\n');
+        output.writeBytes(json);
+        output.write('\n');
     }
 
     private void writeFile() throws IOException {

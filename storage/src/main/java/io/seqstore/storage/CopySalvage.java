@@ -4,7 +4,9 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchRepair;
 import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.batch.SourceScanner;
 import io.seqstore.replication.log.BatchTail;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
@@ -27,13 +29,19 @@ import org.jspecify.annotations.Nullable;
 public final class CopySalvage {
     private final ShardId shardId;
     private final Consumer<StoredOperation> operationConsumer;
+    private final Consumer<byte[]> sourceConsumer;
     private final Consumer<String> damageListener;
     private final SourceReader sourceReader = new SourceReader();
     private final BatchTail unflushedBatches = new BatchTail();
     private final Set<String> logDamageReasons = new HashSet<>();
     private long nextSeqNo;
 
-    private CopySalvage(ShardId shardId, Consumer<StoredOperation> operationConsumer, Consumer<String> damageListener) {
+    private CopySalvage(
+            ShardId shardId,
+            Consumer<StoredOperation> operationConsumer,
+            Consumer<byte[]> sourceConsumer,
+            Consumer<String> damageListener) {
+        this.sourceConsumer = sourceConsumer;
         this.shardId = shardId;
         this.operationConsumer = operationConsumer;
         this.damageListener = damageListener;
@@ -49,17 +57,19 @@ public final class CopySalvage {
      *
      * @param copyPath the absolute directory of the copy, in {@code path.data/copies} or {@code path.data/detached}
      * @param fromSeqNo the first sequence number to pass
-     * @param damageListener receives a description of each unreadable part
+     * @param sourceConsumer receives the sources of batches whose metadata is lost
+     * @param damageListener receives a description of each repaired or unreadable part
      */
     public static void readOperations(
             Disk disk,
             Path copyPath,
             long fromSeqNo,
             Consumer<StoredOperation> operationConsumer,
+            Consumer<byte[]> sourceConsumer,
             Consumer<String> damageListener)
             throws IOException {
         RecordRange range = findLogRange(disk, copyPath);
-        CopySalvage salvage = new CopySalvage(range.shardId(), operationConsumer, damageListener);
+        CopySalvage salvage = new CopySalvage(range.shardId(), operationConsumer, sourceConsumer, damageListener);
         salvage.nextSeqNo = fromSeqNo;
         CopyDirectory directory = new CopyDirectory(disk, new OpenFileCache(disk), copyPath);
         long flushedPosition = salvage.readFlushedOperations(directory);
@@ -115,7 +125,7 @@ public final class CopySalvage {
                 : manifest.files().segments().stream()
                         .map(segment -> SegmentScanner.of(directory, segment.getInfo()))
                         .toList();
-        scanners.forEach(scanner -> scanner.scanBatches(this::readBatch, damageListener));
+        scanners.forEach(scanner -> scanner.scanBatches(nextSeqNo, this::readBatch, sourceConsumer, damageListener));
         return manifest == null ? 0 : manifest.walPosition();
     }
 
@@ -141,16 +151,12 @@ public final class CopySalvage {
 
             @Override
             public void onDamagedRecord(WalRecord record, long endPosition, String reason) {
-                Batch batch = isUnflushedRecord(record, endPosition) && record.type() == LoggedState.BATCH_RECORD
-                        ? SegmentScanner.decodeBatch(
-                                Arrays.copyOfRange(record.buffer(), record.offset(), record.offset() + record.length()),
-                                0)
-                        : null;
-                if (batch == null) {
-                    onCorruption(record.shardId(), endPosition, reason);
-                } else {
+                if (isUnflushedRecord(record, endPosition)
+                        && record.type() == LoggedState.BATCH_RECORD
+                        && readDamagedBatch(record, reason)) {
                     logDamageReasons.add(reason);
-                    addIntactOperations(batch);
+                } else {
+                    onCorruption(record.shardId(), endPosition, reason);
                 }
             }
 
@@ -184,6 +190,24 @@ public final class CopySalvage {
             }
             nextSeqNo = batch.getSeqNo(index) + 1;
         }
+    }
+
+    /** Returns whether the batch's metadata is usable. */
+    private boolean readDamagedBatch(WalRecord record, String reason) {
+        byte[] content = Arrays.copyOfRange(record.buffer(), record.offset(), record.offset() + record.length());
+        Runnable reportRepair = () -> damageListener.accept("repaired one byte: " + reason);
+        if (BatchRepair.decodeBatch(content, 0) == null
+                && BatchRepair.repairMetadata(content, 0, content.length) >= 0) {
+            reportRepair.run();
+        }
+        Batch batch = BatchRepair.decodeBatch(content, 0);
+        if (batch == null) {
+            SourceScanner.scanSources(content, 0, content.length, sourceConsumer);
+            return false;
+        }
+        BatchRepair.repairBlocks(batch, content, 0, _ -> reportRepair.run());
+        addIntactOperations(batch);
+        return true;
     }
 
     /** Adds each as a batch of its own, so that a later void cuts no damaged block. */

@@ -8,6 +8,13 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchRepair;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -15,6 +22,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +33,7 @@ class CopySalvageTest {
 
     private final TestStorage test = new TestStorage(1);
     private final List<String> damageReports = new ArrayList<>();
+    private final List<String> sourcesWithoutIds = new ArrayList<>();
     private final List<String> expectedOperations;
 
     /** Leaves some operations in segments, and the others only in the log. */
@@ -162,17 +171,25 @@ class CopySalvageTest {
 
     @ParameterizedTest
     @ValueSource(strings = {".seg", ".wal"})
-    void flippedByteLosesAtMostOneBatchAndIsReported(String suffix) throws IOException {
+    void flippedBytesLoseAtMostOneBatchAndAreReported(String suffix) throws IOException {
         int maxBatchSize = test.copy.readBatches(0, test.model.checkpoint, Integer.MAX_VALUE).stream()
                 .mapToInt(Batch::getOperationCount)
                 .max()
                 .orElseThrow();
         Path path = test.findFiles(suffix).getFirst();
+        byte[] content = test.disk.openForRead(path).readBytes(0, (int)
+                test.disk.openForRead(path).getSize());
         int lossCount = 0;
         for (long offset = 0; offset < test.disk.openForRead(path).getSize(); offset += 3) {
-            test.disk.corruptByte(path, offset);
+            // A salvage repairs one byte of a batch, so a segment gets two in the same batch.
+            long endOffset = suffix.equals(".seg")
+                            && offset + 1 < content.length
+                            && BatchRepair.decodeBatch(content, (int) offset + 1) == null
+                    ? offset + 2
+                    : offset + 1;
+            invertBytes(path, offset, endOffset);
             List<String> operations = salvageOperations();
-            test.disk.corruptByte(path, offset);
+            invertBytes(path, offset, endOffset);
 
             assertThat(expectedOperations).as("offset=%d", offset).containsSubsequence(operations);
             assertThat(operations)
@@ -187,12 +204,14 @@ class CopySalvageTest {
     }
 
     @Test
-    void flippedByteInALogRecordLosesOnlyItsBlock() throws IOException {
+    void damageInALogRecordLosesAtMostItsBlock() throws IOException {
         test.storage.context.wal.sealFile();
         int earlierFileCount = test.findFiles(".wal").size();
         test.writeDocuments(40_000, "first", "second", "third");
         Path path = test.findFiles(".wal").stream().sorted().toList().get(earlierFileCount);
         test.disk.corruptByte(path, 60_000);
+        assertThat(salvageOperations().size()).isEqualTo(expectedOperations.size() + 3);
+        test.disk.corruptByte(path, 60_001);
 
         assertThat(salvageOperations().size()).isEqualTo(expectedOperations.size() + 2);
         assertThat(damageReports).singleElement().asString().startsWith("lost _id=second");
@@ -212,7 +231,39 @@ class CopySalvageTest {
 
     @Test
     void flippedByteInASegmentLosesNoOperation() throws IOException {
-        test.disk.corruptByte(test.findFiles(".seg").getFirst(), 20);
+        Path path = test.findFiles(".seg").getFirst();
+        for (long offset = FileFormat.HEADER_BYTES;
+                offset < test.disk.openForRead(path).getSize();
+                offset++) {
+            test.disk.corruptByte(path, offset);
+            assertThat(salvageOperations()).as("offset=%d", offset).isEqualTo(expectedOperations);
+            assertThat(damageReports).containsExactly("repaired one byte at offset=" + offset + " of " + path);
+            test.disk.corruptByte(path, offset);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {3, 1_000, 1_100})
+    void batchWhoseMetadataIsLostKeepsItsSources(int documentCount) throws IOException {
+        List<String> sources = IntStream.range(0, documentCount)
+                .mapToObj(number -> "{\"number\":" + number + ",\"text\":\"" + "x".repeat(number % 200) + "\"}")
+                .toList();
+        WriteRequest.Builder builder = new WriteRequest.Builder();
+        sources.forEach(source -> builder.addItem(WriteItem.of(WriteAction.INDEX, null, null), source.getBytes(UTF_8)));
+        StoredCopy copy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+        copy.appendBatch(BatchBuilder.stampGenerated(builder.build(RequestId.generate(0, test.random, 0, 1)), 1, 0, 1));
+        test.storage.commitLog();
+        copy.advanceGlobalCheckpoint(documentCount - 1);
+        test.storage.flushAll();
+        invertBytes(copy.getDirectory().resolve("0.seg"), 10, 50);
+
+        assertThat(salvageOperations("copies/1-1")).isEmpty();
+        assertThat(sourcesWithoutIds).isEqualTo(sources);
+    }
+
+    @Test
+    void damagedSectorLosesNoOperation() throws IOException {
+        invertBytes(test.findFiles(".seg").getFirst(), 10, 50);
 
         List<String> operations = salvageOperations();
 
@@ -232,6 +283,12 @@ class CopySalvageTest {
 
         salvageOperations();
         assertThat(damageReports).singleElement().asString().contains("the write-ahead log ends at");
+    }
+
+    private void invertBytes(Path path, long startOffset, long endOffset) throws IOException {
+        for (long offset = startOffset; offset < endOffset; offset++) {
+            test.disk.corruptByte(path, offset);
+        }
     }
 
     private void writeToOtherCopyAndRestart() throws IOException {
@@ -256,6 +313,7 @@ class CopySalvageTest {
                 TestStorage.ROOT.resolve(copyPath),
                 0,
                 operation -> operations.add(formatOperation(operation)),
+                source -> sourcesWithoutIds.add(new String(source, UTF_8)),
                 damageReports::add);
         return operations;
     }

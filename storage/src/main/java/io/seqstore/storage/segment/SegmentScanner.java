@@ -1,7 +1,8 @@
 package io.seqstore.storage.segment;
 
-import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchRepair;
+import io.seqstore.common.batch.SourceScanner;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
@@ -10,12 +11,11 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntConsumer;
 
 /** Finds the batches in the first {@code maxBytes} bytes of a damaged segment, without its index. */
 public record SegmentScanner(Disk disk, Path path, int maxBytes) {
@@ -39,7 +39,8 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
                     SegmentScanner scanner =
                             new SegmentScanner(directory.disk(), path, Math.toIntExact(file.getSize()));
                     LongSummaryStatistics seqNos = new LongSummaryStatistics();
-                    scanner.scanBatches(batch -> seqNos.accept(batch.getFirstSeqNo()), damage -> {});
+                    scanner.scanBatches(
+                            Long.MAX_VALUE, batch -> seqNos.accept(batch.getFirstSeqNo()), _ -> {}, _ -> {});
                     scanners.add(Map.entry(seqNos.getMin(), scanner));
                 }
             }
@@ -50,39 +51,42 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
                 .toList();
     }
 
-    /** Reports each batch with intact metadata, whose blocks are verified on use, and each range between such batches. */
-    public void scanBatches(Consumer<Batch> batchConsumer, Consumer<String> damageListener) {
+    /**
+     * Reports each batch with intact or repairable metadata, whose blocks are verified on use, and each range between such batches.
+     *
+     * @param sourceConsumer receives the sources in those ranges that may hold an operation at or above {@code fromSeqNo}
+     */
+    public void scanBatches(
+            long fromSeqNo,
+            Consumer<Batch> batchConsumer,
+            Consumer<byte[]> sourceConsumer,
+            Consumer<String> damageListener) {
         byte[] content = readContent(damageListener);
+        IntConsumer repairListener =
+                position -> damageListener.accept("repaired one byte at offset=" + position + " of " + path);
         for (int offset = FileFormat.HEADER_BYTES; offset < content.length; ) {
             int startOffset = offset;
-            Batch batch = decodeBatch(content, offset);
+            Batch batch = BatchRepair.decodeBatch(content, offset);
             while (batch == null && offset < content.length) {
-                batch = decodeBatch(content, ++offset);
+                batch = BatchRepair.decodeBatch(content, ++offset);
             }
-            if (offset > startOffset) {
+            int repairedOffset = BatchRepair.repairMetadata(content, startOffset, offset);
+            if (repairedOffset >= 0) {
+                repairListener.accept(repairedOffset);
+                offset = startOffset;
+                batch = BatchRepair.decodeBatch(content, offset);
+            } else if (offset > startOffset) {
                 damageListener.accept(
                         "lost the operations from offset=" + startOffset + " to offset=" + offset + " of " + path);
+                if (batch == null || batch.getFirstSeqNo() > fromSeqNo) {
+                    SourceScanner.scanSources(content, startOffset, offset, sourceConsumer);
+                }
             }
             if (batch != null) {
+                BatchRepair.repairBlocks(batch, content, offset, repairListener);
                 batchConsumer.accept(batch);
                 offset += batch.getEncodedLength();
             }
-        }
-    }
-
-    /** Returns null unless intact metadata starts at {@code offset}. The blocks are verified on use. */
-    public static @Nullable Batch decodeBatch(byte[] content, int offset) {
-        if (!Batch.hasPlausiblePrefix(content, offset)) {
-            return null;
-        }
-        try {
-            return Batch.wrapMetadata(
-                    content,
-                    offset,
-                    content.length - offset,
-                    (start, length) -> Arrays.copyOfRange(content, offset + start, offset + start + length));
-        } catch (CorruptDataException e) {
-            return null;
         }
     }
 

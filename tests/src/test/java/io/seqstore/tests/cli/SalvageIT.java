@@ -53,7 +53,9 @@ class SalvageIT {
             String[] salvageArguments = {"salvage", copyDirectory.toString(), "--output-dir=" + outputDirectory};
             assertThat(runSeqstore(salvageArguments).requireStatus(1)).contains("in use");
             byte[] segment = Files.readAllBytes(copyDirectory.resolve("0.seg"));
+            // A salvage would repair a single byte.
             segment[segment.length * 3 / 4] ^= 1;
+            segment[segment.length * 3 / 4 + 1] ^= 1;
             Files.write(copyDirectory.resolve("0.seg"), segment);
             waitUntil("the corruption is detected", () -> {
                 client.post("/logs/_verify");

@@ -1,0 +1,125 @@
+package io.seqstore.common.batch;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.LittleEndian;
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Corrects one damaged byte of a batch's metadata or of a block, in place, by locating it from the CRC32C. Other damage of n bytes matches
+ * by chance with a probability of n / 2^24, so a repair must also decode. It is for a salvage, which has no replica to ask.
+ */
+public final class BatchRepair {
+    private static final int REFLECTED_POLYNOMIAL = 0x82F63B78;
+
+    /** Keeps the chance of a wrong match below 1%. */
+    private static final int MAX_REPAIRED_BYTES = 128 << 10;
+
+    private BatchRepair() {}
+
+    /** Returns the offset of the byte that it corrected in the metadata of the batch in {@code [offset, endOffset)}, or -1. */
+    public static int repairMetadata(byte[] content, int offset, int endOffset) {
+        if (endOffset - offset < Batch.PREFIX_BYTES) {
+            return -1;
+        }
+        // A wrong length changes which bytes the checksum covers.
+        for (int position = offset + Batch.METADATA_LENGTH_OFFSET; position < offset + Batch.PREFIX_BYTES; position++) {
+            for (int mask = 1; mask <= 0xFF; mask++) {
+                content[position] ^= (byte) mask;
+                if (hasValidMetadata(content, offset, endOffset)) {
+                    return position;
+                }
+                content[position] ^= (byte) mask;
+            }
+        }
+        int metadataLength = Batch.peekMetadataLength(content, offset);
+        if (metadataLength < Batch.PREFIX_BYTES || metadataLength > endOffset - offset) {
+            return -1;
+        }
+        int start = offset + Batch.FORMAT_VERSION_OFFSET;
+        int length = metadataLength - Batch.FORMAT_VERSION_OFFSET;
+        int syndrome = Checksums.computeCrc32c(content, start, length) ^ LittleEndian.getInt(content, offset);
+        BooleanSupplier isValid = () -> hasValidMetadata(content, offset, endOffset);
+        for (int index = 0; index < Integer.BYTES; index++) {
+            // The damaged byte is in the checksum itself.
+            if ((syndrome & ~(0xFF << (index * Byte.SIZE))) == 0) {
+                return tryCorrection(content, offset + index, syndrome >>> (index * Byte.SIZE), isValid);
+            }
+        }
+        return correctByte(content, start, length, syndrome, isValid);
+    }
+
+    /** Reports the offset of each byte that it corrects. {@code batch} is the result of {@link #decodeBatch} for {@code offset}. */
+    public static void repairBlocks(Batch batch, byte[] content, int offset, IntConsumer repairListener) {
+        SourceBlocks sources = batch.getSources();
+        for (int blockIndex = 0; sources.getFirstSourceIndex(blockIndex) < sources.getSourceCount(); blockIndex++) {
+            SourceBlocks.Block block = sources.getBlock(blockIndex);
+            int start = offset + block.offset();
+            int sourceIndex = sources.getFirstSourceIndex(blockIndex);
+            int syndrome = Checksums.computeCrc32c(content, start, block.storedLength()) ^ block.checksum();
+            int position =
+                    correctByte(content, start, block.storedLength(), syndrome, () -> isReadable(sources, sourceIndex));
+            if (position >= 0) {
+                repairListener.accept(position);
+            }
+        }
+    }
+
+    /** Returns null unless intact metadata starts at {@code offset}. The blocks are verified on use. */
+    public static @Nullable Batch decodeBatch(byte[] content, int offset) {
+        if (!Batch.hasPlausiblePrefix(content, offset)) {
+            return null;
+        }
+        try {
+            return Batch.wrapMetadata(
+                    content,
+                    offset,
+                    content.length - offset,
+                    (start, length) -> Arrays.copyOfRange(content, offset + start, offset + start + length));
+        } catch (CorruptDataException e) {
+            return null;
+        }
+    }
+
+    /** Runs the CRC backward over {@code syndrome}, the XOR of both checksums, until only the error of one byte remains. */
+    private static int correctByte(byte[] content, int start, int length, int syndrome, BooleanSupplier isValid) {
+        if (syndrome == 0 || length > MAX_REPAIRED_BYTES) {
+            return -1;
+        }
+        int register = syndrome;
+        for (int position = start + length - 1; position >= start; position--) {
+            for (int bit = 0; bit < Byte.SIZE; bit++) {
+                register = register < 0 ? ((register ^ REFLECTED_POLYNOMIAL) << 1) | 1 : register << 1;
+            }
+            if (register >>> Byte.SIZE == 0) {
+                return tryCorrection(content, position, register, isValid);
+            }
+        }
+        return -1;
+    }
+
+    private static int tryCorrection(byte[] content, int position, int mask, BooleanSupplier isValid) {
+        content[position] ^= (byte) mask;
+        if (isValid.getAsBoolean()) {
+            return position;
+        }
+        content[position] ^= (byte) mask;
+        return -1;
+    }
+
+    private static boolean hasValidMetadata(byte[] content, int offset, int endOffset) {
+        return Batch.peekEncodedLength(content, offset) <= endOffset - offset && decodeBatch(content, offset) != null;
+    }
+
+    private static boolean isReadable(SourceBlocks sources, int sourceIndex) {
+        try {
+            new SourceReader().seek(sources, sourceIndex);
+            return true;
+        } catch (CorruptDataException | IndexOutOfBoundsException e) {
+            return false;
+        }
+    }
+}

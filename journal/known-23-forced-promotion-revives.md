@@ -1,12 +1,19 @@
-# known-23: A forced promotion can revive a write that the lost history rolled back
+# known-23: A forced promotion revived a write that the lost history had rolled back
 
-**Found by** the simulator (111, 211, 397). **Not fixed.**
+**Found by** the simulator (111, 211, 397).
 
-**Why no fix is possible.** A stale copy holds an operation above its checkpoint. In one run the primary acknowledged it after that copy's fsync; in another the
-primary failed first, and its successor rolled it back while the copy was away. Once all other copies are lost, the copy holds the same bytes in both. Dropping the
-operation loses an acknowledged write in the first run, and keeping it revives one in the second. The client of the second run was told that its write may take
-effect, so keeping it is the lesser error. Recording each rollback at the controllers would tell them apart, but only for a history that the operator has
-just given up, and would add a commit to every failover.
+**Cause.** A stale copy holds an operation above its checkpoint. Its bytes are the same whether the operation was acknowledged, or rolled back while the copy was away.
+Only the lost copies knew which.
 
-**Test.** `KnownLimitScenarioTest#forcedPromotionRevivesNoRolledBackWrite` is expected to fail.
-The simulator checks the new history for the requests that begin in it.
+**Fix.** The controllers know too. Each compare-and-set of a primary carries the voided ranges of its history, and a forced promotion of a copy of that
+history first voids them. These voids precede the new history id in the log, so no crash separates the two. It needs feature level 2.
+
+**Wrong guess.** The fix was first called impossible, and then too costly: a commit in every failover. But the new primary already commits the removal of
+the old one, and the ranges travel with it.
+
+**What remains.** The record is dropped in a history conflict, where the voids may cover acknowledged writes, and after a loss of metadata. It holds the
+last 64 ranges of one history. A rollback is also unknown if every copy is lost before that commit. The write was then never acknowledged or refused in the surviving history.
+
+**Cost.** About 10 bytes of metadata per shard, and one more commit when a copy is out of sync after a handoff that removed none.
+
+**Test.** `HistoryConflictScenarioTest#forcedPromotionRevivesNoRolledBackWrite`. `#forcedPromotionRevivesNoWriteThatWasRolledBackWithoutAQuorum` is expected to fail.

@@ -8,4 +8,4 @@
 
 **Cost and limits.** None. Salvage still ignores the uncommitted end of a segment.
 
-**Test.** `CopySalvageTest#flippedByteInALogRecordLosesOnlyItsBlock`.
+**Test.** `CopySalvageTest#damageInALogRecordLosesAtMostItsBlock`.

@@ -6,8 +6,14 @@ Found by the independent test of the runtime. After a node's clock had been 30 d
 
 **Fix.** An id is forgotten only if it is also an hour old by the earliest of several nodes' clocks, and not at all while no other node answers.
 
+A copy that already stores such a timestamp keeps it. But an id is also kept for 2^20 sequence numbers, so each attempt now names the last operation that its
+coordinator had seen acknowledged. If that operation, or the start of the attempt's term, is recent enough, the primary ignores the timestamp.
+
+**What remains.** On such a copy, the retry of a coordinator that has not written to the shard for 2^20 sequence numbers is still refused.
+
 **Rejected.** Lowering a stored timestamp that lies in the future: the node cannot tell whether its clock was wrong then or is now, and the mistake would apply a write twice. Storing ranges of timestamps changes three formats.
 
-**Cost.** Ids with future timestamps are kept until that time. A copy that already stores such a timestamp keeps it.
+**Cost.** Ids with future timestamps are kept until that time. An attempt is a few bytes longer.
 
-**Test.** `DiskSpaceTest.requestIdsExpireByTheEarliestClockOfTheCluster`.
+**Test.** `DiskSpaceTest.requestIdsExpireByTheEarliestClockOfTheCluster`, `RetryScenarioTest#retryWithAnExpiredTimestampExecutesIfItsCoordinatorHasWrittenRecently`.
+`#retryWithAnExpiredTimestampExecutesAlthoughItsCoordinatorWasIdle` is expected to fail.

@@ -5,6 +5,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.HistorySummary;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -107,7 +108,8 @@ final class MetadataConverter {
                 List.of(),
                 convertAll(shard.assignedCopies(), MetadataConverter::convertCopy),
                 shard.handoffNode(),
-                null);
+                null,
+                HistorySummary.NONE);
     }
 
     private static AssignedCopy convertCopy(io.seqstore.migration.v1.AssignedCopy copy) {

@@ -308,9 +308,11 @@ public final class ShardHost {
     private void updateCatchUpWeight() {
         // A copy whose files are still being created will catch up too.
         int unopenedCount = shards.size() - (int) streamOpenCopies().count();
-        context.setTotalCatchUpWeight(unopenedCount
-                + streamOpenCopies().mapToInt(CopyContext::getCatchUpWeight).sum());
-        context.setOutOfSyncCopyCount(
+        context.setCatchUpDemand(
+                unopenedCount
+                        + streamOpenCopies()
+                                .mapToInt(CopyContext::getCatchUpWeight)
+                                .sum(),
                 (int) streamOpenCopies().filter(copy -> !copy.isInSync()).count());
     }
 

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     unavailable, another one. If none is available, the term stays and only {@code inSyncVersion} changes.
  * @param conflictNode if not null, the primary has stopped answering because the stable history of this node contradicts its own
  * @param interruptedNodes their copies made progress in a catch-up that has ended, so their retention windows start again
+ * @param historySummary replaces that of the shard
  */
 public record InSyncRequest(
         ShardId shardId,
@@ -23,7 +24,8 @@ public record InSyncRequest(
         List<InSyncCopy> eligibleCopies,
         @Nullable String successorNode,
         @Nullable String conflictNode,
-        List<String> interruptedNodes) {
+        List<String> interruptedNodes,
+        HistorySummary historySummary) {
     public InSyncRequest {
         interruptedNodes = List.copyOf(interruptedNodes);
         inSyncCopies = List.copyOf(inSyncCopies);
@@ -38,7 +40,16 @@ public record InSyncRequest(
             List<InSyncCopy> eligibleCopies,
             @Nullable String successorNode,
             @Nullable String conflictNode) {
-        this(shardId, primaryTerm, inSyncVersion, inSyncCopies, eligibleCopies, successorNode, conflictNode, List.of());
+        this(
+                shardId,
+                primaryTerm,
+                inSyncVersion,
+                inSyncCopies,
+                eligibleCopies,
+                successorNode,
+                conflictNode,
+                List.of(),
+                HistorySummary.NONE);
     }
 
     /** Creates a request that leaves no eligible copy. */
@@ -64,7 +75,8 @@ public record InSyncRequest(
                 reader.readList(InSyncCopy::readFrom),
                 reader.readOptionalString(),
                 reader.readOptionalString(),
-                reader.hasRemaining() ? reader.readList(WireReader::readString) : List.of());
+                reader.hasRemaining() ? reader.readList(WireReader::readString) : List.of(),
+                reader.hasRemaining() ? HistorySummary.readFrom(reader) : HistorySummary.NONE);
     }
 
     public void writeTo(WireWriter writer) {
@@ -75,8 +87,12 @@ public record InSyncRequest(
         writer.writeShardId(shardId).writeVarLong(primaryTerm).writeVarLong(inSyncVersion);
         writer.writeCollection(inSyncCopies, InSyncCopy::writeTo).writeCollection(eligibleCopies, InSyncCopy::writeTo);
         writer.writeOptionalString(successorNode).writeOptionalString(conflictNode);
-        if (!interruptedNodes.isEmpty()) {
+        boolean hasSummary = !historySummary.equals(HistorySummary.NONE);
+        if (!interruptedNodes.isEmpty() || hasSummary) {
             writer.writeCollection(interruptedNodes, (nodeName, fields) -> fields.writeString(nodeName));
+        }
+        if (hasSummary) {
+            historySummary.writeTo(writer);
         }
     }
 }

@@ -37,15 +37,19 @@ public record ShardMetadata(
         List<InSyncCopy> eligibleCopies,
         List<AssignedCopy> assignedCopies,
         @Nullable String handoffNode,
-        @Nullable String conflictNode) {
+        @Nullable String conflictNode,
+        HistorySummary historySummary) {
     public ShardMetadata {
         inSyncCopies = List.copyOf(inSyncCopies);
         eligibleCopies = List.copyOf(eligibleCopies);
         assignedCopies = List.copyOf(assignedCopies);
+        // Without eligible copies, the primary can acknowledge further writes.
+        historySummary = eligibleCopies.isEmpty() ? historySummary.withoutFrozenCheckpoint() : historySummary;
     }
 
     public static ShardMetadata createUnassigned(ShardId shardId) {
-        return new ShardMetadata(shardId, 0, null, 0, 1, List.of(), List.of(), List.of(), null, null);
+        return new ShardMetadata(
+                shardId, 0, null, 0, 1, List.of(), List.of(), List.of(), null, null, HistorySummary.NONE);
     }
 
     public @Nullable InSyncCopy findPrimary() {
@@ -107,7 +111,8 @@ public record ShardMetadata(
                 eligibleCopies,
                 assignedCopies,
                 null,
-                conflictNode);
+                conflictNode,
+                historySummary);
     }
 
     public ShardMetadata withInSyncVersion(long version) {
@@ -121,7 +126,8 @@ public record ShardMetadata(
                 eligibleCopies,
                 assignedCopies,
                 handoffNode,
-                conflictNode);
+                conflictNode,
+                historySummary);
     }
 
     public ShardMetadata withPrimaryTerm(long term) {
@@ -135,7 +141,8 @@ public record ShardMetadata(
                 eligibleCopies,
                 assignedCopies,
                 handoffNode,
-                conflictNode);
+                conflictNode,
+                historySummary);
     }
 
     /** Increments {@code inSyncVersion}, also if {@code copies} is unchanged. */
@@ -150,7 +157,8 @@ public record ShardMetadata(
                 eligibleCopies,
                 assignedCopies,
                 handoffNode,
-                conflictNode);
+                conflictNode,
+                historySummary);
     }
 
     /** Replaces both sets, and increments {@code inSyncVersion}. */
@@ -165,7 +173,8 @@ public record ShardMetadata(
                 newEligibleCopies,
                 assignedCopies,
                 handoffNode,
-                conflictNode);
+                conflictNode,
+                historySummary);
     }
 
     public ShardMetadata withConflictNode(@Nullable String nodeName) {
@@ -179,7 +188,8 @@ public record ShardMetadata(
                 eligibleCopies,
                 assignedCopies,
                 handoffNode,
-                nodeName);
+                nodeName,
+                historySummary);
     }
 
     public ShardMetadata withAssignedCopies(List<AssignedCopy> copies) {
@@ -193,7 +203,8 @@ public record ShardMetadata(
                 eligibleCopies,
                 copies,
                 handoffNode,
-                conflictNode);
+                conflictNode,
+                historySummary);
     }
 
     /** Adds {@code copy}, or replaces the assignment that has its copy id. */
@@ -217,7 +228,8 @@ public record ShardMetadata(
                 eligibleCopies,
                 assignedCopies,
                 nodeName,
-                conflictNode);
+                conflictNode,
+                historySummary);
     }
 
     public ShardMetadata withHistoryId(long newHistoryId) {
@@ -231,7 +243,23 @@ public record ShardMetadata(
                 eligibleCopies,
                 assignedCopies,
                 handoffNode,
-                conflictNode);
+                conflictNode,
+                historySummary);
+    }
+
+    public ShardMetadata withHistorySummary(HistorySummary summary) {
+        return new ShardMetadata(
+                shardId,
+                primaryTerm,
+                primaryNode,
+                inSyncVersion,
+                historyId,
+                inSyncCopies,
+                eligibleCopies,
+                assignedCopies,
+                handoffNode,
+                conflictNode,
+                summary);
     }
 
     public static ShardMetadata readFrom(WireReader reader) {
@@ -249,7 +277,8 @@ public record ShardMetadata(
                 reader.readList(InSyncCopy::readFrom),
                 reader.readList(AssignedCopy::readFrom),
                 reader.readOptionalString(),
-                reader.readOptionalString());
+                reader.readOptionalString(),
+                reader.hasRemaining() ? HistorySummary.readFrom(reader) : HistorySummary.NONE);
     }
 
     public void writeTo(WireWriter writer) {
@@ -262,6 +291,9 @@ public record ShardMetadata(
         writer.writeCollection(inSyncCopies, InSyncCopy::writeTo).writeCollection(eligibleCopies, InSyncCopy::writeTo);
         writer.writeCollection(assignedCopies, AssignedCopy::writeTo).writeOptionalString(handoffNode);
         writer.writeOptionalString(conflictNode);
+        if (!historySummary.equals(HistorySummary.NONE)) {
+            historySummary.writeTo(writer);
+        }
     }
 
     private static @Nullable InSyncCopy findCopy(List<InSyncCopy> copies, String nodeName) {

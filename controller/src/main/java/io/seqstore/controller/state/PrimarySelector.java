@@ -43,7 +43,26 @@ final class PrimarySelector {
         if (updated.inSyncVersion() != shard.inSyncVersion()) {
             pending.endWait();
         }
-        return editor.getMetadata().hasStartedPrimary(updated) ? updateHandoff(updated, pending, nowMillis) : updated;
+        updated =
+                editor.getMetadata().hasStartedPrimary(updated) ? updateHandoff(updated, pending, nowMillis) : updated;
+        return updated.primaryTerm() > shard.primaryTerm() ? restartRetentionWindows(updated, nowMillis) : updated;
+    }
+
+    /** Only the previous primary knew which copies were catching up, so each counts as present for as long as its node was.
+     *
+     * @param nowMillis 0 lets the evaluation of the shard set the time
+     */
+    ShardMetadata restartRetentionWindows(ShardMetadata shard, long nowMillis) {
+        ShardMetadata updated = shard;
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            NodeMetadata node = getNode(copy);
+            if (copy.outOfSyncSinceMillis() != 0 && !node.isAtFloodStage() && !node.isImpaired()) {
+                long sinceMillis =
+                        node.isLive() ? nowMillis : Math.max(copy.outOfSyncSinceMillis(), node.stateSinceMillis());
+                updated = updated.withAssignedCopy(copy.withSyncState(sinceMillis, copy.mayHaveMissedWrites()));
+            }
+        }
+        return updated;
     }
 
     /** Returns {@code preferredNode} if it can take over from a running primary, else the best replica that can. */

@@ -7,6 +7,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.HistorySummary;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -42,11 +43,15 @@ final class ShardController {
             return;
         }
         if (request.conflictNode() != null) {
-            editor.putShard(shard.withPrimary(null).withConflictNode(request.conflictNode()));
+            // The primary may have voided acknowledged writes, which a forced promotion of the other copy must keep.
+            editor.putShard(shard.withPrimary(null)
+                    .withConflictNode(request.conflictNode())
+                    .withHistorySummary(HistorySummary.NONE));
             return;
         }
         ShardMetadata updated = shard.withCandidates(
-                filterAssigned(shard, request.inSyncCopies()), filterAssigned(shard, request.eligibleCopies()));
+                        filterAssigned(shard, request.inSyncCopies()), filterAssigned(shard, request.eligibleCopies()))
+                .withHistorySummary(request.historySummary());
         for (InSyncCopy member : updated.inSyncCopies()) {
             if (shard.findInSyncCopy(member.nodeName()) == null) {
                 // An eligible copy that had failed has been rebuilt.
@@ -64,7 +69,7 @@ final class ShardController {
                 ? null
                 : primarySelector.selectSuccessor(updated, request.successorNode());
         if (successor != null) {
-            updated = updated.withPrimary(successor);
+            updated = primarySelector.restartRetentionWindows(updated.withPrimary(successor), 0);
             pendingShards.remove(shard.shardId());
         } else if (updated.findPrimary() == null) {
             updated = shard.withInSyncCopies(shard.inSyncCopies());
@@ -168,6 +173,7 @@ final class ShardController {
             // A running copy reports only once per inSyncVersion, which it may have done for a lost one.
             editor.putShard(shard.withInSyncVersion(shard.inSyncVersion() + Command.AcceptMetadataLoss.SKIPPED_COUNT)
                     .withPrimaryTerm(shard.primaryTerm() + Command.AcceptMetadataLoss.SKIPPED_COUNT)
+                    .withHistorySummary(HistorySummary.NONE)
                     .withPrimary(null));
         }
     }

@@ -2,6 +2,7 @@ package io.seqstore.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
@@ -206,6 +207,31 @@ class RaftDirectoryTest {
         byte[] content = rebuilt.openForRead(LOG_PATH).readBytes(0, (int) directory.getFileBytes());
 
         assertThat(readState(content, content.length)).isEqualTo(DirectoryState.UNVERIFIED);
+    }
+
+    @Test
+    void zeroedLastFrameIsCorruptionAlthoughAPowerLossUndidTheRename() throws IOException {
+        disk.syncDirectory(LOG_PATH.getParent());
+        RaftDirectory directory = openAfterReboot(disk);
+        directory.writeLog(directory.readLog(VOTERS), DirectoryState.CURRENT);
+        long earlierBytes = directory.getFileBytes();
+        directory.appendChanges(createLog(4), 3);
+        SplittableRandom random = new SplittableRandom(1);
+        List<DirectoryState> states = new ArrayList<>();
+        for (int count = 0; count < 20; count++) {
+            MemoryDisk image = disk.copyAfterPowerLoss(random);
+            image.openForWrite(LOG_PATH)
+                    .write(earlierBytes, ByteBuffer.allocate((int) (directory.getFileBytes() - earlierBytes)));
+            RaftDirectory reopened = openAfterReboot(image);
+            reopened.readLog(VOTERS);
+            states.add(reopened.getState());
+        }
+
+        assertThat(states).contains(DirectoryState.REPLACED);
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(states).containsOnly(DirectoryState.REPLACED),
+                "known bug known-5 no longer shows");
     }
 
     private DirectoryState readState(byte[] content, int length) throws IOException {

@@ -17,6 +17,7 @@ import io.seqstore.controller.ControllerSettings;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.BackgroundExecutor;
+import io.seqstore.replication.port.CatchUpShares;
 import io.seqstore.replication.port.Clock;
 import io.seqstore.replication.port.ControllerPort;
 import io.seqstore.replication.port.HostConfig;
@@ -148,6 +149,7 @@ public final class ShardRuntime implements Closeable {
         List<ShardLoop> allLoops = loops.getLoops();
         ReplicationLimits limits =
                 ReplicationLimits.ofDefaults(Runtime.getRuntime().maxMemory(), allLoops.size());
+        CatchUpShares catchUpShares = new CatchUpShares(allLoops.size());
         PeerConditionMonitor conditionMonitor = new PeerConditionMonitor(peers, pressure);
         for (ShardLoop loop : allLoops) {
             HostConfig config = new HostConfig(
@@ -162,7 +164,8 @@ public final class ShardRuntime implements Closeable {
                     new ControllerAdapter(controller, loop),
                     new SystemClock(),
                     new DocumentUpdater(),
-                    copies.createCopyListener());
+                    copies.createCopyListener(),
+                    catchUpShares.createShare());
             ShardHost host = new ShardHost(config, ports);
             loop.execute(() -> loop.setHost(host));
             loop.addPoller(() -> host.setPeerConditions(conditionMonitor.updateConditions(host.drainLaggingNodes())));

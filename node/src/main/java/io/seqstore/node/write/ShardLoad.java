@@ -3,6 +3,7 @@ package io.seqstore.node.write;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.node.shard.SequenceNumbers;
+import io.seqstore.replication.retry.OperationId;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What this coordinator has seen of one shard. The shard's loop writes it, and any thread reads it. */
@@ -13,6 +14,7 @@ final class ShardLoad {
     private final AtomicInteger pendingRequestCount = new AtomicInteger();
     private volatile long lastProgressMillis;
     private volatile long operationCount;
+    private volatile OperationId lastOperation = OperationId.NONE;
 
     void recordRequest(long nowMillis) {
         if (pendingRequestCount.get() == 0) {
@@ -24,6 +26,7 @@ final class ShardLoad {
     void recordResponse(WriteResults results, long nowMillis) {
         lastProgressMillis = nowMillis;
         pendingRequestCount.decrementAndGet();
+        lastOperation = OperationId.findLastIn(results, lastOperation);
         int lastIndex = results.getItemCount() - 1;
         if (results.getOutcome(lastIndex) == WriteOutcome.CREATED) {
             operationCount =
@@ -33,6 +36,10 @@ final class ShardLoad {
 
     boolean isStalled(long nowMillis) {
         return pendingRequestCount.get() > 0 && nowMillis - lastProgressMillis > STALL_THRESHOLD_MILLIS;
+    }
+
+    OperationId getLastOperation() {
+        return lastOperation;
     }
 
     int getPendingRequestCount() {

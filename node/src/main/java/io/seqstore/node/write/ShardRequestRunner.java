@@ -89,7 +89,7 @@ final class ShardRequestRunner {
             this.request = request;
             this.onResponse = onResponse;
             this.deadlineMillis = deadlineMillis;
-            retry = new WriteRetry(shardId, deadlineMillis, this);
+            retry = new WriteRetry(shardId, deadlineMillis, load.getLastOperation(), this);
         }
 
         void advanceRetry() {

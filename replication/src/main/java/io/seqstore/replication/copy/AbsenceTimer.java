@@ -45,13 +45,29 @@ public final class AbsenceTimer {
         Map<Absence, Long> previous = startMillis;
         startMillis = new HashMap<>();
         for (AssignedCopy copy : shard.assignedCopies()) {
-            startMillis.put(Absence.of(copy), previous.getOrDefault(Absence.of(copy), host.getNowMillis()));
+            Long knownMillis = previous.get(Absence.of(copy));
+            startMillis.put(Absence.of(copy), knownMillis != null ? knownMillis : computeStartMillis(copy, previous));
         }
         restartedAbsences.retainAll(startMillis.keySet());
         persistedCheckpointsByCopyId
                 .keySet()
                 .removeIf(copyId -> startMillis.keySet().stream()
                         .noneMatch(absence -> absence.copyId() == copyId && absence.outOfSyncSinceMillis() != 0));
+    }
+
+    /** An absence begins now, unless a failover has only postponed it to the time at which its node left. */
+    private long computeStartMillis(AssignedCopy copy, Map<Absence, Long> previous) {
+        NodeMetadata node = host.getMetadata().findNode(copy.nodeName());
+        if (node != null && !node.isLive() && node.stateSinceMillis() == copy.outOfSyncSinceMillis()) {
+            for (Map.Entry<Absence, Long> entry : previous.entrySet()) {
+                Absence earlier = entry.getKey();
+                long delayMillis = copy.outOfSyncSinceMillis() - earlier.outOfSyncSinceMillis();
+                if (earlier.copyId() == copy.copyId() && earlier.outOfSyncSinceMillis() != 0 && delayMillis > 0) {
+                    return Math.min(host.getNowMillis(), entry.getValue() + delayMillis);
+                }
+            }
+        }
+        return host.getNowMillis();
     }
 
     /**

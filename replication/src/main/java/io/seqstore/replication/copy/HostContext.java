@@ -138,22 +138,19 @@ public final class HostContext {
         return replayTracker;
     }
 
-    public void setTotalCatchUpWeight(int weight) {
-        totalCatchUpWeight = Math.max(1, weight);
-    }
-
-    public void setOutOfSyncCopyCount(int copyCount) {
-        outOfSyncCopyCount = copyCount;
+    public void setCatchUpDemand(int totalWeight, int newOutOfSyncCopyCount) {
+        totalCatchUpWeight = Math.max(1, totalWeight);
+        outOfSyncCopyCount = newOutOfSyncCopyCount;
+        ports.catchUpShare().setActive(totalWeight + outOfSyncCopyCount > 0);
     }
 
     /** Returns a copy's share of the catch-up budget. Copies that only follow the live stream have {@code weight} 0. */
     public int getCatchUpWindowBytes(int weight) {
+        int budgetBytes = ports.catchUpShare().computeBytes(config.limits().catchUpBudgetBytes());
         if (weight == 0) {
-            return config.limits().catchUpBudgetBytes() / Math.max(totalCatchUpWeight, outOfSyncCopyCount);
+            return budgetBytes / Math.max(totalCatchUpWeight, outOfSyncCopyCount);
         }
-        return (int) ((long) config.limits().catchUpBudgetBytes()
-                * Math.clamp(weight, 1, totalCatchUpWeight)
-                / totalCatchUpWeight);
+        return (int) ((long) budgetBytes * Math.clamp(weight, 1, totalCatchUpWeight) / totalCatchUpWeight);
     }
 
     public boolean isFileCopyThrottled() {

@@ -260,6 +260,11 @@ public final class CopyLog {
         }
     }
 
+    /** Returns the unstable batches that end at or above {@code fromSeqNo}. */
+    public List<Batch> getTailBatches(long fromSeqNo) {
+        return tail.findBatches(fromSeqNo, maxSeqNo, Long.MAX_VALUE);
+    }
+
     /** Returns a hash that two copies share exactly if they hold the same operations through {@code seqNo}, compacted or not. */
     public long computeHistoryDigest(long seqNo) {
         return computeTermRanges().computeDigest(seqNo);
@@ -277,7 +282,7 @@ public final class CopyLog {
 
     private TermRanges appendTail(TermRanges baseRanges) {
         TermRanges ranges = baseRanges;
-        for (Batch batch : tail.findBatches(0, maxSeqNo, Long.MAX_VALUE)) {
+        for (Batch batch : getTailBatches(0)) {
             ranges = ranges.withBatch(batch);
         }
         return ranges;

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
  * CorruptDataException} also allows it to be deleted and rebuilt from the primary.
  */
 public interface CopyStore {
+    /** The entry of a request expires only if it is at least this far below the global checkpoint. A format constant. */
+    long REQUEST_RETENTION_SEQ_NOS = 1 << 20;
+
     /** Returns the state. It is durable after recovery, creation and installation. */
     CopyState getState();
 

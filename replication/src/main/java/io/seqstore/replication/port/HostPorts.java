@@ -8,4 +8,5 @@ public record HostPorts(
         ControllerPort controller,
         Clock clock,
         UpdateFunction updateFunction,
-        CopyListener listener) {}
+        CopyListener listener,
+        CatchUpShares.Share catchUpShare) {}

@@ -5,7 +5,7 @@ package io.seqstore.replication.port;
  *
  * @param window always {@link #WINDOW} in a server; simulations shrink it to reach a full window with few operations
  * @param maxQueuedWriteBytes per primary, for writes that wait for the window, a promotion or a handoff; excess gets 429
- * @param catchUpBudgetBytes unacknowledged catch-up bytes that all primaries together may send to this host
+ * @param catchUpBudgetBytes unacknowledged catch-up bytes that all primaries together may send to this node; see {@link CatchUpShares}
  * @param chunkBytes the target size of one catch-up or file-copy message
  * @param fileCopyBytesPerSecond the rate at which this host receives files
  * @param maxTrackedRetryCount per primary, the retried requests whose attempt numbers are remembered individually
@@ -24,7 +24,7 @@ public record ReplicationLimits(
 
     /** Divides a node's resources among its {@code hostCount} hosts. */
     public static ReplicationLimits ofDefaults(long heapBytes, int hostCount) {
-        int catchUpBudgetBytes = Math.clamp(heapBytes / 32, 4 * MEBIBYTE, 16 * MEBIBYTE) / hostCount;
+        int catchUpBudgetBytes = Math.clamp(heapBytes / 32, 4 * MEBIBYTE, 16 * MEBIBYTE);
         return new ReplicationLimits(
                 WINDOW, heapBytes / 8, catchUpBudgetBytes, MEBIBYTE / 2, 200L * MEBIBYTE / hostCount, 16_384);
     }

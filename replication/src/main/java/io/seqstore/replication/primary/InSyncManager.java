@@ -34,6 +34,7 @@ final class InSyncManager {
     private final CopyLog log;
     private final ReplicationGroup group;
     private final TermConfirmation confirmation;
+    private final HistorySummarizer summarizer;
     private final ProgressMonitor ownDiskProgress = new ProgressMonitor();
     private long inSyncVersion = -1;
     private boolean requestPending;
@@ -41,11 +42,13 @@ final class InSyncManager {
     private long handoffStartMillis = NO_HANDOFF;
     private long nextResignationMillis;
 
-    InSyncManager(CopyContext copy, ReplicationGroup group, TermConfirmation confirmation) {
+    InSyncManager(
+            CopyContext copy, ReplicationGroup group, TermConfirmation confirmation, HistorySummarizer summarizer) {
         this.copy = copy;
         this.log = copy.getLog();
         this.group = group;
         this.confirmation = confirmation;
+        this.summarizer = summarizer;
     }
 
     void applyMetadata() {
@@ -141,7 +144,8 @@ final class InSyncManager {
         }
         boolean unchanged = removals.isEmpty()
                 && admissions.isEmpty()
-                && listInterruptedNodes().isEmpty();
+                && listInterruptedNodes().isEmpty()
+                && !summarizer.hasUnrecordedChange();
         if (unchanged && !copy.hasEligibleCopies()) {
             return;
         }
@@ -345,6 +349,7 @@ final class InSyncManager {
                         eligibleCopies,
                         successorNode,
                         null,
-                        listInterruptedNodes()));
+                        listInterruptedNodes(),
+                        summarizer.computeSummary()));
     }
 }

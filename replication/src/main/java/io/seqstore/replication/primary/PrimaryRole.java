@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.HistorySummary;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.ReadQueue;
 import io.seqstore.replication.copy.Role;
@@ -58,6 +59,13 @@ public final class PrimaryRole implements Role {
         this.promotionReason = promotionReason;
         promotionMillis = copy.getNowMillis();
         FaultPoints.hit("promotion.started");
+        HistorySummary summary = copy.getShard().historySummary();
+        if (summary.historyId() == log.getHistoryId() && copy.getShard().historyId() > log.getHistoryId()) {
+            // These voids precede the new history in the log, so a crash cannot leave it with a rolled-back operation.
+            summary.voidedSlots()
+                    .forEachRange((from, to) ->
+                            log.getHeldSlots().findOverlap(from, to).forEachRange(log::voidSlots));
+        }
         log.raiseTerm(copy.getShard().primaryTerm(), copy.getShard().historyId());
         RangeSet heldSlots = log.getHeldSlots();
         log.findRetriedSlots().forEachRange(heldSlots::removeRange);
@@ -69,8 +77,8 @@ public final class PrimaryRole implements Role {
         copy.getRecovery().finishRecovery();
         group = new ReplicationGroup(copy, promotionSeqNo);
         confirmation = new TermConfirmation(copy, group);
-        inSyncManager = new InSyncManager(copy, group, confirmation);
         writes = new WritePipeline(copy, group, confirmation);
+        inSyncManager = new InSyncManager(copy, group, confirmation, new HistorySummarizer(copy, writes));
         inSyncManager.applyMetadata();
     }
 
@@ -141,6 +149,11 @@ public final class PrimaryRole implements Role {
             // A slot becomes stable only in a term that every candidate has recorded as reconciled.
             if (stage == Stage.ACTIVE && !copy.hasEligibleCopies()) {
                 log.advanceGlobalCheckpoint(group.computeGlobalCheckpoint());
+            }
+            // An earlier primary has already made these slots stable.
+            long frozenCheckpoint = copy.getShard().historySummary().frozenCheckpoint();
+            if (stage == Stage.ACTIVE && frozenCheckpoint > log.getGlobalCheckpoint()) {
+                log.advanceGlobalCheckpoint(Math.min(frozenCheckpoint, group.computeGlobalCheckpoint()));
             }
             log.setRetentionFloor(group.computeRetentionFloor());
             if (stage == Stage.ACTIVE && !inSyncManager.isPausingWrites()) {

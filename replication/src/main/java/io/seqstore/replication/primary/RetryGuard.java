@@ -1,13 +1,20 @@
 package io.seqstore.replication.primary;
 
-import io.seqstore.common.RangeSet;
+import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.replication.log.CopyLog;
+import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.replication.port.ReplicationLimits;
+import io.seqstore.replication.range.TermRanges;
+import io.seqstore.replication.retry.OperationId;
 import io.seqstore.replication.retry.WriteAttempt;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what a repeated or late attempt of a write request may still execute. */
@@ -15,8 +22,11 @@ final class RetryGuard {
     private final CopyLog log;
     private final int maxTrackedCount;
 
-    /** The first slot that this promotion voided below a kept operation, or {@link Long#MAX_VALUE}. */
-    private final long firstHoleSeqNo;
+    /** For each term with operations above a slot that it may have filled and lost, the slot before the first of them. */
+    private final NavigableMap<Long, Long> holeSeqNosByTerm = new TreeMap<>();
+
+    /** The sorted hash codes of the ids that the last term wrote above its hole. */
+    private final int[] dependentIdHashes;
 
     private final NavigableMap<RequestId, Integer> latestAttemptNumbers = new TreeMap<>();
 
@@ -25,14 +35,30 @@ final class RetryGuard {
 
     private int evictedAttemptNumber;
 
-    /** Must be created at promotion, before the global checkpoint advances. */
-    RetryGuard(CopyLog log, int maxTrackedCount) {
+    /** Must be created at promotion, after the voids and before the global checkpoint advances. */
+    RetryGuard(CopyLog log, ReplicationLimits limits) {
         this.log = log;
-        this.maxTrackedCount = maxTrackedCount;
-        RangeSet slots = log.getHeldSlots();
-        slots.addRange(0, log.getGlobalCheckpoint());
-        long checkpoint = slots.getCheckpoint();
-        firstHoleSeqNo = slots.countMembers() > checkpoint + 1 ? checkpoint + 1 : Long.MAX_VALUE;
+        maxTrackedCount = limits.maxTrackedRetryCount();
+        TermRanges.Range previous = new TermRanges.Range(1, 0, -1);
+        for (TermRanges.Range range : log.computeTermRanges().listRanges()) {
+            // A term begins at least one window above the operations that it keeps.
+            long lowestSeqNo = previous.toSeqNo() + 1 + (range.term() == previous.term() ? 0 : limits.window());
+            // Only this promotion can have voided an operation of the last term.
+            boolean followsEarlierVoids =
+                    range.term() == log.getTerm() - 1 && range.fromSeqNo() <= log.getGlobalCheckpoint() + 1;
+            if (range.fromSeqNo() != lowestSeqNo && !followsEarlierVoids) {
+                holeSeqNosByTerm.putIfAbsent(range.term(), range.fromSeqNo() - 1);
+            }
+            previous = range;
+        }
+        Long holeSeqNo = holeSeqNosByTerm.get(log.getTerm() - 1);
+        List<Batch> batches = holeSeqNo == null ? List.of() : log.getTailBatches(holeSeqNo + 1);
+        dependentIdHashes = batches.stream()
+                .filter(batch -> !batch.hasOnlyGeneratedIds())
+                .flatMapToInt(batch -> IntStream.range(0, batch.getOperationCount())
+                        .map(index -> batch.getId(index).hashCode()))
+                .sorted()
+                .toArray();
     }
 
     /**
@@ -59,26 +85,39 @@ final class RetryGuard {
         return true;
     }
 
-    /** Returns whether a surviving write to the document may have depended on a rolled-back execution of the request. */
-    boolean mayDependOnRolledBackAttempt(WriteAttempt attempt, @Nullable DocumentVersion current) {
-        if (!attempt.followsUncertainAttempt()) {
+    /**
+     * Returns whether a surviving write to the document may have depended on a rolled-back execution of the request. Such a write
+     * lies above the voided original, and has its term, since a primary stamps nothing before all earlier terms are stable.
+     */
+    boolean mayDependOnRolledBackAttempt(WriteAttempt attempt, String id, @Nullable DocumentVersion current) {
+        long lastTerm = log.getTerm() - 1;
+        if (!attempt.followsUncertainAttempt() || attempt.firstUncertainTerm() > lastTerm) {
             return false;
         }
-        // A dependent write lies above the voided original.
-        long lowestOriginalSeqNo = getLowestRolledBackSeqNo(attempt.firstUncertainTerm());
-        if (current == null) {
-            // A dependent delete may have been compacted together with its tombstone.
-            return log.getStore().getUnreplayableSeqNo() > lowestOriginalSeqNo;
-        }
-        return current.seqNo() > lowestOriginalSeqNo && current.term() >= attempt.firstUncertainTerm();
+        Map.Entry<Long, Long> hole = holeSeqNosByTerm.ceilingEntry(attempt.firstUncertainTerm());
+        // A dependent delete may have been compacted together with its tombstone.
+        long lastWriteSeqNo = current == null ? log.getStore().getUnreplayableSeqNo() : current.seqNo();
+        return (hole != null && hole.getKey() < lastTerm && lastWriteSeqNo > hole.getValue())
+                || Arrays.binarySearch(dependentIdHashes, id.hashCode()) >= 0;
     }
 
-    /** Returns a lower bound of the slots in which an operation of {@code term}, or of a later one, was rolled back. */
-    long getLowestRolledBackSeqNo(long term) {
-        if (term == log.getTerm()) {
-            return Long.MAX_VALUE;
+    /** Returns whether sequence numbers prove that the request's id has not expired, whatever any clock has shown. */
+    boolean isTooRecentToExpire(WriteAttempt attempt) {
+        OperationId preceding = attempt.precedingOperation();
+        long precedingSeqNo = -1;
+        for (TermRanges.Range range : log.computeTermRanges().listRanges()) {
+            if (range.term() < attempt.firstUncertainTerm()) {
+                precedingSeqNo = range.toSeqNo();
+            } else if (range.term() == attempt.firstUncertainTerm() && range.term() == preceding.term()) {
+                // After a forced promotion, this history can lack the operation.
+                precedingSeqNo = Math.min(preceding.seqNo(), range.toSeqNo());
+            }
         }
-        // Only this promotion can have voided an operation of the last term.
-        return term == log.getTerm() - 1 ? firstHoleSeqNo : 0;
+        return log.getGlobalCheckpoint() - precedingSeqNo <= CopyStore.REQUEST_RETENTION_SEQ_NOS;
+    }
+
+    /** Returns whether the operation with {@code seqNo} and {@code term} may have been resolved against one that was rolled back. */
+    boolean mayFollowRolledBackOperation(long seqNo, long term) {
+        return seqNo > holeSeqNosByTerm.getOrDefault(term, Long.MAX_VALUE);
     }
 }

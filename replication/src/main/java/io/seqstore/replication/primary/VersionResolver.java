@@ -23,9 +23,12 @@ import io.seqstore.replication.port.UpdateFunction;
 import io.seqstore.replication.retry.WriteAttempt;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the items of one write request, in order, against the newest versions, and stamps the resulting batch. */
@@ -35,6 +38,8 @@ final class VersionResolver {
 
     /** How long a request may go on resolving items while the host's tick is overdue. */
     private static final long MIN_TIME_SLICE_MILLIS = 20;
+
+    private static final int DEFERRED_STATUS = 429;
 
     private final HostContext host;
     private final long startMillis;
@@ -46,16 +51,20 @@ final class VersionResolver {
     private final WriteResults results;
     private final List<StagedOperation> stagedOperations = new ArrayList<>();
     private final Map<String, StagedOperation> stagedById;
-    private final Map<String, Integer> lastRecoveredIndexById = new HashMap<>();
+    private final Map<String, NavigableMap<Integer, Operation>> recoveredOperationsById = new HashMap<>();
     private final BitSet answeredItems = new BitSet();
     private final SourceReader requestReader = new SourceReader();
     private final SourceReader historyReader = new SourceReader();
     private boolean executedBefore;
+    private long recoveredTerm;
     private boolean isFenced;
     private boolean isAliasStale;
     private long updatedSourceBytes;
     private boolean deferring;
     private long observedSeqNo = -1;
+
+    /** The superseded version that {@link #recoverResultBefore} uses. A compaction can drop it before a second read. */
+    private @Nullable StoredOperation replacedOperation;
 
     /** An operation of the new batch. Its source is its item's unless {@code mergedSource} is set. */
     @SuppressWarnings("ArrayRecordComponent") // Never compared.
@@ -97,7 +106,8 @@ final class VersionResolver {
         if (heldSeqNo >= 0) {
             resolver.recoverResults(heldSeqNo);
         } else if (attempt.followsUncertainAttempt()
-                && request.getRequestId().getTimestampMillis() <= log.getStore().getForgottenRequestMillis()) {
+                && request.getRequestId().getTimestampMillis() <= log.getStore().getForgottenRequestMillis()
+                && !retryGuard.isTooRecentToExpire(attempt)) {
             resolver.failUnansweredItems();
         }
         return resolver.resolveRemainingItems(mappingVersion);
@@ -117,10 +127,14 @@ final class VersionResolver {
             Batch batch = batches.getFirst();
             for (int index = batch.findCeilingIndex(seqNo); index < batch.getOperationCount(); index++) {
                 if (batch.getRequestId(index).equals(request.getRequestId())) {
-                    recoverResult(batch.getOperation(index), batch.getTerm());
+                    Operation operation = batch.getOperation(index);
+                    recoveredTerm = batch.getTerm();
+                    recoverResult(operation, recoveredTerm);
                     answeredItems.set(batch.getItemIndex(index));
                     if (!batch.hasGeneratedId(index)) {
-                        lastRecoveredIndexById.put(batch.getId(index), batch.getItemIndex(index));
+                        recoveredOperationsById
+                                .computeIfAbsent(batch.getId(index), _ -> new TreeMap<>())
+                                .put(operation.itemIndex(), operation);
                     }
                 }
             }
@@ -155,7 +169,7 @@ final class VersionResolver {
         } else if (item.ifSeqNo() != Operation.NO_SEQ_NO || (internal && item.action() == WriteAction.DELETE)) {
             setStoredResult(operation, term, true);
         } else if (item.action() == WriteAction.UPDATE
-                && operation.seqNo() > retryGuard.getLowestRolledBackSeqNo(term)) {
+                && retryGuard.mayFollowRolledBackOperation(operation.seqNo(), term)) {
             failWithUnknownOutcome(operation.itemIndex(), "the update may have built on a write that was rolled back");
         } else {
             setStoredResult(operation, term, operation.previousSeqNo() != Operation.NO_SEQ_NO);
@@ -182,9 +196,11 @@ final class VersionResolver {
             stageOperation(itemIndex, item, null, null);
             return;
         }
-        if (executedBefore && lastRecoveredIndexById.getOrDefault(id, -1) > itemIndex) {
-            failWithUnknownOutcome(
-                    itemIndex, "the result of the first attempt was lost, and a later item wrote the document");
+        Map.Entry<Integer, Operation> successor = recoveredOperationsById
+                .getOrDefault(id, Collections.emptyNavigableMap())
+                .higherEntry(itemIndex);
+        if (successor != null) {
+            recoverResultBefore(itemIndex, id, successor.getValue());
             return;
         }
         if (deferring && !executedBefore && !attempt.followsUncertainAttempt()) {
@@ -196,7 +212,7 @@ final class VersionResolver {
         if (current != null) {
             observedSeqNo = Math.max(observedSeqNo, current.seqNo());
         }
-        if (staged == null && retryGuard.mayDependOnRolledBackAttempt(attempt, current)) {
+        if (staged == null && retryGuard.mayDependOnRolledBackAttempt(attempt, id, current)) {
             failWithUnknownOutcome(
                     itemIndex, "the primary changed and the document was written since the first attempt");
             return;
@@ -211,6 +227,56 @@ final class VersionResolver {
             deferItem(itemIndex, id);
             return;
         }
+        applyItem(itemIndex, item, id, current, staged);
+        deferring |= isLimitReached();
+    }
+
+    private boolean isLimitReached() {
+        return updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES
+                || (host.isTickOverdue()
+                        && host.getPorts().clock().getMonotonicMillis() - startMillis > MIN_TIME_SLICE_MILLIS);
+    }
+
+    /** Resolves an item that stored nothing against the version that {@code successor}, of a later item, replaced. */
+    private void recoverResultBefore(int itemIndex, String id, Operation successor) {
+        WriteItem item = request.getItem(itemIndex);
+        boolean known = !retryGuard.mayFollowRolledBackOperation(successor.seqNo(), recoveredTerm) && !isLimitReached();
+        DocumentVersion replaced = null;
+        if (known && successor.previousSeqNo() != Operation.NO_SEQ_NO) {
+            StoredOperation stored = successor.previousSeqNo() <= log.getGlobalCheckpoint()
+                    ? log.getStore().findOperation(successor.previousSeqNo())
+                    : log.getOperation(successor.previousSeqNo());
+            known = stored != null;
+            replaced = stored == null ? null : stored.getVersion();
+            replacedOperation = stored;
+        } else if (request.getItem(successor.itemIndex()).versionType() != VersionType.INTERNAL) {
+            known = false; // Its version does not reveal that of a tombstone.
+        } else if (successor.version() > 1) {
+            replaced = new DocumentVersion(Operation.NO_SEQ_NO, recoveredTerm, successor.version() - 1, true);
+        }
+        if (known) {
+            applyItem(itemIndex, item, id, replaced, null);
+        }
+        // A new request would execute the item after its successor.
+        if (!known
+                || (results.getOutcome(itemIndex) == WriteOutcome.FAILED
+                        && results.getFailure(itemIndex).getStatus() == DEFERRED_STATUS)) {
+            failWithUnknownOutcome(
+                    itemIndex, "the result of the first attempt was lost, and a later item wrote the document");
+        }
+        replacedOperation = null;
+    }
+
+    private StoredOperation getOperation(long seqNo) {
+        return replacedOperation != null ? replacedOperation : log.getOperation(seqNo);
+    }
+
+    private void applyItem(
+            int itemIndex,
+            WriteItem item,
+            String id,
+            @Nullable DocumentVersion current,
+            @Nullable StagedOperation staged) {
         DocumentVersion live = current == null || current.deleted() ? null : current;
         StoreException conflict = WriteConditions.findConflict(id, item, current);
         if (conflict != null) {
@@ -228,18 +294,15 @@ final class VersionResolver {
         } else {
             stageOperation(itemIndex, item, current, null);
         }
-        deferring = updatedSourceBytes >= MAX_UPDATED_SOURCE_BYTES
-                || (host.isTickOverdue()
-                        && host.getPorts().clock().getMonotonicMillis() - startMillis > MIN_TIME_SLICE_MILLIS);
     }
 
     /** Every later item with an id is refused too, so the coordinator can resend them in their order. */
     private void deferItem(int itemIndex, String id) {
-        results.setFailure(
-                itemIndex,
-                StoreException.ofOverload(
-                        "[" + id + "]: earlier items of the shard request used up its time or its limit of "
-                                + MAX_UPDATED_SOURCE_BYTES + " bytes, with updatedSourceBytes=" + updatedSourceBytes));
+        String reason = executedBefore
+                ? "an earlier attempt of the shard request stored other items, but not this one"
+                : "earlier items of the shard request used up its time or its limit of " + MAX_UPDATED_SOURCE_BYTES
+                        + " bytes, with updatedSourceBytes=" + updatedSourceBytes;
+        results.setFailure(itemIndex, StoreException.ofOverload("[" + id + "]: " + reason));
     }
 
     private void resolveUpdate(
@@ -274,7 +337,7 @@ final class VersionResolver {
         if (staged != null) {
             routing = staged.operation().routing();
         } else {
-            StoredOperation stored = log.getOperation(current.seqNo());
+            StoredOperation stored = getOperation(current.seqNo());
             routing = stored.batch().getRouting(stored.operationIndex());
         }
         return new WriteItem(
@@ -283,7 +346,7 @@ final class VersionResolver {
 
     private byte[] readSource(DocumentVersion live, @Nullable StagedOperation staged) {
         if (staged == null) {
-            StoredOperation stored = log.getOperation(live.seqNo());
+            StoredOperation stored = getOperation(live.seqNo());
             return historyReader.seek(stored.batch(), stored.operationIndex()).toByteArray();
         }
         byte[] mergedSource = staged.mergedSource();
@@ -297,7 +360,9 @@ final class VersionResolver {
     private void stageOperation(
             int itemIndex, WriteItem item, @Nullable DocumentVersion current, byte @Nullable [] mergedSource) {
         if (executedBefore) {
-            failWithUnknownOutcome(itemIndex, "the result of the first attempt was lost, and the document has changed");
+            // The request's only batch lacks the item, so it had no effect, and a new request may execute it.
+            deferring = true;
+            deferItem(itemIndex, request.getId(itemIndex));
             return;
         }
         boolean isDelete = item.action() == WriteAction.DELETE;

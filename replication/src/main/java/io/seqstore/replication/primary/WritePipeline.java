@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
+import io.seqstore.common.metadata.HistorySummary;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.log.CopyLog;
@@ -64,10 +65,14 @@ final class WritePipeline {
         this.log = copy.getLog();
         this.group = group;
         this.confirmation = confirmation;
-        retryGuard = new RetryGuard(log, copy.getLimits().maxTrackedRetryCount());
+        retryGuard = new RetryGuard(log, copy.getLimits());
         // A read that waited for the voids would end the eligibility of other copies.
         RangeSet heldSlots = log.getHeldSlots();
         highestAcknowledgedSeqNo = heldSlots.isEmpty() ? -1 : heldSlots.getTo(heldSlots.getRangeCount() - 1);
+        HistorySummary summary = copy.getShard().historySummary();
+        if (summary.hasFrozenCheckpoint()) {
+            highestAcknowledgedSeqNo = Math.min(highestAcknowledgedSeqNo, summary.frozenCheckpoint());
+        }
     }
 
     /** Returns a number that covers every write acknowledged, or shown by a read, in this or an earlier term. */

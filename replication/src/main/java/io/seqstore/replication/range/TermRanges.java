@@ -70,7 +70,7 @@ public record TermRanges(List<Range> earlierRanges, Range lastRange) {
         return hash.getAsLong();
     }
 
-    private List<Range> listRanges() {
+    public List<Range> listRanges() {
         return equals(EMPTY)
                 ? List.of()
                 : Stream.concat(earlierRanges.stream(), Stream.of(lastRange)).toList();

@@ -17,6 +17,7 @@ public final class WriteRetry {
 
     private final ShardId shardId;
     private final long deadlineMillis;
+    private final OperationId precedingOperation;
     private final Driver driver;
     private @Nullable WriteAttempt attemptInFlight;
     private int attemptCount;
@@ -37,7 +38,8 @@ public final class WriteRetry {
         void fail(StoreException failure);
     }
 
-    public WriteRetry(ShardId shardId, long deadlineMillis, Driver driver) {
+    public WriteRetry(ShardId shardId, long deadlineMillis, OperationId precedingOperation, Driver driver) {
+        this.precedingOperation = precedingOperation;
         this.shardId = shardId;
         this.deadlineMillis = deadlineMillis;
         this.driver = driver;
@@ -72,7 +74,8 @@ public final class WriteRetry {
             // A new primary may learn of its term a moment after this node, so the backoff starts again.
             backoffMillis = shard.inSyncVersion() > attemptedInSyncVersion ? 0 : backoffMillis;
             attemptedInSyncVersion = shard.inSyncVersion();
-            attemptInFlight = new WriteAttempt(shard.primaryTerm(), attemptCount++, firstUncertainTerm);
+            attemptInFlight =
+                    new WriteAttempt(shard.primaryTerm(), attemptCount++, firstUncertainTerm, precedingOperation);
             driver.sendAttempt(primaryNode, attemptInFlight);
         }
     }

@@ -22,7 +22,7 @@ class WriteRetryTest implements WriteRetry.Driver {
 
     private final List<WriteAttempt> attempts = new ArrayList<>();
     private final List<String> answers = new ArrayList<>();
-    private final WriteRetry retry = new WriteRetry(SHARD_ID, 1_000, this);
+    private final WriteRetry retry = new WriteRetry(SHARD_ID, 1_000, OperationId.NONE, this);
 
     @Test
     void rejectedAttemptIsRepeatedAfterABackoffAndStaysCertain() {
@@ -31,7 +31,7 @@ class WriteRetryTest implements WriteRetry.Driver {
         retry.advance(FIRST_TERM, 2);
         assertThat(attempts).hasSize(1);
         retry.advance(FIRST_TERM, 100);
-        assertThat(attempts.getLast()).isEqualTo(new WriteAttempt(1, 1, WriteAttempt.NO_TERM));
+        assertThat(attempts.getLast()).isEqualTo(new WriteAttempt(1, 1, WriteAttempt.NO_TERM, OperationId.NONE));
 
         retry.onResult(attempts.getLast(), OVERLOADED, 101);
         assertThat(answers).containsExactly("429 queue is full");
@@ -53,7 +53,7 @@ class WriteRetryTest implements WriteRetry.Driver {
     void newTermAbandonsTheAttemptInFlight() {
         retry.advance(FIRST_TERM, 0);
         retry.advance(SECOND_TERM, 1);
-        assertThat(attempts.getLast()).isEqualTo(new WriteAttempt(2, 1, 1));
+        assertThat(attempts.getLast()).isEqualTo(new WriteAttempt(2, 1, 1, OperationId.NONE));
 
         attempts.forEach(attempt ->
                 retry.onResult(attempt, new AttemptResult.Completed(WriteResults.ofCreated(1, attempt.term(), 0)), 2));

@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.BackgroundExecutor;
+import io.seqstore.replication.port.CatchUpShares;
 import io.seqstore.replication.port.Clock;
 import io.seqstore.replication.port.ControllerPort;
 import io.seqstore.replication.port.CopyListener;
@@ -66,7 +67,8 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
                     node.spendUpdateTime();
                     return WriteSemantics.applyUpdate(source, body);
                 },
-                this);
+                this,
+                new CatchUpShares(1).createShare());
     }
 
     @Nullable

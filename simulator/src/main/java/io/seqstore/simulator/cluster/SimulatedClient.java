@@ -14,6 +14,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.replication.retry.AttemptResult;
+import io.seqstore.replication.retry.OperationId;
 import io.seqstore.replication.retry.WriteAttempt;
 import io.seqstore.replication.retry.WriteRetry;
 import io.seqstore.simulator.check.ClientChecker;
@@ -49,6 +50,7 @@ public final class SimulatedClient {
     private final Set<Coordinator> coordinators = new LinkedHashSet<>();
     private final NavigableMap<Long, ClusterMetadata> metadataByCommitMillis = new TreeMap<>();
     private final Map<Reply<?>, NodeProcess> processesByRead = new HashMap<>();
+    private final Map<ShardId, OperationId> lastOperations = new HashMap<>();
     private double wrongClockProbability;
     private long attemptTimeoutMillis = 3_000;
     private long maxMetadataLagMillis;
@@ -149,7 +151,12 @@ public final class SimulatedClient {
             this.request = request;
             checker = getChecker(shardId);
             reply = new Reply<>(checker.beginWrite(request));
-            retry = new WriteRetry(shardId, scheduler.getNowMillis() + REQUEST_TIMEOUT_MILLIS, this);
+            retry = new WriteRetry(
+                    shardId, scheduler.getNowMillis() + REQUEST_TIMEOUT_MILLIS, getLastOperation(), this);
+        }
+
+        private OperationId getLastOperation() {
+            return lastOperations.getOrDefault(shardId, OperationId.NONE);
         }
 
         /** Returns whether the write is still pending. */
@@ -184,6 +191,7 @@ public final class SimulatedClient {
         @Override
         public void complete(WriteResults results) {
             coordinators.remove(this);
+            lastOperations.put(shardId, OperationId.findLastIn(results, getLastOperation()));
             reply.onSuccess(results);
             if (!cluster.hasIndex()) {
                 return;

@@ -85,7 +85,7 @@ enum Mutation {
             "return isInSync() || membership == Membership.ADMITTING;"),
     EXECUTE_RETRY_AGAIN("primary/VersionResolver", "log.findRequest(request.getRequestId())", "-1"),
     RETRY_OVER_DEPENDENT_WRITE(
-            "primary/VersionResolver", "retryGuard.mayDependOnRolledBackAttempt(attempt, current)", "false"),
+            "primary/VersionResolver", "retryGuard.mayDependOnRolledBackAttempt(attempt, id, current)", "false"),
     EXECUTE_OVERTAKEN_ATTEMPT(
             "primary/RetryGuard",
             "attempt.number() < latestAttemptNumbers.getOrDefault(requestId, assumedNumber)",
@@ -200,7 +200,7 @@ enum Mutation {
             "if (false)",
             "RetryScenarioTest#retriedCreateKeepsItsOutcomeAfterTheDeleteBeforeItIsRolledBack"),
     EXPIRE_TOMBSTONES_AT_ONCE("TombstoneExpiry", "copy.getIndex().settings().getGcDeletesMillis()", "0"),
-    ANSWER_ITEM_AFTER_LATER_ITEM("primary/VersionResolver", "getOrDefault(id, -1) > itemIndex", "size() < 0"),
+    ANSWER_ITEM_AFTER_LATER_ITEM("primary/VersionResolver", "if (successor != null)", "if (false)"),
     APPLY_OUTDATED_RETENTION_FLOOR(
             "replica/ReplicaRole",
             "if (globalCheckpoint > announcedGlobalCheckpoint)",
@@ -232,6 +232,11 @@ enum Mutation {
             "copy.getExecutor().hasRunningTasks()",
             "false",
             "RetentionScenarioTest#fileCopyDoesNotStartWhileATaskOfTheSupersededOneIsPending"),
+    FREEZE_CHECKPOINT_BELOW_ACKNOWLEDGED_WRITE(
+            "primary/HistorySummarizer",
+            "&& writes.getHighestAcknowledgedSeqNo() <= log.getGlobalCheckpoint()",
+            "",
+            "EligibleCopyScenarioTest#restartedLastCopyReturnsAnAcknowledgedVersionAboveTheCheckpoint"),
     KEEP_ORIGINAL_WITH_RETRY(
             "primary/PrimaryRole",
             "log.findRetriedSlots().forEachRange(heldSlots::removeRange);",

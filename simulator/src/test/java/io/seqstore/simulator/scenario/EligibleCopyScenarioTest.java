@@ -126,6 +126,23 @@ class EligibleCopyScenarioTest extends Scenario {
 
     @Test
     void getReturnsAnAcknowledgedVersionAboveTheCheckpoint() {
+        long seqNo = acknowledgeAboveAGapAndStopTheReplicas();
+
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+    }
+
+    @Test
+    void restartedLastCopyReturnsAnAcknowledgedVersionAboveTheCheckpoint() {
+        long seqNo = acknowledgeAboveAGapAndStopTheReplicas();
+        scheduler.runFor(500);
+        primary.killProcess();
+        primary.startProcess();
+        cluster.runUntil("the copy is promoted", () -> getShard().primaryTerm() > 1);
+
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+    }
+
+    private long acknowledgeAboveAGapAndStopTheReplicas() {
         indexDocument("a");
         stopAndAwaitRemoval(replicaA);
         long gapSeqNo = getStatus(primary).maxSeqNo() + 1;
@@ -136,8 +153,7 @@ class EligibleCopyScenarioTest extends Scenario {
         long seqNo = indexDocument("a").getSeqNo(0);
         stopAndAwaitRemoval(replicaB);
         assertThat(getStatus(primary).globalCheckpoint()).isLessThan(seqNo);
-
-        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+ return seqNo;
     }
 
     @Test
@@ -266,6 +282,42 @@ class EligibleCopyScenarioTest extends Scenario {
         assertThat(getEligibleNodes()).containsExactly(primary.getName());
         scheduler.runFor(15_000);
         assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+    }
+
+    @Test
+    void searchOnALastCopyThatRestartedWithUnstableOperationsKeepsTheOtherEligible() {
+        stopAndAwaitRemoval(replicaA);
+        long seqNo = indexDocument("a").getSeqNo(0);
+        replicaB.cutPower();
+        startWrite(WriteAction.INDEX, "a");
+        blockClients();
+        cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaB));
+        scheduler.runFor(100);
+        primary.killProcess();
+        primary.startProcess();
+        scheduler.runFor(70_000);
+        network.unblockAllLinks();
+
+        assertThat(awaitResult(cluster.getClient().sendBarrier(primary, shardId)))
+                .isEqualTo(seqNo);
+        assertThat(readSeqNo(primary, "a")).isEqualTo(seqNo);
+        assertThat(getEligibleNodes()).containsExactly(replicaB.getName());
+
+        primary.eraseDisk();
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void searchOnACopyThatFailedTogetherWithTheOthersKeepsThemEligible() {
+        indexDocument("a");
+        cluster.getNodes().forEach(SimulatedNode::killProcess);
+        primary.startProcess();
+        cluster.runUntil("the replicas are eligible", () -> getEligibleNodes().size() == 2);
+
+        awaitResult(cluster.getClient().sendBarrier(primary, shardId));
+
+        expectFailure("leads-14", () -> assertThat(getEligibleNodes()).hasSize(2));
     }
 
     private void restartPrimaryAlone() {

@@ -267,6 +267,21 @@ class EvidenceScenarioTest extends Scenario {
         assertSeqNoOnAllCopies("a", seqNo);
     }
 
+    @Test
+    void shardWhoseOnlyCompleteCopyIsCorruptGetsAPrimary() {
+        stopAndAwaitRemoval(replicaA);
+        indexDocument("a");
+        replicaB.eraseDisk();
+        primary.getProcess().reportCorruption(shardId);
+        List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
+        scheduler.runFor(30_000);
+
+        expectFailure(
+                "known-36",
+                () -> assertThat(controller.getMetadata().hasStartedPrimary(getShard()))
+                        .isTrue());
+    }
+
     /** Returns the sequence number of an acknowledged write that the image lacks. */
     private long rebootWithImageOnReplicaA() {
         replicaA.setWithholdingLogPositions(true);

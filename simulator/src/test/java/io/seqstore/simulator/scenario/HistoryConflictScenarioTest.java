@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.controller.state.Command;
+import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
@@ -102,6 +103,53 @@ class HistoryConflictScenarioTest extends Scenario {
         assertThat(getShard().primaryTerm()).isEqualTo(term);
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
         assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void forcedPromotionRevivesNoRolledBackWrite() {
+        network.holdMessages(envelope ->
+                envelope.message().term() == 1 && envelope.message().payload() instanceof ToReplica.Replicate);
+        startWrite(WriteAction.INDEX, "a");
+        blockClients();
+        stopAndAwaitRemoval(primary);
+        scheduler.runFor(70_000);
+        network.unblockAllLinks();
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
+        List.of(replicaA, replicaB).forEach(SimulatedNode::eraseDisk);
+        primary.startProcess();
+        scheduler.runFor(10_000);
+
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, primary.getName()));
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        cluster.runUntilConverged();
+
+        assertThat(readSeqNo(primary, "a")).isEqualTo(-1);
+    }
+
+    @Test
+    void forcedPromotionRevivesNoWriteThatWasRolledBackWithoutAQuorum() {
+        network.holdMessages(matchSlot(replicaA, 0));
+        startWrite(WriteAction.INDEX, "a");
+        blockClients();
+        stopAndAwaitRemoval(replicaB);
+        for (SimulatedNode node : List.of(primary, replicaA)) {
+            network.blockLink(node.getName(), SimulatedController.ADDRESS);
+        }
+        promoteCopy(replicaA);
+        cluster.runUntil("the void is stable", () -> getStatus(replicaA).globalCheckpoint() > 0);
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
+        List.of(primary, replicaA).forEach(SimulatedNode::eraseDisk);
+        scheduler.runFor(70_000);
+        network.unblockAllLinks();
+        replicaB.startProcess();
+        scheduler.runFor(10_000);
+
+        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        cluster.runUntilConverged();
+
+        long seqNo = readSeqNo(replicaB, "a");
+        expectFailure("known-23", () -> assertThat(seqNo).isEqualTo(-1));
     }
 
     /** Returns the sequence number of an acknowledged write that only {@code replicaB} holds, above its global checkpoint. */

@@ -1,11 +1,8 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.WriteAction;
-import io.seqstore.controller.state.Command;
-import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.PeerConditions;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.Reply;
@@ -13,7 +10,6 @@ import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 
 /** Each main assertion is expected to fail, for a limit that the journal entry of its id explains. */
 class KnownLimitScenarioTest extends Scenario {
@@ -34,28 +30,6 @@ class KnownLimitScenarioTest extends Scenario {
                 "known-1",
                 () -> assertThat(cluster.getCoverage().getEventCount(Coverage.State.EVERY_CANDIDATE_LOST))
                         .isZero());
-    }
-
-    @Test
-    void forcedPromotionRevivesNoRolledBackWrite() {
-        network.holdMessages(envelope ->
-                envelope.message().term() == 1 && envelope.message().payload() instanceof ToReplica.Replicate);
-        startWrite(WriteAction.INDEX, "a");
-        blockClients();
-        stopAndAwaitRemoval(primary);
-        scheduler.runFor(70_000);
-        network.unblockAllLinks();
-        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
-        List.of(replicaA, replicaB).forEach(SimulatedNode::eraseDisk);
-        primary.startProcess();
-        scheduler.runFor(10_000);
-
-        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, primary.getName()));
-        cluster.getNodes().forEach(SimulatedNode::startProcess);
-        cluster.runUntilConverged();
-
-        long seqNo = readSeqNo(primary, "a");
-        expectFailure("known-23", () -> assertThat(seqNo).isEqualTo(-1));
     }
 
     @Test
@@ -106,7 +80,4 @@ class KnownLimitScenarioTest extends Scenario {
         expectFailure("leads-8", () -> assertThat(reply.getFailure()).isNull());
     }
 
-    private static void expectFailure(String bugId, Executable mainAssertion) {
-        assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
-    }
 }

@@ -338,6 +338,35 @@ class RetentionScenarioTest extends Scenario {
         assertSeqNoOnAllCopies("a", MISSED_COUNT);
     }
 
+    @Test
+    void windowOfACatchUpSurvivesTheFailureOfBothCopies() {
+        overwriteWithoutReplicaA();
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        replicaA.setSyncMillis(200);
+        replicaA.startProcess();
+        cluster.runUntil(
+                "the replay begins",
+                () -> getStatus(replicaA) != null && getStatus(replicaA).localCheckpoint() > 0);
+        List.of(primary, replicaA).forEach(SimulatedNode::killProcess);
+        primary.startProcess();
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        assertThat(getStatus(replicaB).retentionFloor()).isLessThan(MISSED_COUNT);
+
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        assertThat(getStatus(replicaB).retentionFloor()).isGreaterThan(MISSED_COUNT);
+    }
+
+    @Test
+    void failoverDoesNotRestartTheWindowOfACopyThatStayedAway() {
+        overwriteWithoutReplicaA();
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        primary.killProcess();
+        primary.startProcess();
+
+        scheduler.runFor(RETENTION_MILLIS * 2 / 3);
+        assertThat(getStatus(replicaB).retentionFloor()).isGreaterThan(MISSED_COUNT);
+    }
+
     private void overwriteWithoutReplicaA() {
         indexDocument("a");
         scheduler.runFor(1_000);

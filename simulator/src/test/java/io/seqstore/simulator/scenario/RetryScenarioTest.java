@@ -1,7 +1,6 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteAction;
@@ -13,6 +12,7 @@ import io.seqstore.replication.port.ReplicationLimits;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedClient;
+import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,18 +56,15 @@ class RetryScenarioTest extends Scenario {
         assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
     }
 
-    /** The open bug known-57. */
     @Test
     void retriedUpsertHasNoDefiniteOutcomeAfterTheDeleteBeforeItIsRolledBack() {
         WriteResults results = retryAfterRolledBackDelete(WriteAction.UPDATE);
-        assertThatThrownBy(() -> assertThat(results.hasFailures()).isFalse()).isInstanceOf(AssertionError.class);
+        expectFailure("known-57", () -> assertThat(results.hasFailures()).isFalse());
     }
 
     @Test
     void retryDoesNotExecuteAgainAfterItsRequestIdHasExpired() {
-        WriteRequest request = new WriteRequest.Builder()
-                .addItem(WriteItem.of(WriteAction.INDEX, "a", null), new byte[1])
-                .build(RequestId.generate(0, scheduler.getRandom(), 0, 1));
+        WriteRequest request = createRequestWithTimestampZero();
         List<Runnable> repairs = cluster.getNodes().stream()
                 .map(node -> network.blockLink(node.getName(), SimulatedClient.ADDRESS))
                 .toList();
@@ -114,6 +111,113 @@ class RetryScenarioTest extends Scenario {
         replicaA.getProcess().setPaused(false);
         assertThat(indexDocument("c").hasFailures()).isFalse();
         assertThat(readSeqNo(replicaA, "a")).isZero();
+    }
+
+    @Test
+    void itemThatStoredNothingAndWouldNowSucceedIsLeftForANewRequest() {
+        indexDocument("a");
+        WriteResults results = retryAfterLostAnswer(
+                () -> startWrite(WriteAction.DELETE, "a"),
+                WriteItem.of(WriteAction.CREATE, "a", null),
+                WriteItem.of(WriteAction.INDEX, "b", null));
+
+        assertThat(results.getFailure(0).getStatus()).isEqualTo(429);
+        assertThat(results.getOutcome(1)).isEqualTo(WriteOutcome.CREATED);
+    }
+
+    @Test
+    void itemThatStoredNothingKeepsItsResultAlthoughALaterItemWroteTheDocument() {
+        indexDocument("a");
+        WriteResults results = retryAfterLostAnswer(
+                () -> {},
+                WriteItem.of(WriteAction.CREATE, "a", null),
+                WriteItem.of(WriteAction.DELETE, "a", null),
+                WriteItem.of(WriteAction.DELETE, "a", null),
+                WriteItem.of(WriteAction.INDEX, "a", null));
+
+        assertThat(results.getFailure(0).getStatus()).isEqualTo(409);
+        assertThat(results.getOutcome(2)).isEqualTo(WriteOutcome.NOT_FOUND);
+        assertThat(results.getVersion(2)).isEqualTo(3);
+    }
+
+    @Test
+    void retryAcrossTwoFailoversExecutesIfNoOperationSurvivedAboveAHole() {
+        indexDocument("b");
+        indexDocument("a");
+        blockClients();
+        Reply<WriteResults> reply = startWrite(WriteAction.INDEX, "a");
+        for (SimulatedNode successor : List.of(replicaA, replicaB)) {
+            promoteCopy(successor);
+            scheduler.runFor(500);
+        }
+        network.unblockAllLinks();
+
+        assertThat(awaitResult(reply).getOutcome(0)).isEqualTo(WriteOutcome.UPDATED);
+    }
+
+    @Test
+    void rolledBackWriteExecutesAgainIfOnlyTheNewPrimaryHasWrittenTheDocument() {
+        indexDocument("a");
+        network.holdMessages(matchSlot(replicaA, 1));
+        Reply<WriteResults> reply = startWrite(WriteAction.INDEX, "a");
+        indexDocument("b");
+        network.holdNextMessage(SimulatedClient.ADDRESS, replicaA.getName());
+        promoteCopy(replicaA);
+        scheduler.runFor(300);
+        indexDocument("a");
+        assertThat(reply.isDone()).isFalse();
+
+        assertThat(awaitResult(reply).getOutcome(0)).isEqualTo(WriteOutcome.UPDATED);
+    }
+
+    @Test
+    void retryWithAnExpiredTimestampExecutesIfItsCoordinatorHasWrittenRecently() {
+        expireRequestId();
+        indexDocument("b");
+
+        assertThat(retryWithExpiredTimestamp().getOutcome(0)).isEqualTo(WriteOutcome.UPDATED);
+    }
+
+    @Test
+    void retryWithAnExpiredTimestampExecutesAlthoughItsCoordinatorWasIdle() {
+        expireRequestId();
+
+        WriteResults results = retryWithExpiredTimestamp();
+
+        expectFailure("runtime-6", () -> assertThat(results.hasFailures()).isFalse());
+    }
+
+    /** Leaves the primary with a {@code forgottenRequestMillis} of 0, and without an operation in its last 2^20 slots. */
+    private void expireRequestId() {
+        indexDocument("a");
+        awaitResult(cluster.getClient().sendWrite(shardId, createRequestWithTimestampZero()));
+        for (SimulatedNode successor : List.of(replicaB, replicaA)) {
+            promoteCopy(successor);
+            scheduler.runFor(1_000);
+        }
+        replicaA.getProcess().compactCopy(shardId);
+        assertThat(replicaA.getProcess().findStore(shardId).getForgottenRequestMillis())
+                .isZero();
+    }
+
+    private WriteResults retryWithExpiredTimestamp() {
+        network.holdNextMessage(SimulatedClient.ADDRESS, replicaA.getName());
+        return awaitResult(cluster.getClient().sendWrite(shardId, createRequestWithTimestampZero()));
+    }
+
+    private WriteRequest createRequestWithTimestampZero() {
+        return new WriteRequest.Builder()
+                .addItem(WriteItem.of(WriteAction.INDEX, "a", null), new byte[1])
+                .build(RequestId.generate(0, scheduler.getRandom(), 0, 1));
+    }
+
+    private WriteResults retryAfterLostAnswer(Runnable beforeRetry, WriteItem... items) {
+        Runnable repair = network.blockLink(primary.getName(), SimulatedClient.ADDRESS);
+        Reply<WriteResults> reply = sendWrite(List.of(items));
+        scheduler.runFor(50);
+        beforeRetry.run();
+        repair.run();
+        return awaitResult(reply);
     }
 
     private WriteResults retryAfterRolledBackDelete(WriteAction action) {

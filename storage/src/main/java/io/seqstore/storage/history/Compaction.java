@@ -3,6 +3,7 @@ package io.seqstore.storage.history;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.OperationType;
+import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.idindex.IdEntry;
 import io.seqstore.storage.idindex.IdRun;
@@ -28,8 +29,6 @@ import org.roaringbitmap.longlong.Roaring64NavigableMap;
 public final class Compaction {
     /** A request that generated no id is forgotten only when it is old by the clock and by sequence numbers. */
     private static final long REQUEST_RETENTION_MILLIS = Duration.ofHours(1).toMillis();
-
-    private static final long REQUEST_RETENTION_SEQ_NOS = 1 << 20;
 
     private final FileSet input;
     private final long limitSeqNo;
@@ -185,7 +184,8 @@ public final class Compaction {
         if (requestMillis < 0) {
             return seqNo > expiredTombstoneSeqNo;
         }
-        if (limitSeqNo - seqNo < REQUEST_RETENTION_SEQ_NOS || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS) {
+        if (limitSeqNo - seqNo < CopyStore.REQUEST_RETENTION_SEQ_NOS
+                || nowMillis - requestMillis < REQUEST_RETENTION_MILLIS) {
             return true;
         }
         // A clock that is ahead would raise forgottenRequestMillis above the timestamps of future requests.

@@ -4,7 +4,7 @@
 
 **Cause.** A replica learned the retention floor only in a session, and a node at the flood stage gets none.
 
-**Fix.** Such a copy raises its own floor to its global checkpoint once every other copy is started, or is no candidate and has been absent for the retention period.
+**Fix.** Such a copy raises its own floor to its global checkpoint once every other copy is started, or has been out of sync for the retention period.
 
 **Rejected.** Raising it unconditionally shortens the window of an absent copy if this one is promoted later.
 

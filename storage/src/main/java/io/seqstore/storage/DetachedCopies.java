@@ -129,9 +129,9 @@ final class DetachedCopies {
         LOGGER.info("deleted {}", path);
     }
 
-    /** Releases the log records of the directories that an operator has deleted. */
-    void forgetDeletedDirectories() {
-        entries.values().removeIf(entry -> {
+    /** Releases the log records of the directories that an operator has deleted. Returns whether there was one. */
+    boolean forgetDeletedDirectories() {
+        return entries.values().removeIf(entry -> {
             try {
                 return !disk.exists(root.resolve(entry.getDirectoryName()));
             } catch (IOException e) {

@@ -265,11 +265,23 @@ public final class NodeStorage implements CopyStorage, Closeable {
     }
 
     void runCompactions(long nowMillis) {
-        context.detachedCopies.forgetDeletedDirectories();
+        if (context.detachedCopies.forgetDeletedDirectories()) {
+            eraseReleasedRecords();
+        }
         forEachCopy(copy -> {
             copy.deleteObsoleteStagedFiles();
             copy.compactor.compactIfDue(nowMillis);
         });
+    }
+
+    /** An operator deletes a detached directory to erase it, and another copy may retain the same log files. */
+    private void eraseReleasedRecords() {
+        try {
+            trimLog();
+            context.wal.eraseRetainedFiles();
+        } catch (IOException e) {
+            LOGGER.warn("the log keeps records of a deleted directory until the next _forcemerge: {}", e.toString());
+        }
     }
 
     void forEachCopy(Consumer<StoredCopy> action) {

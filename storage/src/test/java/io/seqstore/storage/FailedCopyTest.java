@@ -324,6 +324,27 @@ class FailedCopyTest {
         test.model.verifyHistory(test.copy);
     }
 
+    @Test
+    void deletionOfADetachedDirectoryErasesItsRecordsFromASharedLogFile() throws IOException {
+        TestStorage test = new TestStorage(1);
+        StoredCopy failedCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());
+        failedModel.writeStableBatches(test.storage, failedCopy, 5, test.random);
+        test.writeDocuments(10, "secret");
+        failedModel.writeStableBatches(test.storage, failedCopy, 5, test.random);
+        var _ = failedCopy.guard.failCopy(new IOException("injected"));
+        var _ = test.copy.guard.failCopy(new CorruptDataException("injected"));
+        test.storage.detachCopy(TestStorage.SHARD_ID);
+        test.storage.eraseLog();
+        assertThat(readLogText(test)).contains("secret");
+
+        test.disk.deleteRecursively(TestStorage.ROOT.resolve("detached/1-0.1"));
+        test.storage.runMaintenance(0);
+
+        assertThat(readLogText(test)).doesNotContain("secret");
+        test.restartAfterPowerLoss();
+        failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
+    }
+
     private TestStorage createStorageWithUnreadableCopy(String methodName, String suffix) throws IOException {
         TestStorage test = new TestStorage(1);
         StoredCopy failedCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());

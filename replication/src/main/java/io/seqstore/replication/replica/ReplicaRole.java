@@ -178,7 +178,7 @@ public final class ReplicaRole implements Role {
 
     /**
      * A copy at the flood stage gets no session, and so no retention floor, although it needs one to free its disk. Returns
-     * whether no other copy can need its history: each is started, or no candidate and absent for the retention period.
+     * whether no other copy can need its history: each is started, or has been out of sync for the retention period.
      */
     private boolean mayReleaseHistoryAlone() {
         if (log.getRetentionFloor() >= log.getGlobalCheckpoint()
@@ -194,7 +194,7 @@ public final class ReplicaRole implements Role {
                 return shard.findInSyncCopy(assigned.nodeName()) == null && absenceMillis >= Timeouts.STALL_MILLIS;
             }
             return copy.getHost().getMetadata().isCopyStarted(shard, assigned.nodeName())
-                    || (shard.findCandidate(assigned.nodeName()) == null
+                    || (shard.findInSyncCopy(assigned.nodeName()) == null
                             && absenceMillis >= copy.getIndex().settings().getRetentionPeriodMillis());
         });
     }

@@ -177,7 +177,12 @@ class AssignmentScenarioTest extends Scenario {
         primary.cutPower();
         replicaB.cutPower();
         // As below feature level 2, the controllers have no record of the void.
-        controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(shardId, getShard().primaryTerm(), getShard().inSyncVersion(), getShard().inSyncCopies(), null)));
+        controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
+                shardId,
+                getShard().primaryTerm(),
+                getShard().inSyncVersion(),
+                getShard().inSyncCopies(),
+                null)));
         waitUntilAbsent(primary, replicaB);
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
         scheduler.runFor(1_000);

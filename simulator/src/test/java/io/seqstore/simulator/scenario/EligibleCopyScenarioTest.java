@@ -153,7 +153,7 @@ class EligibleCopyScenarioTest extends Scenario {
         long seqNo = indexDocument("a").getSeqNo(0);
         stopAndAwaitRemoval(replicaB);
         assertThat(getStatus(primary).globalCheckpoint()).isLessThan(seqNo);
- return seqNo;
+        return seqNo;
     }
 
     @Test

@@ -79,5 +79,4 @@ class KnownLimitScenarioTest extends Scenario {
 
         expectFailure("leads-8", () -> assertThat(reply.getFailure()).isNull());
     }
-
 }

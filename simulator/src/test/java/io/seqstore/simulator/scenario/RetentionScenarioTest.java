@@ -367,6 +367,28 @@ class RetentionScenarioTest extends Scenario {
         assertThat(getStatus(replicaB).retentionFloor()).isGreaterThan(MISSED_COUNT);
     }
 
+    @Test
+    void eligibleCopiesAtTheFloodStageDoNotRetainHistoryForEachOther() {
+        List<SimulatedNode> replicas = List.of(replicaA, replicaB);
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.Probe);
+        long seqNo = indexDocument("a").getSeqNo(0);
+        scheduler.runFor(300);
+        replicas.forEach(node -> node.getProcess().setPaused(true));
+        waitUntilAbsent(replicaA, replicaB);
+        var _ = sendGet(primary, "a");
+        cluster.runUntil(
+                "the replicas are eligible", () -> getShard().eligibleCopies().size() == 2);
+        replicas.forEach(node -> node.setDiskState(DiskState.AT_FLOOD_STAGE));
+        replicas.forEach(node -> node.getProcess().setPaused(false));
+        scheduler.runFor(100);
+        assertThat(getStatus(replicaB).retentionFloor()).isLessThan(seqNo);
+
+        scheduler.runFor(2 * RETENTION_MILLIS);
+
+        assertThat(getShard().eligibleCopies()).hasSize(2);
+        assertThat(getStatus(replicaB).retentionFloor()).isEqualTo(seqNo);
+    }
+
     private void overwriteWithoutReplicaA() {
         indexDocument("a");
         scheduler.runFor(1_000);

@@ -17,6 +17,8 @@ record RetainedFile(long startPosition, long endPosition, List<ShardId> shardIds
                 ranges.stream()
                         .filter(range -> range.startPosition() < endPosition && range.endPosition() > startPosition)
                         .map(RecordRange::shardId)
+                        .distinct()
+                        .sorted()
                         .toList());
     }
 

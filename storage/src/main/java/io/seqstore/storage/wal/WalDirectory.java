@@ -160,7 +160,7 @@ final class WalDirectory {
             return;
         }
         List<RetainedFile> newRetainedFiles = selectRetainedFiles(newFirstPosition, retainedRanges);
-        if (newFirstPosition > firstPosition || newRetainedFiles.size() < retainedFiles.size()) {
+        if (newFirstPosition > firstPosition || !newRetainedFiles.equals(retainedFiles)) {
             writeControlFile(disk, directory, format, newFirstPosition, newRetainedFiles, flushedPositions);
             retainedFiles = newRetainedFiles;
             firstPosition = newFirstPosition;

@@ -21,6 +21,7 @@ import io.seqstore.node.catalog.RolloverConditions;
 import io.seqstore.node.catalog.RolloverService;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -117,6 +119,42 @@ class CatalogTest {
             isFinished.set(true);
             competitor.join();
         }
+    }
+
+    @Test
+    void removesAllWaitersOfACrashedProcessAtOnce() {
+        node.getController()
+                .executeTransaction(IntStream.range(0, 200)
+                        .<MetadataChange>mapToObj(number -> new MetadataChange.PutEntry(
+                                "catalog_waiter", "crashed/" + number, "{}", MetadataEntry.ANY_VERSION))
+                        .toList())
+                .join();
+
+        assertThat(CompletableFuture.supplyAsync(
+                        () -> catalog.commitPlan(planner -> planner.createDataStream("logs-queued-default")),
+                        Thread::startVirtualThread))
+                .succeedsWithin(TIMEOUT);
+    }
+
+    @Test
+    void namesItsWaitersAfterItsProcess() {
+        createIndex("queued", Map.of());
+        List<String> processIds = new ArrayList<>();
+        for (String alias : List.of("queued-first", "queued-second")) {
+            catalog.commitPlan(planner -> {
+                planner.addAlias(alias, "queued", PLAIN_ALIAS);
+                var waiters = planner.getMetadata().getEntries("catalog_waiter");
+                waiters.forEach(waiter -> processIds.add(waiter.name().split("/", 2)[0]));
+                if (waiters.isEmpty()) {
+                    node.getController()
+                            .executeTransaction(List.of(new MetadataChange.PutEntry(
+                                    "catalog_lock", "index_groups", "true", MetadataEntry.ANY_VERSION)))
+                            .join();
+                }
+            });
+        }
+
+        assertThat(processIds).hasSizeGreaterThan(1).containsOnly(processIds.getFirst());
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,22 +27,28 @@ final class CatalogTransaction {
     private static final String CHANGE_LOCK = "index_groups";
 
     private static final String CREATION_LOCK = "index_creations";
-    /** The queue, in the order of entry versions. */
+    /** The queue, in the order of entry versions. A name is {@code PROCESS/TRANSACTION}. */
     private static final String WAITER_KIND = "catalog_waiter";
 
     private static final int UNQUEUED_ATTEMPT_COUNT = 3;
-    /** After this time at the head of the queue, a waiter is taken for crashed. */
+    /** After this time at the head of the queue, a waiter's process is taken for crashed, and loses all its waiters. */
     private static final Duration WAITER_TIMEOUT = Duration.ofSeconds(3);
+
+    /** Keeps a removal within the size of a transaction. */
+    private static final int MAX_REMOVED_WAITERS = 2_000;
 
     private static final Duration CONFLICT_RETRY_TIMEOUT = Duration.ofSeconds(30);
 
     private final ControllerClient controller;
     private final Function<ClusterMetadata, List<MetadataChange>> planner;
-    private final String waiterName = UUID.randomUUID().toString();
+    private final String waiterName;
 
-    CatalogTransaction(ControllerClient controller, Function<ClusterMetadata, List<MetadataChange>> planner) {
+    /** @param processId the same for all transactions that one crash, pause or partition stops */
+    CatalogTransaction(
+            ControllerClient controller, UUID processId, Function<ClusterMetadata, List<MetadataChange>> planner) {
         this.controller = controller;
         this.planner = planner;
+        waiterName = processId + "/" + UUID.randomUUID();
     }
 
     /** Returns metadata that has the changes. Never throws status 409, which a writer takes for "already stored". Blocks. */
@@ -55,7 +62,7 @@ final class CatalogTransaction {
         try {
             return commitAsWaiter();
         } finally {
-            var _ = removeWaiter(waiterName);
+            var _ = removeWaiters(Stream.of(waiterName));
         }
     }
 
@@ -84,23 +91,34 @@ final class CatalogTransaction {
 
     /** Returns confirmed metadata, once the waiters that are now ahead of this transaction have left the queue. */
     private ClusterMetadata waitForPredecessors() {
-        List<String> predecessors = controller.fetchLatestMetadata().join().getEntries(WAITER_KIND).stream()
+        List<MetadataEntry> predecessors = controller.fetchLatestMetadata().join().getEntries(WAITER_KIND).stream()
                 .sorted(Comparator.comparingLong(MetadataEntry::version))
-                .map(MetadataEntry::name)
-                .takeWhile(name -> !name.equals(waiterName))
+                .takeWhile(waiter -> !waiter.name().equals(waiterName))
                 .toList();
-        for (String name : predecessors) {
+        for (MetadataEntry waiter : predecessors) {
+            // With another version, the waiter has joined the queue again, at its tail.
             controller
-                    .waitForMetadata(metadata -> metadata.findEntry(WAITER_KIND, name) == null, WAITER_TIMEOUT)
-                    .exceptionallyCompose(_ -> removeWaiter(name))
+                    .waitForMetadata(
+                            metadata -> !waiter.equals(metadata.findEntry(WAITER_KIND, waiter.name())), WAITER_TIMEOUT)
+                    .exceptionallyCompose(_ -> removeWaitersOfProcess(waiter))
                     .join();
         }
         return controller.getMetadata();
     }
 
-    private CompletableFuture<ClusterMetadata> removeWaiter(String name) {
-        return controller.executeTransaction(
-                List.of(new MetadataChange.DeleteEntry(WAITER_KIND, name, MetadataEntry.ANY_VERSION)));
+    private CompletableFuture<ClusterMetadata> removeWaitersOfProcess(MetadataEntry waiter) {
+        String processId = waiter.name().split("/", 2)[0];
+        return removeWaiters(Stream.concat(Stream.of(waiter), controller.getMetadata().getEntries(WAITER_KIND).stream())
+                .map(MetadataEntry::name)
+                .filter(name -> name.startsWith(processId))
+                .distinct()
+                .limit(MAX_REMOVED_WAITERS));
+    }
+
+    private CompletableFuture<ClusterMetadata> removeWaiters(Stream<String> names) {
+        return controller.executeTransaction(names.<MetadataChange>map(
+                        name -> new MetadataChange.DeleteEntry(WAITER_KIND, name, MetadataEntry.ANY_VERSION))
+                .toList());
     }
 
     /** Returns null after a conflict. */

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.Set;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -38,6 +39,7 @@ public final class MetadataAccess {
 
     private final ControllerClient controller;
     private final Transport transport;
+    private final UUID processId = UUID.randomUUID();
 
     /** @param isConfirmed false if only the data nodes, and no controller quorum, have confirmed {@code metadata} */
     record Report(ClusterMetadata metadata, boolean isConfirmed) {}
@@ -133,7 +135,7 @@ public final class MetadataAccess {
 
     /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
     ClusterMetadata commitUnannouncedChanges(Function<ClusterMetadata, List<MetadataChange>> planner) {
-        return new CatalogTransaction(controller, planner).commitChanges();
+        return new CatalogTransaction(controller, processId, planner).commitChanges();
     }
 
     /** Blocks until {@code condition} holds for some metadata and returns that, or nothing after {@code timeout}. */

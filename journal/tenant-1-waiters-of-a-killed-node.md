@@ -1,0 +1,13 @@
+# tenant-1: One killed node blocked all catalog changes for minutes
+
+Found by the independent test of tenants, before the release. A node was killed while it created 60 indices with a template alias.
+No node could then create an index or delete a user for 162 s.
+
+**Cause.** Each conflicting transaction had an entry in the queue. Entries had no owner, so each took its own timeout of 3 s.
+
+**Fix.** An entry is named after its process, and one timeout removes all entries of that process. Changes resumed after 4 s.
+A lock that admits one transaction per process was rejected: without a quorum, its holders would time out one after another.
+
+**Cost.** A plan that takes over 3 s also costs the other transactions of its node their positions. A write's `timeout` does not cover the creation of its index.
+
+**Test.** `CatalogTest.removesAllWaitersOfACrashedProcessAtOnce` and `namesItsWaitersAfterItsProcess`.

@@ -20,6 +20,7 @@ final class InboundConnection extends Connection {
 
     private final Transport transport;
     private final Channel channel;
+    private final PendingHandshakes pendingHandshakes;
     /** The bytes that were queued since the queue last had room. */
     private final AtomicLong overflowBytes = new AtomicLong();
 
@@ -28,7 +29,8 @@ final class InboundConnection extends Connection {
     private boolean assignedToEventLoop;
     private long lastPongNanos = System.nanoTime();
 
-    InboundConnection(Transport transport, Channel channel) {
+    InboundConnection(Transport transport, Channel channel, PendingHandshakes pendingHandshakes) {
+        this.pendingHandshakes = pendingHandshakes;
         this.transport = transport;
         this.channel = channel;
     }
@@ -44,6 +46,7 @@ final class InboundConnection extends Connection {
         Future<?> timer =
                 channel.eventLoop().schedule(closeUnlessAccepted, HANDSHAKE_TIMEOUT_SECONDS, TimeUnit.SECONDS);
         channel.closeFuture().addListener(_ -> timer.cancel(false));
+        pendingHandshakes.addChannel(channel);
     }
 
     @Override
@@ -112,6 +115,7 @@ final class InboundConnection extends Connection {
                 .findRefusalReason(handshake);
         if (reason == null) {
             peer = handshake;
+            pendingHandshakes.removeChannel(channel);
             context.channel()
                     .closeFuture()
                     .addListener(closed -> transport.reportDisconnection(

@@ -40,6 +40,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -101,7 +102,7 @@ public final class Transport implements AutoCloseable {
             Executors.newCachedThreadPool(new DefaultThreadFactory("connect", true));
 
     /** The cryptography of hundreds of TLS handshakes would delay heartbeats. A connection has at most one task. */
-    private final ExecutorService handshakeExecutor;
+    private final ThreadPoolExecutor handshakeExecutor;
 
     private volatile String clusterUuid = "";
     private volatile int featureLevel;
@@ -122,11 +123,12 @@ public final class Transport implements AutoCloseable {
         busyPolling = new BusyPolling(settings.get(NodeSettings.NODE_PROCESSORS), dataLoopCount);
         dataGroup = createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
         localDeliveryLoop = sharedGroup.next();
-        handshakeExecutor = Executors.newFixedThreadPool(
+        handshakeExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
                 Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 2, 1, 8),
                 new DefaultThreadFactory("tls-handshake", true));
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
+        var pendingHandshakes = new PendingHandshakes(PendingHandshakes.DEFAULT_MAX_COUNT);
         ChannelFuture bound = new ServerBootstrap()
                 .group(controlGroup)
                 .channel(NioServerSocketChannel.class)
@@ -134,9 +136,13 @@ public final class Transport implements AutoCloseable {
                 .option(ChannelOption.AUTO_READ, false)
                 .childHandler(createInitializer(channel -> {
                     if (tls != null) {
-                        channel.pipeline().addLast(tls.serverContext().newHandler(channel.alloc(), handshakeExecutor));
+                        channel.pipeline()
+                                .addLast(tls.serverContext()
+                                        .newHandler(
+                                                channel.alloc(),
+                                                PendingHandshakes.createExecutor(channel, handshakeExecutor)));
                     }
-                    channel.pipeline().addLast(new InboundConnection(this, channel));
+                    channel.pipeline().addLast(new InboundConnection(this, channel, pendingHandshakes));
                 }))
                 .bind(bindEndpoint.host(), bindEndpoint.port())
                 .awaitUninterruptibly();

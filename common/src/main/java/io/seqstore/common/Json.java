@@ -16,6 +16,9 @@ import java.io.IOException;
 public final class Json {
     public static final ObjectMapper MAPPER = new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
+    /** The heap that a Jackson tree takes per byte of dense JSON. */
+    public static final int TREE_BYTES_PER_JSON_BYTE = 16;
+
     private static final JsonNodeFactory NODES = JsonNodeFactory.instance;
 
     private Json() {}

@@ -4,6 +4,8 @@ import java.util.List;
 
 /** Name patterns in which {@code *} matches any run of characters, as in index and field patterns. */
 public final class Wildcards {
+    private static final int MAX_SHORT_PART_LENGTH = 64;
+
     private Wildcards() {}
 
     public static boolean isPattern(String text) {
@@ -32,24 +34,41 @@ public final class Wildcards {
         return false;
     }
 
-    /** Matches each literal part at its leftmost position, so there is no backtracking. */
+    /** Matches each literal part at its leftmost position, so there is no backtracking. Subject to {@link Cancellation}. */
     public static boolean matches(String pattern, String name) {
-        if (!isPattern(pattern)) {
+        Cancellation.recordWork((long) pattern.length() + name.length());
+        int star = pattern.indexOf('*');
+        if (star < 0) {
             return pattern.equals(name);
         }
-        String[] parts = pattern.split("\\*", -1);
-        if (!name.startsWith(parts[0])) {
+        if (!name.regionMatches(0, pattern, 0, star)) {
             return false;
         }
-        int position = parts[0].length();
-        for (int i = 1; i < parts.length - 1; i++) {
-            position = name.indexOf(parts[i], position);
+        int position = star;
+        for (int nextStar; (nextStar = pattern.indexOf('*', star + 1)) >= 0; star = nextStar) {
+            String part = pattern.substring(star + 1, nextStar);
+            position = findPart(name, part, position);
             if (position < 0) {
                 return false;
             }
-            position += parts[i].length();
+            position += part.length();
         }
-        String suffix = parts[parts.length - 1];
-        return name.length() - suffix.length() >= position && name.endsWith(suffix);
+        int suffixLength = pattern.length() - star - 1;
+        int suffixStart = name.length() - suffixLength;
+        return suffixStart >= position && name.regionMatches(suffixStart, pattern, star + 1, suffixLength);
+    }
+
+    /** {@link String#indexOf} can compare the whole part at every position, and cannot be cancelled. */
+    private static int findPart(String name, String part, int start) {
+        if (part.length() <= MAX_SHORT_PART_LENGTH) {
+            return name.indexOf(part, start);
+        }
+        for (int position = start; position + part.length() <= name.length(); position++) {
+            Cancellation.recordWork(part.length());
+            if (name.startsWith(part, position)) {
+                return position;
+            }
+        }
+        return -1;
     }
 }

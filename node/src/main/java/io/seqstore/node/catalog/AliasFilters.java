@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 
 /**
  * The filters that restrict a read of some indices.
@@ -30,8 +31,12 @@ public record AliasFilters(Map<String, Set<String>> filtersByIndex) {
         }
     }
 
-    /** Returns a search body that matches only what both {@code body} and the filters match, with the same scores and highlights. */
-    public ObjectNode applyFilters(ObjectNode body, List<IndexMetadata> indices) {
+    /**
+     * Returns a search body that matches only what both {@code body} and the filters match, with the same scores and highlights.
+     *
+     * @param memoryReserver receives the size of the parsed filters before they are allocated
+     */
+    public ObjectNode applyFilters(ObjectNode body, List<IndexMetadata> indices, LongConsumer memoryReserver) {
         if (filtersByIndex.isEmpty()) {
             return body;
         }
@@ -40,6 +45,11 @@ public record AliasFilters(Map<String, Set<String>> filtersByIndex) {
         indices.forEach(index -> indexNamesByFilters
                 .computeIfAbsent(filtersByIndex.getOrDefault(index.name(), Set.of()), _ -> new ArrayList<>())
                 .add(index.name()));
+        memoryReserver.accept(Json.TREE_BYTES_PER_JSON_BYTE
+                * indexNamesByFilters.keySet().stream()
+                        .flatMap(Set::stream)
+                        .mapToLong(String::length)
+                        .sum());
 
         ObjectNode filtered = Json.MAPPER.createObjectNode().setAll(body);
         ObjectNode query = filtered.putObject("query").putObject("bool");

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -69,18 +70,26 @@ public final class Catalog {
      * data stream, or report one as missing, so only the name of a known index is resolved without the controller.
      *
      * @param isQuorumRequired false to accept the result of {@link MetadataAccess#fetchReportMetadata}
+     * @param executor resolves the expression if the metadata arrives later, because that can take long
      */
     public CompletableFuture<ResolvedIndices> resolveIndices(
-            @Nullable String expression, IndexOptions options, Predicate<String> isAllowed, boolean isQuorumRequired) {
+            @Nullable String expression,
+            IndexOptions options,
+            Predicate<String> isAllowed,
+            boolean isQuorumRequired,
+            Executor executor) {
         ClusterMetadata local = metadataAccess.getMetadata();
         CompletableFuture<MetadataAccess.Report> current = expression != null && local.findIndex(expression) != null
                 ? CompletableFuture.completedFuture(new MetadataAccess.Report(local, /* isConfirmed= */ true))
                 : isQuorumRequired ? metadataAccess.fetchConfirmedReport() : metadataAccess.fetchReport();
-        return current.thenApply(report -> {
-            ResolvedIndices resolved =
-                    new IndexResolver(report.metadata(), options, isAllowed).resolveExpression(expression);
-            return new ResolvedIndices(resolved.metadata, resolved.indices, resolved.filters, !report.isConfirmed());
-        });
+        return current.thenApplyAsync(
+                report -> {
+                    ResolvedIndices resolved =
+                            new IndexResolver(report.metadata(), options, isAllowed).resolveExpression(expression);
+                    return new ResolvedIndices(
+                            resolved.metadata, resolved.indices, resolved.filters, !report.isConfirmed());
+                },
+                current.isDone() ? Runnable::run : executor);
     }
 
     /** Returns the index that receives the writes to an index, alias or data stream, or null if the name is unused. */

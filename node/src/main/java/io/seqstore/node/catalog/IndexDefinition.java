@@ -3,6 +3,7 @@ package io.seqstore.node.catalog;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +87,25 @@ public record IndexDefinition(
 
     public static Map<String, Optional<String>> flattenSettings(JsonNode settings) {
         Map<String, Optional<String>> values = new TreeMap<>();
-        settings.forEachEntry((key, value) -> {
+        collectSettings(
+                "",
+                settings,
+                values,
+                new AtomicLong(65_536 + 8L * settings.toString().length()));
+        return values;
+    }
+
+    /** Each key repeats its prefix, so the keys can be far larger than the JSON. */
+    private static void collectSettings(
+            String prefix, JsonNode settings, Map<String, Optional<String>> values, AtomicLong remainingCharacters) {
+        settings.forEachEntry((name, value) -> {
+            String key = prefix + name;
+            if (remainingCharacters.addAndGet(-prefix.length()) < 0) {
+                throw StoreException.ofIllegalArgument(
+                        "the full names of the settings are more than 8 times as long as their JSON");
+            }
             if (value.isObject()) {
-                flattenSettings(value).forEach((suffix, text) -> values.put(key + "." + suffix, text));
+                collectSettings(key + ".", value, values, remainingCharacters);
             } else {
                 String text = JsonFields.toElements(value).stream()
                         .map(JsonNode::asText)
@@ -95,7 +113,6 @@ public record IndexDefinition(
                 values.put(key, value.isNull() ? Optional.empty() : Optional.of(text));
             }
         });
-        return values;
     }
 
     /** Returns the object under {@code key}, or an empty object. */
@@ -115,11 +132,13 @@ public record IndexDefinition(
     }
 
     private boolean resetsKey(String key) {
+        Cancellation.recordWork((long) resetKeys.size() * key.length());
         return resetKeys.stream().anyMatch(resetKey -> key.equals(resetKey) || key.startsWith(resetKey + "."));
     }
 
     /** Applies {@code overrides} and their resets. The result resets nothing, so merge in increasing order of precedence. */
     IndexDefinition withOverrides(IndexDefinition overrides) {
+        Cancellation.recordWork((long) mappings.size() + aliases.size());
         Map<String, String> mergedSettings = new TreeMap<>(settings);
         mergedSettings.keySet().removeIf(overrides::resetsKey);
         mergedSettings.putAll(overrides.settings);

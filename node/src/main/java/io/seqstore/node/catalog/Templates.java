@@ -8,6 +8,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -241,6 +242,7 @@ public final class Templates {
         if (!Wildcards.isPattern(first) || !Wildcards.isPattern(second)) {
             return Wildcards.matches(first, second) || Wildcards.matches(second, first);
         }
+        Cancellation.recordWork((long) first.length() + second.length());
         String firstSuffix = first.substring(first.lastIndexOf('*') + 1);
         String secondSuffix = second.substring(second.lastIndexOf('*') + 1);
         return first.regionMatches(0, second, 0, Math.min(first.indexOf('*'), second.indexOf('*')))

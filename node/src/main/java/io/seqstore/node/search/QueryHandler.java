@@ -2,6 +2,7 @@ package io.seqstore.node.search;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.Json;
 import io.seqstore.common.wire.WireReader;
@@ -69,7 +70,8 @@ final class QueryHandler {
         return Futures.collectResults(
                         hitsByShard,
                         shardHits -> CompletableFuture.runAsync(
-                                () -> renderHits(source, shardHits, context, task, renderedHits::put),
+                                () -> Cancellation.createScope(task::checkActive)
+                                        .run(() -> renderHits(source, shardHits, context, task, renderedHits::put)),
                                 runner.executor()))
                 .thenApply(_ -> {
                     hits.forEach(hit -> response.writeByteArray(requireNonNull(renderedHits.remove(hit))));

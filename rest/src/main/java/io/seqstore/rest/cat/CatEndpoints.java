@@ -224,7 +224,13 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
         List<IndexMetadata> indices = resolved.indices();
         indices.forEach(RestoreBlock::requireRestored);
         ObjectNode body = Json.MAPPER.createObjectNode().put("size", 0).put("track_total_hits", true);
-        return new SearchRequest(indices, resolved.filters().applyFilters(body, indices), null, List.of(), false, null);
+        return new SearchRequest(
+                indices,
+                resolved.filters().applyFilters(body, indices, request.getBody()::reserveMemory),
+                null,
+                List.of(),
+                false,
+                null);
     }
 
     private RestResponse renderCount(RestRequest request) throws IOException, InterruptedException {

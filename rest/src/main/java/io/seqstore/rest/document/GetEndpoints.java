@@ -84,26 +84,29 @@ public final class GetEndpoints {
     public void register(Router router) {
         router.addRoute(Privilege.READ, "GET", "/{index}/_doc/{id}")
                 .acceptParameters(PARAMETERS)
-                .handleAsync(request -> readDocument(request).thenApply(GetEndpoints::renderDocument));
+                .handleAsync(request -> readDocument(request, GetEndpoints::renderDocument));
         router.addRoute(Privilege.READ, "GET", "/{index}/_source/{id}")
                 .acceptParameters(PARAMETERS)
-                .handleAsync(request -> readDocument(request).thenApply(GetEndpoints::renderSource));
+                .handleAsync(request -> readDocument(request, GetEndpoints::renderSource));
         router.addRoute(Privilege.READ, "GET,POST", "/_mget", "/{index}/_mget")
                 .acceptBody()
                 .acceptParameters(PARAMETERS)
                 .handleBlocking(this::readDocuments);
     }
 
-    private CompletableFuture<Result> readDocument(RestRequest request) {
+    private CompletableFuture<RestResponse> readDocument(RestRequest request, Function<Result, RestResponse> renderer) {
         busyPolling.recordRequest(System.nanoTime());
         Lookup lookup = new Lookup(
                 IndexNames.resolveDateMath(request.getRequiredParameter("index")),
                 request.getRequiredParameter("id"),
                 WriteHeader.parseRouting(request.getParameter("routing")),
                 parseSourceParameters(request));
-        return fetchMetadata(lookup.indexName)
+        CompletableFuture<Result> result = fetchMetadata(lookup.indexName)
                 .thenCompose(
                         metadata -> new RequestReader(request).executeLookup(metadata, lookup, request.getEventLoop()));
+        return lookup.filter == null || lookup.filter.includesAll()
+                ? result.thenApply(renderer)
+                : result.thenApplyAsync(renderer, request.createCancellableExecutor());
     }
 
     /** Only current metadata can tell that an index does not exist, or which index an alias names. */

@@ -103,7 +103,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
     /** Appends the items that the filter keeps. The first of the whole response opens the array. */
     void appendItems(JsonOutput output, Summary summary) {
         FilterPath filter = FilterPath.parse(filterPath);
-        FilterPath itemFilter = filter.enterField("items");
+        FilterPath itemFilter = filter.enterField("items").withCache();
         boolean followsField = filter.enterField("took").includesValue()
                 || filter.enterField("errors").includesValue();
         byte[] comma = {','};

@@ -10,10 +10,11 @@ import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,35 +22,66 @@ import org.jspecify.annotations.Nullable;
 /**
  * The {@code filter_path} parameter, as it applies to one value of a response.
  *
- * @param includes remaining segments of each include pattern; an empty list has matched
+ * @param includes remaining segments of each include pattern
  * @param excludes the same for the patterns that began with {@code -}
+ * @param cachedChildren the results of {@link #enterField}, or null to keep none
  */
-public record FilterPath(Set<List<String>> includes, Set<List<String>> excludes) {
-    private static final List<String> MATCHED = List.of();
+public record FilterPath(
+        Set<Suffix> includes,
+        Set<Suffix> excludes,
+        @Nullable Map<String, FilterPath> cachedChildren) {
+    private static final Suffix MATCHED = new Suffix("", null);
     private static final Pattern UNESCAPED_DOT = Pattern.compile("(?<!\\\\)\\.");
-    public static final FilterPath INCLUDE_ALL = new FilterPath(Set.of(MATCHED), Set.of());
+    public static final FilterPath INCLUDE_ALL = new FilterPath(Set.of(MATCHED), Set.of(), null);
+
+    /** The segments of a pattern from one position on. It is compared by identity, which takes constant time. */
+    static final class Suffix {
+        private final String segment;
+        private final Suffix next;
+
+        private Suffix(String segment, @Nullable Suffix next) {
+            this.segment = segment;
+            this.next = next == null ? this : next;
+        }
+    }
 
     public static FilterPath parse(String patterns) {
         if (patterns.isEmpty()) {
             return INCLUDE_ALL;
         }
-        Set<List<String>> includes = new HashSet<>();
-        Set<List<String>> excludes = new HashSet<>();
+        Set<Suffix> includes = new HashSet<>();
+        Set<Suffix> excludes = new HashSet<>();
         for (String pattern : patterns.strip().split("\\s*,\\s*")) {
             boolean isExclude = pattern.startsWith("-");
-            (isExclude ? excludes : includes)
-                    .add(Arrays.stream(UNESCAPED_DOT.split(pattern.substring(isExclude ? 1 : 0), -1))
-                            .map(segment -> segment.replace("\\.", "."))
-                            .toList());
+            Suffix suffix = MATCHED;
+            for (String segment : List.of(UNESCAPED_DOT.split(pattern.substring(isExclude ? 1 : 0), -1))
+                    .reversed()) {
+                if (!segment.equals("**") || !suffix.segment.equals("**")) {
+                    suffix = new Suffix(segment.replace("\\.", "."), suffix);
+                }
+            }
+            (isExclude ? excludes : includes).add(suffix);
         }
-        return new FilterPath(includes.isEmpty() ? Set.of(MATCHED) : includes, excludes);
+        return new FilterPath(includes.isEmpty() ? Set.of(MATCHED) : includes, excludes, null);
+    }
+
+    /** Returns a filter that matches each path once, for many values with the same few names. It is not thread-safe. */
+    public FilterPath withCache() {
+        return new FilterPath(includes, excludes, new HashMap<>());
     }
 
     /** Returns the filter for the value of the field {@code name}. */
     public FilterPath enterField(String name) {
-        return includesSubtree()
-                ? this
-                : new FilterPath(advancePatterns(includes, name), advancePatterns(excludes, name));
+        if (includesSubtree()) {
+            return this;
+        }
+        return cachedChildren == null
+                ? createChild(name)
+                : cachedChildren.computeIfAbsent(name, _ -> createChild(name).withCache());
+    }
+
+    private FilterPath createChild(String name) {
+        return new FilterPath(advancePatterns(includes, name), advancePatterns(excludes, name), null);
     }
 
     /** Returns whether a scalar at this position is kept. */
@@ -61,26 +93,23 @@ public record FilterPath(Set<List<String>> includes, Set<List<String>> excludes)
         return excludes.isEmpty() && includes.contains(MATCHED);
     }
 
-    private static Set<List<String>> advancePatterns(Set<List<String>> patterns, String name) {
-        Set<List<String>> remaining = new HashSet<>();
-        for (List<String> pattern : patterns) {
-            int start = 0;
-            while (start < pattern.size() && pattern.get(start).equals("**")) {
-                start++;
-            }
-            if (start == pattern.size()) {
+    private static Set<Suffix> advancePatterns(Set<Suffix> patterns, String name) {
+        Set<Suffix> remaining = new HashSet<>();
+        for (Suffix pattern : patterns) {
+            Suffix start = pattern.segment.equals("**") ? pattern.next : pattern;
+            if (start.equals(MATCHED)) {
                 return Set.of(MATCHED);
             }
-            if (start > 0) {
+            if (!start.equals(pattern)) {
                 remaining.add(pattern);
             }
-            if (Wildcards.matches(pattern.get(start), name)) {
-                remaining.add(pattern.subList(start + 1, pattern.size()));
+            if (Wildcards.matches(start.segment, name)) {
+                remaining.add(start.next);
             }
         }
         if (name.indexOf('.') >= 0) {
             // A dotted name also matches as nested fields.
-            Set<List<String>> nested = patterns;
+            Set<Suffix> nested = patterns;
             for (String segment : name.split("\\.", -1)) {
                 nested = advancePatterns(nested, segment);
             }

@@ -143,8 +143,9 @@ final class HttpExchange {
                 || response.remainder() != null) {
             return CompletableFuture.completedFuture(response);
         }
-        return CompletableFuture.supplyAsync(
-                        () -> response.applyFormat(filter, isPretty, request.getBody()), resources.workers())
+        // The time of a filter is not bounded by the size of the response.
+        Executor executor = filter.includesSubtree() ? resources.workers() : request.createCancellableExecutor();
+        return CompletableFuture.supplyAsync(() -> response.applyFormat(filter, isPretty, request.getBody()), executor)
                 .exceptionallyCompose(failure ->
                         request.notifyResponseLoss().thenCompose(_ -> CompletableFuture.failedFuture(failure)));
     }

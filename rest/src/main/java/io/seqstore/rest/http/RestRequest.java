@@ -1,5 +1,6 @@
 package io.seqstore.rest.http;
 
+import static io.seqstore.common.Json.TREE_BYTES_PER_JSON_BYTE;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,6 +12,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.QueryStringDecoder;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
@@ -32,8 +34,6 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request. Path variables and query parameters share one namespace; an invalid value throws a 400. */
 public final class RestRequest {
-    /** The heap that a Jackson tree takes per byte of dense JSON. */
-    public static final int TREE_BYTES_PER_JSON_BYTE = 16;
 
     private static final Duration DISCONNECT_CHECK_INTERVAL = Duration.ofMillis(500);
 
@@ -241,6 +241,18 @@ public final class RestRequest {
     /** Runs {@code listener}, which must not block, if the client disconnects before the response is ready. */
     public void addDisconnectListener(Runnable listener) {
         disconnect.thenRun(listener);
+    }
+
+    /** Runs each task on a virtual thread, where a disconnect ends long computations; see {@link Cancellation}. */
+    public Executor createCancellableExecutor() {
+        return Cancellation.createExecutor(this::checkConnected);
+    }
+
+    /** Throws once the client has disconnected. */
+    public void checkConnected() {
+        if (isDisconnected()) {
+            throw new StoreException(503, "task_cancelled_exception", "the client has disconnected");
+        }
     }
 
     public boolean isDisconnected() {

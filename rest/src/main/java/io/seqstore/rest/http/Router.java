@@ -88,7 +88,7 @@ public final class Router {
         public void handleBlocking(RestHandler.Blocking handler) {
             handleAsync(request -> {
                 CompletableFuture<RestResponse> response = new CompletableFuture<>();
-                Thread.startVirtualThread(() -> {
+                request.createCancellableExecutor().execute(() -> {
                     try {
                         response.complete(ScopedValue.where(CommitGuard.CURRENT, request.getAuthorizer())
                                 .call(() -> handler.handleRequest(request)));

@@ -37,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -45,6 +46,9 @@ import java.util.function.Function;
 public final class IndexEndpoints {
     /** A repeated mapping is not sent, but the controller checksums it. */
     private static final int MAX_MAPPING_EXPANSION = 32;
+
+    private static final int MAX_SETTING_DEPTH = 100;
+    private static final int MAX_SETTING_OBJECTS = 10_000;
 
     private final Catalog catalog;
     private final Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader;
@@ -215,9 +219,19 @@ public final class IndexEndpoints {
     static ObjectNode renderSettings(RestRequest request, Map<String, String> values, List<String> patterns) {
         boolean isFlat = request.getBooleanParameter("flat_settings", false);
         ObjectNode root = Json.MAPPER.createObjectNode();
+        AtomicLong totalDotCount = new AtomicLong();
         values.forEach((key, value) -> {
             if (patterns.isEmpty() || Wildcards.isSelected(patterns, key)) {
-                putSetting(root, key, value, isFlat);
+                // Each dot takes an object and a level of recursion.
+                long dotCount =
+                        key.chars().filter(character -> character == '.').count();
+                putSetting(
+                        root,
+                        key,
+                        value,
+                        isFlat
+                                || dotCount > MAX_SETTING_DEPTH
+                                || totalDotCount.addAndGet(dotCount) > MAX_SETTING_OBJECTS);
             }
         });
         return root;

@@ -60,7 +60,11 @@ public final class IndexParameters {
     private static Catalog.ResolvedIndices resolveIndices(
             Catalog catalog, RestRequest request, IndexOptions options, boolean isQuorumRequired) {
         Catalog.ResolvedIndices resolved = catalog.resolveIndices(
-                        request.getParameter("index"), options, request::isIndexAllowed, isQuorumRequired)
+                        request.getParameter("index"),
+                        options,
+                        request::isIndexAllowed,
+                        isQuorumRequired,
+                        request.createCancellableExecutor())
                 .join();
         LargeResponses.reserveElements(request, resolved.indices().size());
         return resolved;

@@ -1,6 +1,7 @@
 package io.seqstore.rest.search;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.search.SearchResult;
@@ -58,8 +59,12 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
                     .boxed()
                     .gather(Gatherers.mapConcurrent(
                             concurrency,
-                            index -> executeSearch(
-                                    targets.get(index), lines.get(2 * index + 1), tasks.get(index), responseTask)))
+                            index -> Cancellation.createScope(request::checkConnected)
+                                    .call(() -> executeSearch(
+                                            targets.get(index),
+                                            lines.get(2 * index + 1),
+                                            tasks.get(index),
+                                            responseTask))))
                     .toList();
             return SearchEndpoints.createResponse(service, request, RawJson.renderObject(responseTask, generator -> {
                 generator.writeNumberField("took", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));

@@ -28,7 +28,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,13 +60,16 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
 
     /** Resolves the indices, and applies the filters of their aliases. Blocks. */
     SearchRequest resolveRequest(ObjectNode body, @Nullable Duration scrollKeepAlive) {
-        return createFilteredRequest(resolveConfirmedIndices().join(), body, scrollKeepAlive);
+        return createFilteredRequest(
+                resolveConfirmedIndices().join(), body, scrollKeepAlive, request.getBody()::reserveMemory);
     }
 
     private SearchRequest createFilteredRequest(
-            Selection selection, ObjectNode body, @Nullable Duration scrollKeepAlive) {
+            Selection selection, ObjectNode body, @Nullable Duration scrollKeepAlive, LongConsumer memoryReserver) {
         return createRequest(
-                selection.indices, selection.filters.applyFilters(body, selection.indices), scrollKeepAlive);
+                selection.indices,
+                selection.filters.applyFilters(body, selection.indices, memoryReserver),
+                scrollKeepAlive);
     }
 
     private CompletableFuture<Selection> resolveConfirmedIndices() {
@@ -72,7 +77,8 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                         parameters.apply("index"),
                         IndexOptions.parse(parameters),
                         request::isIndexAllowed,
-                        !Boolean.TRUE.equals(parseAllowPartialResults()))
+                        !Boolean.TRUE.equals(parseAllowPartialResults()),
+                        request.createCancellableExecutor())
                 .thenApply(resolved -> new Selection(
                         resolved.isUnconfirmed(),
                         resolved.indices().stream()
@@ -100,11 +106,17 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
             }
             return service.executeSearch(() -> createPointInTimeRequest(body.deepCopy()), task);
         }
+        // The filters of an attempt replace those of the previous one.
+        AtomicLong filterBytes = new AtomicLong();
+        LongConsumer memoryReserver = byteCount -> {
+            task.releaseBytes(filterBytes.getAndSet(byteCount));
+            task.reserveBytes(byteCount);
+        };
         if (scrollKeepAlive == null) {
             CompletableFuture<Selection> confirmed = resolveConfirmedIndices();
             Selection assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
             SearchResult result = service.attemptSearch(
-                    createFilteredRequest(assumed, body, null),
+                    createFilteredRequest(assumed, body, null, memoryReserver),
                     () -> confirmed.join().equals(assumed),
                     task);
             if (result != null) {
@@ -116,7 +128,7 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                 () -> {
                     Selection selection = resolveConfirmedIndices().join();
                     isUnconfirmed.set(selection.isUnconfirmed);
-                    return createFilteredRequest(selection, body, scrollKeepAlive);
+                    return createFilteredRequest(selection, body, scrollKeepAlive, memoryReserver);
                 },
                 task);
         return result.markUnconfirmed(isUnconfirmed.get());

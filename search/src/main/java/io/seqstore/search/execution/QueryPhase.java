@@ -1,5 +1,6 @@
 package io.seqstore.search.execution;
 
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -49,8 +50,9 @@ public final class QueryPhase {
             throws IOException {
         try (QueryContext context = new QueryContext(view, index, indexNames, source.nowMillis(), task)) {
             WireWriter encodedResult = new WireWriter();
-            view.runGuarded(
-                    () -> computeResult(shardIndex, context, documentLoader).writeTo(encodedResult));
+            view.runGuarded(() -> Cancellation.createScope(task::checkActive)
+                    .call(() -> computeResult(shardIndex, context, documentLoader))
+                    .writeTo(encodedResult));
             mergeResult(encodedResult.toReader());
         }
     }

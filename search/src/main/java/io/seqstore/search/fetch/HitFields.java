@@ -190,20 +190,18 @@ final class HitFields {
         }
         addSourceFields(keyedGroup, source, fields);
         if (!unmappedPatterns.isEmpty()) {
-            addUnmappedValues(source, "", fields);
+            SourceValues.visitPaths(
+                    source,
+                    new StringBuilder(),
+                    path -> context.getView().getCatalog().getMapping().getField(path) == null,
+                    (path, node) -> addUnmappedValue(node, path, fields));
         }
         return fields;
     }
 
-    /** Adds the requested values at or below {@code path} that belong to no field, as they are in the source. */
-    private void addUnmappedValues(JsonNode node, String path, ObjectNode fields) {
-        if (node.isArray()) {
-            node.forEach(element -> addUnmappedValues(element, path, fields));
-        } else if (node.isObject()
-                && context.getView().getCatalog().getMapping().getField(path) == null) {
-            node.forEachEntry(
-                    (name, child) -> addUnmappedValues(child, path.isEmpty() ? name : path + "." + name, fields));
-        } else if (!node.isNull()
+    /** Adds a value as it is in the source, if it is requested and belongs to no field. */
+    private void addUnmappedValue(JsonNode node, String path, ObjectNode fields) {
+        if (!node.isNull()
                 && Wildcards.matchesAny(unmappedPatterns, path)
                 && !FieldCatalog.isMetadataName(path)
                 && context.getView().getFieldVariants(path).isEmpty()) {

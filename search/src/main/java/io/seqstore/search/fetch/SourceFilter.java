@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.filter.FilteringGeneratorDelegate;
 import com.fasterxml.jackson.core.filter.TokenFilter;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.query.JsonFields;
@@ -32,16 +33,20 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
         return filter;
     }
 
+    public boolean includesAll() {
+        return includes.isEmpty() && excludes.isEmpty();
+    }
+
     /** Returns a JSON object. Numbers keep their original text. */
     public byte[] filterSource(byte[] source) throws IOException {
-        if (includes.isEmpty() && excludes.isEmpty()) {
+        if (includesAll()) {
             return source;
         }
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonParser parser = Json.MAPPER.createParser(source);
                 JsonGenerator generator = new FilteringGeneratorDelegate(
                         Json.MAPPER.createGenerator(output),
-                        new PathFilter("", includes.isEmpty(), false),
+                        new PathFilter(new StringBuilder(), 0, includes.isEmpty(), false),
                         TokenFilter.Inclusion.INCLUDE_ALL_AND_PATH,
                         true)) {
             while (parser.nextToken() != null) {
@@ -56,36 +61,43 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
     }
 
     private final class PathFilter extends TokenFilter {
-        private final String pathPrefix;
+        /** Shared by all levels, because a copy for each would multiply the size of the names by the depth. */
+        private final StringBuilder pathBuffer;
+
+        private final int prefixLength;
         private final boolean isIncluded;
 
         private final boolean isArrayElement;
 
-        PathFilter(String pathPrefix, boolean isIncluded, boolean isArrayElement) {
+        PathFilter(StringBuilder pathBuffer, int prefixLength, boolean isIncluded, boolean isArrayElement) {
             this.isArrayElement = isArrayElement;
-            this.pathPrefix = pathPrefix;
+            this.pathBuffer = pathBuffer;
+            this.prefixLength = prefixLength;
             this.isIncluded = isIncluded;
         }
 
         /** A key with dots counts as nested objects. */
         @Override
         public @Nullable TokenFilter includeProperty(String name) {
-            String prefix = pathPrefix;
+            pathBuffer.setLength(prefixLength);
             boolean includesChild = isIncluded;
             for (String part : name.split("\\.", -1)) {
-                String path = prefix + part;
+                String path = pathBuffer.append(part).toString();
+                Cancellation.recordWork(path.length());
                 if (Wildcards.matchesAny(excludes, path)) {
                     return null;
                 }
                 includesChild = includesChild || Wildcards.matchesAny(includes, path);
-                prefix = path + ".";
+                pathBuffer.append('.');
             }
-            return includesChild && excludes.isEmpty() ? INCLUDE_ALL : new PathFilter(prefix, includesChild, false);
+            return includesChild && excludes.isEmpty()
+                    ? INCLUDE_ALL
+                    : new PathFilter(pathBuffer, pathBuffer.length(), includesChild, false);
         }
 
         @Override
         public TokenFilter includeElement(int index) {
-            return new PathFilter(pathPrefix, isIncluded, true);
+            return new PathFilter(pathBuffer, prefixLength, isIncluded, true);
         }
 
         @Override

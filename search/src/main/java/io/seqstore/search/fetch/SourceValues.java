@@ -2,6 +2,7 @@ package io.seqstore.search.fetch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -11,7 +12,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Finds the values that a mapped field indexed in a document's source. */
 final class SourceValues {
@@ -62,22 +65,28 @@ final class SourceValues {
 
     /** Visits the scalars and objects at {@code path}. A key can contain dots, so every split of the path is tried. */
     static void visitNodes(JsonNode node, String path, Consumer<JsonNode> visitor) {
+        visitNodes(node, path, 0, visitor);
+    }
+
+    private static void visitNodes(JsonNode node, String path, int start, Consumer<JsonNode> visitor) {
         if (node.isArray()) {
-            node.forEach(element -> visitNodes(element, path, visitor));
-        } else if (path.isEmpty()) {
+            node.forEach(element -> visitNodes(element, path, start, visitor));
+        } else if (start == path.length()) {
             visitor.accept(node);
         } else if (node.isObject()) {
-            for (int dot = path.indexOf('.'); dot >= 0; dot = path.indexOf('.', dot + 1)) {
-                visitNodes(node.path(path.substring(0, dot)), path.substring(dot + 1), visitor);
+            for (int dot = path.indexOf('.', start); dot >= 0; dot = path.indexOf('.', dot + 1)) {
+                Cancellation.recordWork(dot - start);
+                visitNodes(node.path(path.substring(start, dot)), path, dot + 1, visitor);
             }
-            visitNodes(node.path(path), "", visitor);
+            Cancellation.recordWork(path.length() - start);
+            visitNodes(node.path(path.substring(start)), path, path.length(), visitor);
         }
     }
 
     /** Returns the paths of the scalars of {@code source} that are not in the catalog, with their multi-fields. */
     static Set<String> listKeyedNames(JsonNode source, ViewFields fields, HitBudget budget) {
         Set<String> names = new LinkedHashSet<>();
-        visitPaths(source, "", path -> {
+        visitPaths(source, new StringBuilder(), _ -> true, (path, _) -> {
             if (!names.contains(path)
                     && !FieldCatalog.isMetadataName(path)
                     && fields.catalog().getVariants(path).isEmpty()) {
@@ -88,13 +97,24 @@ final class SourceValues {
         return names;
     }
 
-    private static void visitPaths(JsonNode node, String path, Consumer<String> visitor) {
-        if (node.isObject()) {
-            node.forEachEntry((name, child) -> visitPaths(child, path.isEmpty() ? name : path + "." + name, visitor));
-        } else if (node.isArray()) {
-            node.forEach(element -> visitPaths(element, path, visitor));
+    /**
+     * Visits the scalars, and the objects whose path {@code isExpanded} rejects.
+     *
+     * @param path that of {@code node}. All levels share it, because copies would multiply its size by the depth.
+     */
+    static void visitPaths(
+            JsonNode node, StringBuilder path, Predicate<String> isExpanded, BiConsumer<String, JsonNode> visitor) {
+        int length = path.length();
+        Cancellation.recordWork(length);
+        if (node.isArray()) {
+            node.forEach(element -> visitPaths(element, path, isExpanded, visitor));
+        } else if (node.isObject() && isExpanded.test(path.toString())) {
+            node.forEachEntry((name, child) -> {
+                visitPaths(child, path.append(length == 0 ? "" : ".").append(name), isExpanded, visitor);
+                path.setLength(length);
+            });
         } else {
-            visitor.accept(path);
+            visitor.accept(path.toString(), node);
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -130,7 +131,7 @@ public final class FieldCatalog {
     /** Returns the target of an alias or of a key below the alias of a flattened field, or else {@code name}. */
     public String resolveAlias(String name) {
         Map<String, String> aliases = mapping.getAliases();
-        for (String path = name; !path.isEmpty() && !aliases.isEmpty(); path = Mapping.getParentPath(path)) {
+        for (String path = name; !path.isEmpty() && !aliases.isEmpty(); path = Mapping.getDefinableAncestor(path)) {
             String target = aliases.get(path);
             if (target != null && (path.equals(name) || mapping.getObjectMode(target) == ObjectMode.FLATTENED)) {
                 return target + name.substring(path.length());
@@ -170,16 +171,17 @@ public final class FieldCatalog {
     /** Returns the variants that are indexed under {@code name}, even if that has become an alias since. */
     public List<FieldMapping> collectVariants(String name) {
         List<FieldMapping> variants = new ArrayList<>(1);
+        int maxAncestorLength = Mapping.getDefinableAncestor(name).length();
+        for (int dot = name.indexOf('.', 1); dot >= 0 && dot <= maxAncestorLength; dot = name.indexOf('.', dot + 1)) {
+            collectMatches(name.substring(0, dot), name, variants);
+        }
         collectMatches(name, name, variants);
         return variants;
     }
 
-    /** Adds the fields and multi-fields called {@code name} that are defined at {@code path} or above it. */
+    /** Adds the fields and multi-fields called {@code name} that are defined at {@code path}. */
     private void collectMatches(String path, String name, List<FieldMapping> variants) {
-        String parentPath = Mapping.getParentPath(path);
-        if (!parentPath.isEmpty()) {
-            collectMatches(parentPath, name, variants);
-        }
+        Cancellation.recordWork(path.length());
         FieldMapping explicitField = mapping.getField(path);
         if (explicitField != null) {
             addMatches(explicitField, name, variants);

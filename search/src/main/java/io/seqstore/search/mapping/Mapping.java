@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import java.util.ArrayList;
@@ -114,14 +115,20 @@ public final class Mapping {
 
     /** Parses the value of "mappings". Dotted names are expanded into objects. */
     public static Mapping parse(JsonNode json) {
-        return compose(List.of(json));
+        return new Mapping(composeJson(List.of(json))).validateAliases();
     }
 
     /** Combines the mappings of templates and a request. A later definition of a field replaces an earlier one. */
     public static Mapping compose(List<JsonNode> mappings) {
+        ObjectNode root = composeJson(mappings);
+        PathLimit.checkGrowth(EMPTY.root, root);
+        return new Mapping(root).validateAliases();
+    }
+
+    private static ObjectNode composeJson(List<JsonNode> mappings) {
         ObjectNode root = Json.MAPPER.createObjectNode();
         mappings.forEach(mapping -> MappingMerger.REPLACE.mergeRoot(root, mapping));
-        return new Mapping(root).validateAliases();
+        return root;
     }
 
     /** Applies a PUT _mapping body, which may add fields but not change how a mapped field is indexed. */
@@ -133,6 +140,7 @@ public final class Mapping {
     Mapping mergeWithUnresolvedAliases(JsonNode update) {
         ObjectNode merged = root.deepCopy();
         MappingMerger.UPDATE.mergeRoot(merged, update);
+        PathLimit.checkGrowth(root, merged);
         return new Mapping(merged);
     }
 
@@ -282,7 +290,7 @@ public final class Mapping {
     private static String findAncestor(String path, Map<String, ?> definitions) {
         String ancestor = path;
         while (!ancestor.isEmpty() && !definitions.containsKey(ancestor)) {
-            ancestor = getParentPath(ancestor);
+            ancestor = getDefinableAncestor(ancestor);
         }
         return ancestor;
     }
@@ -292,7 +300,20 @@ public final class Mapping {
                 && path.chars().filter(character -> character == '.').count() >= MAX_DEPTH;
     }
 
+    /** Returns the longest ancestor of {@code path} that is not too deep for a definition, or "". */
+    static String getDefinableAncestor(String path) {
+        Cancellation.recordWork(path.length());
+        int end = 0;
+        int depth = 0;
+        // An alias can be one level below the deepest object.
+        for (int dot = path.indexOf('.'); dot >= 0 && depth++ <= MAX_DEPTH; dot = path.indexOf('.', dot + 1)) {
+            end = dot;
+        }
+        return path.substring(0, end);
+    }
+
     public static String getParentPath(String path) {
+        Cancellation.recordWork(path.length());
         return path.substring(0, Math.max(0, path.lastIndexOf('.')));
     }
 

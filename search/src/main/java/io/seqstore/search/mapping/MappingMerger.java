@@ -2,6 +2,7 @@ package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -58,6 +59,7 @@ enum MappingMerger {
 
     void mergeProperty(ObjectNode parent, String name, JsonNode definition) {
         requireObject(name, definition);
+        Cancellation.recordWork(name.length());
         if (Mapping.exceedsMaxDepth(name)) {
             throw Mapping.createError("a field name has more than " + Mapping.MAX_DEPTH + " components");
         }

@@ -59,8 +59,8 @@ public final class Queries {
         }
         int optionalCount = bool.getClauses(BooleanClause.Occur.SHOULD).size();
         try {
-            int requiredCount =
-                    computeMinimumShouldMatch(specification.trim().replaceAll("\\s*<\\s*", "<"), optionalCount);
+            int requiredCount = computeMinimumShouldMatch(
+                    specification.trim().replaceAll("\\s+", " ").replaceAll(" ?< ?", "<"), optionalCount);
             return new BooleanQuery.Builder()
                     .add(bool.clauses())
                     .setMinimumNumberShouldMatch(Math.max(0, requiredCount))

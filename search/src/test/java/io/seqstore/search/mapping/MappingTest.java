@@ -2,8 +2,11 @@ package io.seqstore.search.mapping;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import java.time.ZoneId;
 import java.util.List;
@@ -129,5 +132,21 @@ class MappingTest {
 
     private static JsonNode readJson(String text) {
         return Mapping.readJson(text.replace('\'', '"'));
+    }
+
+    @Test
+    void opensAndExtendsAStoredMappingWhosePathsExceedTheLimit() {
+        ObjectNode json = Json.MAPPER.createObjectNode();
+        ObjectNode fields =
+                json.putObject("properties").putObject("a".repeat(30_000)).putObject("properties");
+        for (int number = 0; number <= Runtime.getRuntime().maxMemory() / 4_096 / 20_000; number++) {
+            fields.putObject("k" + number).put("type", "long");
+        }
+        assertThatThrownBy(() -> Mapping.compose(List.of(json))).hasMessageContaining("above the limit");
+
+        Mapping extended =
+                Mapping.parse(json.toString()).merge(Mapping.readJson("{\"properties\":{\"b\":{\"type\":\"long\"}}}"));
+
+        assertThat(extended.getFields()).hasSize(fields.size() + 1);
     }
 }

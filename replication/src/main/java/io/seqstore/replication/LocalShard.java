@@ -43,6 +43,7 @@ final class LocalShard implements CopyExecutor {
     private @Nullable ShardMetadata shard;
     private int backgroundTaskCount;
     private long nextFileOperationMillis;
+    private boolean fileOperationFailed;
 
     /** Carried over to rebuilt files, so that they keep rejecting deposed primaries. */
     private long highestTerm;
@@ -338,10 +339,12 @@ final class LocalShard implements CopyExecutor {
                 operation,
                 newState -> {
                     state = newState;
+                    fileOperationFailed = false;
                     applyMetadata();
                 },
                 failure -> {
                     LOG.warn("shard {} cannot {} its files: {}", shardId, verb, failure.toString());
+                    fileOperationFailed = true;
                     nextFileOperationMillis = host.getNowMillis() + FILE_RETRY_MILLIS;
                 });
     }
@@ -362,9 +365,17 @@ final class LocalShard implements CopyExecutor {
 
     private void reportToController(ShardMetadata current) {
         HostConfig config = host.getConfig();
-
-        boolean awaitingRemoval = current.findCandidate(config.nodeName()) != null
-                && !requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
+        boolean markedFailed =
+                requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
+        if (fileOperationFailed
+                && current.primaryNode() != null
+                && !markedFailed
+                && current.findInSyncCopy(config.nodeName()) == null) {
+            // The controller would otherwise wait for its catch-up for ever.
+            reporter.reportUnusableCopy(current, true, 0);
+            return;
+        }
+        boolean awaitingRemoval = current.findCandidate(config.nodeName()) != null && !markedFailed;
         boolean recoverable = isRecoverable();
         // The controller replaces an unusable copy of a new shard, which would not help against a failed disk.
         boolean awaitingRestart = current.primaryTerm() == 0 && recoverable;

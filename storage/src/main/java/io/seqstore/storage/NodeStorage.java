@@ -16,7 +16,9 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
@@ -42,6 +44,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
     private final Map<ShardId, StoredCopy> recoveredCopies;
     private final List<ShardId> unrecoveredShards;
     private final Map<ShardId, StoredCopy> copies;
+
+    /** The shards whose files are being deleted or detached, so that no restart needs to read them. */
+    private final Set<ShardId> releasedShards = ConcurrentHashMap.newKeySet();
 
     private NodeStorage(StorageContext context, CopyDirectories directories, Map<ShardId, StoredCopy> recoveredCopies)
             throws IOException {
@@ -119,6 +124,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
 
     @Override
     public void deleteCopy(ShardId shardId) throws IOException {
+        releasedShards.add(shardId);
         StoredCopy copy = copies.get(shardId);
         if (copy != null) {
             copy.close();
@@ -129,10 +135,12 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.wal.removeShard(shardId);
         context.unrecoveredRanges.remove(shardId);
         context.unreadableShards.remove(shardId);
+        releasedShards.remove(shardId);
     }
 
     @Override
     public void detachCopy(ShardId shardId) throws IOException {
+        releasedShards.add(shardId);
         StoredCopy copy = copies.get(shardId);
         RecordRange unflushedRange = context.unrecoveredRanges.getOrDefault(shardId, RecordRange.ofEmpty(shardId));
         long historyId = 0;
@@ -190,7 +198,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
     /** Returns whether the log or an intact copy is unusable until the storage is opened again. */
     public boolean hasIoFailure() {
         return context.threadFailed.get()
-                || !context.unreadableShards.isEmpty()
+                || !releasedShards.containsAll(context.unreadableShards)
                 || copies.values().stream().anyMatch(copy -> copy.guard.hasIoFailure());
     }
 

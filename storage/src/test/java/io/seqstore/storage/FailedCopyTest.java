@@ -181,6 +181,19 @@ class FailedCopyTest {
     }
 
     @Test
+    void unreadableCopyThatCannotBeDetachedNeedsNoRestart() throws IOException {
+        TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");
+        test.disk.setFaultHook((_, _) -> {
+            throw new IOException("Structure needs cleaning");
+        });
+
+        assertThatThrownBy(() -> test.storage.detachCopy(FAILED_SHARD_ID)).isInstanceOf(IOException.class);
+
+        assertThat(test.storage.hasIoFailure()).isFalse();
+        assertThat(test.storage.isUnreadable(FAILED_SHARD_ID)).isTrue();
+    }
+
+    @Test
     void lossOfLogFileMarksUnreadableCopyAsCorrupt() throws IOException {
         TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");
         test.disk.deleteRecursively(test.findFiles(".wal").getLast());

@@ -9,7 +9,8 @@ import io.seqstore.common.wire.WireWriter;
  * @param copyId positive and unique in the cluster
  * @param replacedCopyId the copy that retires once this one is in sync, or 0
  * @param retiring the primary must remove this copy from the in-sync set, after which it is unassigned
- * @param failed the copy is in the in-sync set but reported itself unusable. Its removal or a restart clears the flag.
+ * @param failed the copy is a candidate that reported itself unusable, or its node cannot rebuild it. Its removal from the in-sync
+ *     set, its admission or a restart clears the flag.
  * @param outOfSyncSinceMillis controller time at which the copy left the in-sync set or was assigned; 0 while in sync
  * @param mayHaveMissedWrites the shard was writable at some time since the copy left the in-sync set, or the
  *     copy is new, has failed or is on a replaced disk

@@ -31,7 +31,8 @@ public final class AllocationExplainer {
                 .anyMatch(copy -> metadata.getNode(copy.nodeName()).isAtFloodStage())) {
             return "a copy's disk is at the flood stage: free space on it, or add a data node";
         } else if (shard.assignedCopies().stream()
-                .anyMatch(copy -> metadata.getNode(copy.nodeName()).diskState() == DiskState.FAILED)) {
+                .anyMatch(copy ->
+                        copy.failed() || metadata.getNode(copy.nodeName()).diskState() == DiskState.FAILED)) {
             return "a copy's disk has failed: repair it, or the copy is rebuilt on another node after index.unassigned.node_left.delayed_timeout";
         } else if (health.unassignedShards() == 0) {
             return "the missing copies are assigned, and catch up or wait for their turn";

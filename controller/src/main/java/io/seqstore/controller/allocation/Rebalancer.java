@@ -123,6 +123,7 @@ public final class Rebalancer {
                     || shard.assignedCopies().stream().anyMatch(other -> other.replacedCopyId() == copy.copyId());
             NodeMetadata node = metadata.getNode(copy.nodeName());
             boolean recovering = node.isReachable()
+                    && !copy.failed()
                     && !node.isImpaired()
                     && !node.isAtFloodStage()
                     && !ClusterMetadata.isCopyStarted(shard, node);

@@ -62,6 +62,7 @@ final class CopyPlanner {
             }
             if (sources.isEmpty()
                     || isStarted(shard, target)
+                    || target.failed()
                     || getNode(target).isImpaired()
                     || !getNode(target).isLive()) {
                 updated = updated.withAssignedCopy(target.withReplacedCopyId(0));
@@ -102,7 +103,9 @@ final class CopyPlanner {
                 && filterCopies(shard, other -> !other.extra() && isStarted(shard, other))
                                 .size()
                         >= settings.getCopyCount();
-        if (isStarted(shard, copy) || copy.retiring() || superfluous || copy.mayBeEmpty() || node.draining()) {
+        // The assignment of a failed copy keeps the next attempt off its node.
+        boolean disposable = copy.mayBeEmpty() && !(copy.failed() && node.isReachable());
+        if (isStarted(shard, copy) || copy.retiring() || superfluous || disposable || node.draining()) {
             return false;
         } else if (node.isReachable() && !isReachable(shard, copy)) {
             return isWithinDelay(copy, settings.getDelayedTimeoutMillis(), pending, nowMillis);
@@ -174,7 +177,7 @@ final class CopyPlanner {
 
     private boolean isReachable(ShardMetadata shard, AssignedCopy copy) {
         NodeMetadata node = getNode(copy);
-        boolean admissible = !node.isImpaired() && !node.isAtFloodStage();
+        boolean admissible = !node.isImpaired() && !node.isAtFloodStage() && !copy.failed();
         return node.isReachable() && (admissible || shard.findInSyncCopy(node.name()) != null);
     }
 
@@ -190,9 +193,11 @@ final class CopyPlanner {
             long sinceMillis =
                     shard.findInSyncCopy(copy.nodeName()) != null ? 0 : getOutOfSyncSinceMillis(copy, nowMillis);
             boolean promotable = editor.getMetadata().isCopyPromotable(shard, copy);
+            // A copy that has just left the in-sync set has not failed to be rebuilt yet.
+            boolean rebuildFailed = copy.failed() && shard.primaryNode() != null && copy.outOfSyncSinceMillis() != 0;
             AssignedCopy updated = shard.findCandidate(copy.nodeName()) != null
                     ? copy.withSyncState(sinceMillis, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
-                    : copy.withFailed(false).withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites());
+                    : copy.withFailed(rebuildFailed).withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites());
             copies.add(updated.withExtra(copy.extra() && hasSurplus));
         }
         return shard.withAssignedCopies(copies);

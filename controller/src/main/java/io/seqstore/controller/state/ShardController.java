@@ -96,6 +96,8 @@ final class ShardController {
             getPendingShard(shard.shardId()).endWait();
         } else if (!report.usable() && !copy.failed() && shard.findCandidate(copy.nodeName()) != null) {
             editor.putShard(shard.withInSyncCopies(shard.inSyncCopies()).withAssignedCopy(copy.withFailed(true)));
+        } else if (shard.primaryNode() != null && report.condition() == CopyReport.Condition.FAILED) {
+            editor.putShard(shard.withAssignedCopy(copy.withFailed(true)));
         } else if (shard.primaryTerm() > 0
                 && shard.findCandidate(copy.nodeName()) == null
                 && report.condition() != CopyReport.Condition.FAILED

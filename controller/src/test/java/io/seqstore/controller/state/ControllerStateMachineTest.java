@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.CopyContent;
+import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
@@ -312,6 +314,28 @@ class ControllerStateMachineTest {
                 .isFalse();
         cluster.advanceTime(Duration.ofMinutes(10).toMillis());
         cluster.settleShards();
+        assertThat(getShard().inSyncCopies()).hasSize(3);
+    }
+
+    @Test
+    void drainEndsAlthoughItsFirstTargetCannotCreateTheCopy() {
+        cluster.applyCommand(cluster.createRegistration("spare", "spare", "disk", 0));
+        cluster.applyCommand(new Command.SetDraining(replicas.getFirst(), true));
+        cluster.applyCommand(new Command.MoveCopy(getShard().shardId(), replicas.getFirst(), "spare"));
+        cluster.failDisk("spare");
+        cluster.applyCommand(new Command.ReportCopy(new CopyReport(
+                getShard().shardId(),
+                "spare",
+                cluster.getMetadata().getNode("spare").incarnation(),
+                getShard().inSyncVersion(),
+                1,
+                CopyReport.Condition.FAILED,
+                0,
+                CopyContent.EMPTY)));
+
+        cluster.rebalanceShards(Map.of());
+
+        assertThat(getShard().findAssignedCopy(replicas.getFirst())).isNull();
         assertThat(getShard().inSyncCopies()).hasSize(3);
     }
 

@@ -240,6 +240,18 @@ public final class SimulatedNode {
         });
     }
 
+    /** Fails every change below the directory of {@code shardId}'s copy, until {@link #repairDisk}. */
+    public void failCopyDirectory(ShardId shardId) {
+        Path directory = SimulatedPorts.DATA_DIRECTORY
+                .resolve(NodeStorage.COPIES_DIRECTORY)
+                .resolve(shardId.indexId() + "-" + shardId.shardNumber());
+        disk.setFaultHook((operation, path) -> {
+            if (path.startsWith(directory)) {
+                throw new IOException("injected failure of " + operation + " on " + path);
+            }
+        });
+    }
+
     /** Flushes a copy that the running process has recovered, and fails it with a read error. */
     public void failRead(ShardId shardId) {
         StoredCopy copy =

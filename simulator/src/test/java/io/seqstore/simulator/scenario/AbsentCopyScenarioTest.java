@@ -56,6 +56,36 @@ class AbsentCopyScenarioTest extends Scenario {
     }
 
     @Test
+    void copyWhoseFilesCannotBeReplacedIsRebuiltElsewhere() {
+        SimulatedNode victim = failDirectoryOfReplica();
+
+        scheduler.runFor(DELAYED_TIMEOUT_MILLIS);
+
+        assertThat(getShard().inSyncCopies()).hasSize(3);
+        assertThat(getShard().findAssignedCopy(victim.getName())).isNull();
+    }
+
+    @Test
+    void copyWhoseFilesCanBeReplacedAgainIsAdmitted() {
+        List<Long> originalCopyIds = listCopyIds();
+
+        failDirectoryOfReplica().repairDisk();
+
+        cluster.runUntilConverged();
+        assertThat(listCopyIds()).isEqualTo(originalCopyIds);
+    }
+
+    private SimulatedNode failDirectoryOfReplica() {
+        indexDocument("a");
+        SimulatedNode victim = isInSyncSet(replicaA) ? replicaA : replicaB;
+        victim.failCopyDirectory(shardId);
+        victim.getProcess().reportCorruption(shardId);
+        scheduler.runFor(10_000);
+        assertThat(isInSyncSet(victim)).isFalse();
+        return victim;
+    }
+
+    @Test
     void clockJumpOfThePrimaryDoesNotEndTheRetentionWindow() {
         indexDocument("a");
         scheduler.runFor(1_000);

@@ -5,6 +5,8 @@ import io.seqstore.common.NodeAddress;
 import io.seqstore.common.Release;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,7 +24,10 @@ public record Handshake(
         String receiverName,
         Lane lane) {
     /** Ends the refusal of a node of another cluster, in every release. */
-    public static final String FOREIGN_CLUSTER_REASON = "the clusters differ";
+    private static final String FOREIGN_CLUSTER_REASON = "the clusters differ";
+
+    private static final Pattern REFUSAL_UUIDS =
+            Pattern.compile("/([^/\\]]+)] refuses .*/([^/\\]]+)]: " + FOREIGN_CLUSTER_REASON);
 
     static final int MAX_BYTES = 4096;
 
@@ -71,6 +76,12 @@ public record Handshake(
 
     boolean hasOtherClusterUuid(String uuid) {
         return !clusterUuid.isEmpty() && !uuid.isEmpty() && !clusterUuid.equals(uuid);
+    }
+
+    /** Returns whether {@code message} has the refusal of a node of another formed cluster, rather than only another {@code cluster.name}. */
+    public static boolean isClusterUuidRefusal(String message) {
+        Matcher matcher = REFUSAL_UUIDS.matcher(message);
+        return matcher.find() && !matcher.group(1).equals(matcher.group(2));
     }
 
     /** Returns why the node that this handshake describes must refuse {@code peer}, or null if it may accept it. */

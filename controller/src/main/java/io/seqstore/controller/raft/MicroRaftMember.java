@@ -307,6 +307,7 @@ public final class MicroRaftMember implements Raft {
                     new MicroRaftStateMachine(stateMachine, store),
                     new VotingGate(
                             settings, ports.random().nextLong(), directory.getState(), directory.isConfigurationNew()));
+            session.gate.resumeCatchUp(directory.getCatchUpTarget());
             voters = resolveVoters(log.getVoters());
             session.stateMachine.restoreSnapshot();
         } catch (IOException | RuntimeException e) {
@@ -355,9 +356,8 @@ public final class MicroRaftMember implements Raft {
                                 .whenCompleteAsync(
                                         (_, failure) -> {
                                             if (failure != null
-                                                    && StoreException.from(failure)
-                                                            .getReason()
-                                                            .contains(Handshake.FOREIGN_CLUSTER_REASON)) {
+                                                    && Handshake.isClusterUuidRefusal(StoreException.from(failure)
+                                                            .getReason())) {
                                                 foreignNames.add(voter.name());
                                             }
                                         },
@@ -509,6 +509,7 @@ public final class MicroRaftMember implements Raft {
             return false;
         }
         current.store.flushVote();
+        ports.directory().recordCatchUp(current.gate.getMinimumEntry());
         long votersIndex = node.getNode().getCommittedMembers().getLogIndex();
         current.stateMachine.applyVoterChanges(votersIndex);
         // A snapshot can restart the node, so a leader first commits the entries that have made the log large.

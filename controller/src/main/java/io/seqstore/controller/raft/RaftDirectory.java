@@ -45,6 +45,9 @@ public final class RaftDirectory {
 
     private static final List<String> LOG_NAMES = List.of("log", "log.mirror");
 
+    /** Begins the record of a catch-up. No log reaches this term, so release 0.2.0 takes the directory for replaced. */
+    private static final long CATCH_UP_TERM = Long.MAX_VALUE;
+
     @FunctionalInterface
     public interface FileIdentifier {
         /** Returns what tells a file from its copies. In a simulation, a constant makes each restore a block-level one. */
@@ -61,6 +64,7 @@ public final class RaftDirectory {
     private String recordedConfiguration = "";
     private long recordedTerm;
     private EntryId recordedEntry = EntryId.NONE;
+    private @Nullable EntryId catchUpTarget;
     private long sequenceNumber;
     private long fileBytes;
     private int fileCount;
@@ -164,6 +168,7 @@ public final class RaftDirectory {
             }
         }
         recordedEntry = EntryId.NONE;
+        catchUpTarget = null;
         long syncedNumber =
                 disk.exists(directory) ? new PositionMarker(disk, directory, SYNC_MARKER_PREFIX).getPosition() : 0;
         sequenceNumber = best.sequenceNumber();
@@ -180,6 +185,7 @@ public final class RaftDirectory {
                         .allMatch(entry ->
                                 entry.payload().length == 0 && entry.voters().isEmpty());
         state = startedAlone ? DirectoryState.REPLACED : state;
+        catchUpTarget = startedAlone ? null : catchUpTarget;
         return startedAlone || log.getLastEntry().equals(EntryId.NONE)
                 ? new RaftLog(log.term(), log.votedFor(), emptyLog.snapshot(), List.of())
                 : log;
@@ -204,6 +210,20 @@ public final class RaftDirectory {
         sequenceNumber++;
         requireNonNull(syncMarker).advanceLazily(sequenceNumber);
         recordProgress(log.term(), log.getLastEntry());
+    }
+
+    /** Notes that a replaced directory holds its member's term, and is complete once it reaches {@code target}. */
+    void recordCatchUp(EntryId target) {
+        if (state == DirectoryState.REPLACED && !target.equals(catchUpTarget) && !target.equals(EntryId.NONE)) {
+            catchUpTarget = target;
+            recordProgress(recordedTerm, recordedEntry);
+        }
+    }
+
+    /** Returns the target of {@link #recordCatchUp}, also of an earlier process, unless the directory has lost a write since. */
+    @Nullable
+    EntryId getCatchUpTarget() {
+        return catchUpTarget;
     }
 
     DirectoryState getState() {
@@ -251,21 +271,25 @@ public final class RaftDirectory {
 
     private DirectoryState classifyContent(Content content) throws IOException {
         String markerName = content.fingerprint().split(" ", 2)[0];
-        if (content.corrupt()
-                || markerName.isEmpty()
-                || !disk.exists(directory.resolve(markerName))
-                || !content.fingerprint().equals(computeFingerprint(markerName))) {
-            return DirectoryState.REPLACED;
-        }
+        boolean original = !content.corrupt()
+                && !markerName.isEmpty()
+                && disk.exists(directory.resolve(markerName))
+                && content.fingerprint().equals(computeFingerprint(markerName));
         WireReader progress = progressRecord.readRecord();
         if (progress == null) {
-            return DirectoryState.UNVERIFIED;
+            return original ? DirectoryState.UNVERIFIED : DirectoryState.REPLACED;
         }
         RaftLog log = content.log();
-        return log.term() >= progress.readLong()
-                        && log.getLastEntry().compareTo(new EntryId(progress.readLong(), progress.readLong())) >= 0
-                ? DirectoryState.CURRENT
-                : DirectoryState.REPLACED;
+        long term = progress.readLong();
+        EntryId target = term == CATCH_UP_TERM ? readEntryId(progress) : null;
+        boolean complete = log.term() >= (target == null ? term : progress.readLong())
+                && log.getLastEntry().compareTo(readEntryId(progress)) >= 0;
+        catchUpTarget = complete && !content.corrupt() ? target : null;
+        return original && complete && target == null ? DirectoryState.CURRENT : DirectoryState.REPLACED;
+    }
+
+    private static EntryId readEntryId(WireReader progress) {
+        return new EntryId(progress.readLong(), progress.readLong());
     }
 
     private String computeFingerprint(String markerName) throws IOException {
@@ -280,12 +304,18 @@ public final class RaftDirectory {
     }
 
     private void recordProgress(long term, EntryId lastEntry) {
+        recordedTerm = term;
+        recordedEntry = lastEntry;
         if (state == DirectoryState.CURRENT) {
-            recordedTerm = term;
-            recordedEntry = lastEntry;
+            progressRecord.writeRecord(writeProgress(new WireWriter(), term, lastEntry));
+        } else if (catchUpTarget != null) {
             progressRecord.writeRecord(
-                    new WireWriter().writeLong(term).writeLong(lastEntry.term()).writeLong(lastEntry.index()));
+                    writeProgress(writeProgress(new WireWriter(), CATCH_UP_TERM, catchUpTarget), term, lastEntry));
         }
+    }
+
+    private static WireWriter writeProgress(WireWriter writer, long term, EntryId entry) {
+        return writer.writeLong(term).writeLong(entry.term()).writeLong(entry.index());
     }
 
     /** Leaves no temporary file, which would take the last free space of a disk. */

@@ -27,6 +27,7 @@ final class VotingGate {
     private final Map<String, MemberStatus> statuses = new TreeMap<>();
     private boolean open;
     private boolean approved;
+    private @Nullable EntryId resumedTarget;
     private long minimumTerm;
     private EntryId minimumEntry = EntryId.NONE;
 
@@ -43,6 +44,11 @@ final class VotingGate {
             // The first report bounds the terms in which this member can have voted before its start.
             minimumTerm = Math.max(minimumTerm, status.term());
         }
+    }
+
+    /** Continues a gate that had opened with the minimum entry {@code target}, for a directory that has lost nothing since. */
+    void resumeCatchUp(@Nullable EntryId target) {
+        resumedTarget = target;
     }
 
     void approveRejoin() {
@@ -93,6 +99,10 @@ final class VotingGate {
                             .map(MemberStatus::lastEntry)
                             .max(Comparator.naturalOrder())
                             .orElse(EntryId.NONE);
+        } else if (!open && resumedTarget != null && reference.lastEntry().compareTo(resumedTarget) >= 0) {
+            // An empty log needs the voters of that reference.
+            open = true;
+            minimumEntry = resumedTarget;
         }
     }
 
@@ -130,6 +140,10 @@ final class VotingGate {
 
     boolean isOpen() {
         return open;
+    }
+
+    EntryId getMinimumEntry() {
+        return minimumEntry;
     }
 
     long getMinimumTerm() {

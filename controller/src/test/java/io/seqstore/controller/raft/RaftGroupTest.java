@@ -436,6 +436,56 @@ class RaftGroupTest {
         assertThat(leader.leaderTerm).isEqualTo(term);
     }
 
+    /** Without a kill, two close snapshots make the new voter open its directory again. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replacementOfALostVoterResumesItsCatchUpAfterARestart(boolean killed) {
+        SimulatedGroup group = createGroup(1, 3);
+        group.snapshotInterval = 256;
+        group.machines.keySet().forEach(name -> group.killMember(name, false));
+        group.machines.keySet().forEach(group::startMember);
+        while (group.getCommittedIndex() < 260) {
+            group.commitEntry(8);
+        }
+        group.killMember(group.findFollowers().getFirst(), true);
+        Member leader = group.waitForLeader();
+        group.startMember("d");
+        group.runFor(2_000);
+        List<NodeAddress> voters = new ArrayList<>(group.configuredVoters);
+        voters.add(group.getMachine("d").address);
+
+        leader.raft.setVoters(voters);
+        group.waitUntil(() -> leader.raft.getVoters().equals(voters));
+        if (killed) {
+            group.killMember("d", true);
+            group.runFor(3_000);
+            group.startMember("d");
+        }
+        group.runFor(10_000);
+
+        assertThat(group.isCurrent("d")).isTrue();
+        group.commitEntry(8);
+    }
+
+    @Test
+    void voterThatIsErasedAgainDuringItsCatchUpWaitsForAllOthers() {
+        SimulatedGroup group = createGroup(1, 3);
+        String erased = group.findFollowers().getFirst();
+        String absent = group.findFollowers().getLast();
+        group.killMember(erased, true);
+        group.getMachine(erased).disk = new MemoryDisk();
+        group.startMember(erased);
+        group.waitUntil(() -> group.join(group.getMember(erased).raft.readLog()).term() > 0);
+        assertThat(group.isCurrent(erased)).isFalse();
+
+        List.of(erased, absent).forEach(name -> group.killMember(name, true));
+        group.getMachine(erased).disk = new MemoryDisk();
+        group.startMember(erased);
+        group.runFor(10_000);
+
+        assertThat(group.findLeader()).isNull();
+    }
+
     @Test
     void rebootedVotersDoNotWaitForOneWhoseRemovalIsInNoSnapshot() throws IOException {
         SimulatedGroup group = createGroup(1, 3);

@@ -89,6 +89,7 @@ public final class ControllerClient implements AutoCloseable {
     private volatile BooleanSupplier diskFailed = () -> false;
     private volatile BooleanSupplier shardThreadStalled = () -> false;
     private volatile boolean withholdingHeartbeats;
+    private volatile double diskUsedFraction;
     private volatile long incarnation;
     private volatile boolean stopping;
 
@@ -422,7 +423,10 @@ public final class ControllerClient implements AutoCloseable {
         NodeAddress leader = leaderRequests.getLeader();
         if (node != null && leader != null && !node.isImpaired() && !floodStage.getAsBoolean() && failed) {
             // The regular report reads the disk, which may fail or block.
-            network.send(leader, MessageTypes.REPORT_USAGE, new NodeUsage(0, false, Map.of(), Set.of(), true).encode());
+            network.send(
+                    leader,
+                    MessageTypes.REPORT_USAGE,
+                    new NodeUsage(diskUsedFraction, false, Map.of(), impairedPeers.get(), true).encode());
         }
     }
 
@@ -430,8 +434,9 @@ public final class ControllerClient implements AutoCloseable {
         try {
             NodeAddress leader = leaderRequests.getLeader();
             if (leader != null && !stopping) {
+                diskUsedFraction = ports.readDiskUsedFraction();
                 var usage = new NodeUsage(
-                        ports.readDiskUsedFraction(),
+                        diskUsedFraction,
                         floodStage.getAsBoolean(),
                         usageSampler.sampleWriteRates(writeCounters.get(), ports.getMonotonicMillis()),
                         impairedPeers.get(),

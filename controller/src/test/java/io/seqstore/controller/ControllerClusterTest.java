@@ -15,16 +15,23 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.NodeNameFile;
+import io.seqstore.controller.client.WitnessStore;
+import io.seqstore.controller.port.ControllerPorts;
+import io.seqstore.controller.port.MemoryRuntimeRecord;
+import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
+import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.raft.Raft;
 import io.seqstore.controller.server.FailureDetector;
 import io.seqstore.controller.state.Command;
 import io.seqstore.storage.io.LocalDisk;
+import io.seqstore.storage.io.MemoryDisk;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -35,6 +42,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -510,6 +518,87 @@ class ControllerClusterTest {
                         .isEqualTo(2);
             }
         }
+    }
+
+    /** The write would stall the node, whose absence and return would each need another write. */
+    @Test
+    void nodeOfASoleControllerFollowsItsAbsenceWithoutWaitingForItsDisk() throws IOException {
+        try (var sole = new EmbeddedControllers(directory.resolve("sole"), "s")) {
+            Settings settings = sole.createSettings("d").withValue("node.roles", "data");
+            Files.createDirectories(directory.resolve("sole/d"));
+            MemoryDisk disk = new MemoryDisk();
+            CompletableFuture<Boolean> diskReleased = new CompletableFuture<>();
+            try (Transport transport = Transport.start(settings, null);
+                    var client = new ControllerClient(
+                            settings,
+                            new LocalPorts(settings, transport),
+                            new WitnessStore(disk, Path.of("/data"), new MemoryRuntimeRecord()))) {
+                client.registerNode(transport.getLocalEndpoint(), "d", () -> 0, _ -> List.of())
+                        .join();
+                disk.setFaultHook((_, _) -> diskReleased.join());
+
+                client.setShardThreadStalled(() -> true);
+
+                assertThat(client.waitForMetadata(
+                                        metadata -> !metadata.getNode("d").isReachable(), Duration.ofSeconds(30))
+                                .whenComplete((_, _) -> diskReleased.complete(true)))
+                        .succeedsWithin(Duration.ofSeconds(60));
+            }
+        }
+    }
+
+    @Test
+    void soleVoterContinuesWhileItsNewPeersHaveAnotherClusterName() throws IOException {
+        try (var sole = new EmbeddedControllers(directory.resolve("sole"), "s")) {
+            sole.killMembers("s");
+            sole.setControllers("s", "t", "u");
+            try (var _ = Transport.start(sole.createSettings("t").withValue("cluster.name", "wrong"), null);
+                    var _ = Transport.start(sole.createSettings("u").withValue("cluster.name", "wrong"), null)) {
+                sole.startMembers("s");
+
+                assertThatThrownBy(() -> sole.getServer("s").getFailure().get(2, TimeUnit.SECONDS))
+                        .isInstanceOf(TimeoutException.class);
+                sole.awaitRegistrations();
+            }
+        }
+    }
+
+    /** A leader of 0.2.0 reads only the fraction. */
+    @Test
+    void reportOfAFailedDiskRepeatsTheLastUsedFraction() throws IOException {
+        Settings settings = cluster.createSettings("d");
+        Files.createDirectory(directory.resolve("d"));
+        List<NodeUsage> reports = new CopyOnWriteArrayList<>();
+        try (Transport transport = Transport.start(settings, null);
+                var client = new ControllerClient(
+                        settings,
+                        recordUsageReports(new LocalPorts(settings, transport), reports),
+                        ControllerSettings.openWitnessStore(settings))) {
+            client.registerNode(transport.getLocalEndpoint(), "d", () -> 0, _ -> List.of())
+                    .join();
+            client.requestUsageReport();
+            waitUntil(() -> !reports.isEmpty());
+
+            client.setDiskFailed(() -> true);
+
+            waitUntil(() -> reports.stream().anyMatch(NodeUsage::diskFailed));
+            assertThat(reports).allMatch(usage -> usage.diskUsedFraction() > 0);
+        }
+    }
+
+    private static ControllerPorts recordUsageReports(ControllerPorts ports, List<NodeUsage> reports) {
+        ClassLoader loader = Network.class.getClassLoader();
+        Object network = Proxy.newProxyInstance(loader, new Class<?>[] {Network.class}, (_, method, arguments) -> {
+            if (method.getName().equals("send") && arguments[1].equals(MessageTypes.REPORT_USAGE)) {
+                reports.add(NodeUsage.readFrom(((WireWriter) arguments[2]).toReader()));
+            }
+            return method.invoke(ports.getNetwork(), arguments);
+        });
+        return (ControllerPorts) Proxy.newProxyInstance(
+                loader,
+                new Class<?>[] {ControllerPorts.class},
+                (_, method, arguments) ->
+                        method.getName().equals("getNetwork") ? network : method.invoke(ports, arguments));
     }
 
     private static long registerProcess(Settings settings, String diskId) throws IOException {

@@ -27,6 +27,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -256,7 +257,8 @@ public final class MetadataSubscription {
 
     /**
      * Metadata that has lost an index would make this node delete its copies, so the witness is durable before the node
-     * acts on a new index. A sole controller's log has no replica, so then this applies to every change.
+     * acts on a new index. A sole controller's log has no replica, so then this applies to every change but that of a
+     * node's state, which a stall in this write would cause again and again.
      */
     private void updateWitness(ClusterWitness newest, List<MetadataDelta> deltas) {
         ClusterWitness seen = witnessStore.getWitness();
@@ -268,7 +270,7 @@ public final class MetadataSubscription {
         witnessStore.recordWitness(newest);
         network.setClusterUuid(newest.clusterUuid());
         if (metadata.getVersion() == 0
-                || controllers.size() == 1
+                || (controllers.size() == 1 && !deltas.stream().allMatch(this::changesOnlyNodeStates))
                 || deltas.stream().anyMatch(delta -> !delta.changedIndices().isEmpty())) {
             witnessWriteDeadlineMillis = ports.getMonotonicMillis() + DISK_STALL_MILLIS;
             try {
@@ -277,6 +279,23 @@ public final class MetadataSubscription {
                 witnessWriteDeadlineMillis = Long.MAX_VALUE;
             }
         }
+    }
+
+    private boolean changesOnlyNodeStates(MetadataDelta delta) {
+        return Stream.of(
+                                delta.deletedNodes(),
+                                delta.changedIndices(),
+                                delta.deletedIndexIds(),
+                                delta.changedShards(),
+                                delta.changedEntries(),
+                                delta.deletedEntries())
+                        .allMatch(List::isEmpty)
+                && delta.changedNodes().stream().allMatch(node -> {
+                    NodeMetadata previous = metadata.findNode(node.name());
+                    return previous != null
+                            && previous.incarnation() == node.incarnation()
+                            && previous.draining() == node.draining();
+                });
     }
 
     private void publishMetadata(ClusterMetadata updated, MetadataDelta delta) {

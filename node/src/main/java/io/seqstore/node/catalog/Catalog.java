@@ -56,7 +56,11 @@ public final class Catalog {
 
     /** Other nodes can join a node that has no {@code cluster.controllers}. */
     private IndexDefinition getDefaults(ClusterMetadata metadata) {
-        return isUnconfigured && metadata.getNodes().size() <= 1
+        return isUnconfigured
+                        && metadata.getNodes().stream()
+                                        .filter(node -> node.descriptor().hasDataRole())
+                                        .count()
+                                <= 1
                 ? IndexDefinition.EMPTY.withSetting(IndexSettings.NUMBER_OF_REPLICAS.key(), 0)
                 : IndexDefinition.EMPTY;
     }

@@ -162,6 +162,9 @@ final class ClusterSample {
         Map<String, List<CopyStatistics>> copiesByNode =
                 copies.stream().collect(Collectors.groupingBy(CopyStatistics::nodeName));
         Map<String, List<Long>> silentLags = groupSilentCopyLags(CopyKey::nodeName);
+        Map<String, Long> assignedCounts = metadata.getShards().stream()
+                .flatMap(shard -> shard.assignedCopies().stream())
+                .collect(Collectors.groupingBy(AssignedCopy::nodeName, Collectors.counting()));
         for (NodeMetadata node : metadata.getNodes()) {
             List<CopyStatistics> nodeCopies = copiesByNode.getOrDefault(node.name(), List.of());
             boolean recovering = node.isLive()
@@ -173,7 +176,7 @@ final class ClusterSample {
                     .put("min_feature_level", node.descriptor().release().minFeatureLevel())
                     .put("max_feature_level", node.descriptor().release().maxFeatureLevel())
                     .put("since", node.stateSinceMillis())
-                    .put("copies", nodeCopies.size());
+                    .put("copies", assignedCounts.getOrDefault(node.name(), 0L));
             row.put(
                     "state",
                     recovering

@@ -93,6 +93,7 @@ class StatusPageIT {
                         .path("checkpoint_lag")
                         .asLong())
                 .isBetween(5_000L / 3, 5_000L);
+        assertThat(getNodeValues("copies")).containsExactly(4L, 4L, 4L);
         assertThat(browser.runScript(OVERFLOW_SCRIPT).asInt()).isNotPositive();
 
         cluster.startAllNodes();

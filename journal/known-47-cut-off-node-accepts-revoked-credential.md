@@ -28,6 +28,9 @@ consensus: an announcement needs half of both sets, until half of the old one ha
 **Upgrades.** Below feature level 2 a node has no lease, and may run 0.2.0. A revocation that such a node misses gets 503, where 0.2.0
 answered 200 with `unconfirmed_nodes`. The entry lists the nodes that have not confirmed the finalization.
 
+**Eviction.** The independent test of security suspected, and a test showed, that 10,000 later announcements evicted a record while the lease
+still held. A node whose metadata is older than an evicted record now accepts no stored credential.
+
 **Assumption.** A removed node is stopped, as the procedure demands. Otherwise the loss of most data nodes would fail every later revocation.
 
 **Test.** `CredentialPartitionIT`; `LeaseQuorumTest`; `CredentialVersionsTest`.

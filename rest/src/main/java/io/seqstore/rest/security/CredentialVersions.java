@@ -41,7 +41,7 @@ final class CredentialVersions {
     /** Announcements up to either version may be missing. */
     private long joinVersion = Long.MAX_VALUE;
 
-    private long floorVersion;
+    private volatile long floorVersion;
 
     CredentialVersions(Disk disk, Path path) {
         this.disk = disk;
@@ -134,6 +134,11 @@ final class CredentialVersions {
         return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersion
                 || getPartVersions(metadata, key).entrySet().stream()
                         .anyMatch(part -> part.getValue() < minimumVersions.getOrDefault(part.getKey(), 0L));
+    }
+
+    /** Returns whether {@code metadata} may lack an announced change whose record has been evicted. */
+    boolean lacksEvictedChanges(ClusterMetadata metadata) {
+        return metadata.getVersion() < floorVersion;
     }
 
     synchronized void recordVersions(Map<EntryKey, Long> versions) {

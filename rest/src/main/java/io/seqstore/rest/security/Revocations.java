@@ -103,7 +103,7 @@ public final class Revocations {
     /** Throws a status 503 error if {@code metadata} lacks an announced change of an entry. */
     void requireCurrent(ClusterMetadata metadata, List<EntryKey> keys) {
         for (EntryKey key : keys) {
-            if (versions.isOutdated(metadata, key)) {
+            if (versions.lacksEvictedChanges(metadata) || versions.isOutdated(metadata, key)) {
                 throw createUnavailableError(
                         "this node has not received the last change of " + key.kind() + " [" + key.name() + "]");
             }

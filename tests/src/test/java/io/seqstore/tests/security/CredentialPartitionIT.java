@@ -15,7 +15,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -69,6 +71,34 @@ class CredentialPartitionIT {
             // Together, node-2 and node-3 could renew their leases.
             network.blockOneWay("node-1", "node-3");
             assertThat(admin.delete("/_security/user/new").text()).contains("the change is stored, but nodes");
+        }
+    }
+
+    @Test
+    void keepsARevocationWhoseRecordIsEvicted(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = createCluster(2, directory);
+                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2");
+            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            JsonClient admin = clients.connectAdmin("node-1");
+            JsonClient user = clients.connectUser("node-2", "revoked:password");
+            Polling.waitUntil(
+                    "all nodes have joined",
+                    () -> admin.get("/_cluster/health?wait_for_nodes=5").isSuccessful());
+            admin.put("/_security/user/revoked", USER).requireSuccess();
+            user.get("/").requireSuccess();
+            List.of("controller-1", "controller-2", "controller-3")
+                    .forEach(name -> network.blockOneWay(name, "node-2"));
+
+            admin.delete("/_security/user/revoked").requireSuccess();
+            // The next announcement needs a later version.
+            admin.put("/_cluster/drain/node-1", null).requireSuccess();
+            String ids =
+                    IntStream.range(0, 10_001).mapToObj(id -> "\"" + id + "\"").collect(Collectors.joining(","));
+            admin.send("DELETE", "/_security/api_key", "{\"ids\":[" + ids + "]}")
+                    .requireSuccess();
+
+            assertThat(user.get("/").status()).isEqualTo(503);
         }
     }
 

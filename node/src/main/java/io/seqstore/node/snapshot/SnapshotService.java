@@ -18,6 +18,7 @@ import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.Templates;
+import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
@@ -360,7 +361,7 @@ public final class SnapshotService implements AutoCloseable {
                                 IndexMetadata::indexId,
                                 index -> requireNonNull(shardsByIndexId.get(index.indexId()))
                                         .join()));
-                Map<String, FieldCatalog> fields = searchService.collectFieldCatalogs(sources);
+                Map<String, FieldCatalog> fields = collectFieldCatalogs(sources);
                 return started.indices().stream()
                         .filter(index -> shards.containsKey(index.indexId()))
                         .map(index -> {
@@ -380,6 +381,23 @@ public final class SnapshotService implements AutoCloseable {
                 }
                 sources = remaining;
             }
+        }
+    }
+
+    /** If a search index is unavailable, as during its rebuild, the restore decides the types that no search has seen yet. */
+    private Map<String, FieldCatalog> collectFieldCatalogs(List<IndexMetadata> indices) {
+        try {
+            return searchService.collectFieldCatalogs(indices);
+        } catch (StoreException failure) {
+            ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
+            if (failure.getStatus() != 503
+                    || indices.stream().anyMatch(index -> FieldCatalogs.isUpgrading(metadata, index.indexId()))) {
+                throw failure;
+            }
+            return indices.stream()
+                    .collect(Collectors.toMap(
+                            IndexMetadata::name,
+                            index -> FieldCatalogs.getCatalog(metadata, metadata.getIndex(index.indexId()))));
         }
     }
 

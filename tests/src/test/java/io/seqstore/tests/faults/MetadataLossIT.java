@@ -76,9 +76,10 @@ class MetadataLossIT {
     }
 
     @Test
-    void lostMappingUpdatesCanBeRepeated() throws Exception {
+    void lostMappingUpdatesCanBeRepeated(@TempDir Path repository) throws Exception {
         try (TestCluster cluster = TestCluster.builder(1)
                 .withSetting("indexing.max_delay", "1h")
+                .withSetting("path.repo", repository.toString())
                 .withDedicatedControllers()
                 .start()) {
             JsonClient client = cluster.getClient();
@@ -107,6 +108,12 @@ class MetadataLossIT {
             waitUntil(
                     "the loss is reported",
                     () -> client.get("/logs/_count").text().contains("lost_mapping_exception"));
+            // A snapshot needs no search index.
+            client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", "cluster")))
+                    .requireSuccess();
+            assertThat(client.put("/_snapshot/backups/first?wait_for_completion=true", null)
+                            .text())
+                    .contains("SUCCESS");
 
             client.put("/logs/_mapping", update).requireSuccess();
             client.put("/logs/_mapping", update).requireSuccess();

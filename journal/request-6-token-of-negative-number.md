@@ -5,6 +5,7 @@ The independent test of requests found it. An untyped path does not coerce, so i
 
 On a path with numbers, a document is now excluded if a numeric string has the token and none of its other strings does. The `.keyword` values tell which.
 A string that is too long for a keyword counts as having the token, so an array of `"-7"` and such a string matches as a text field would.
+That case is open (`KeyedFieldsTest.excludesANegativeNumberBesideALongString`): excluding such a document would hide one whose long string does have the token. A fix needs a mark on numeric tokens in the index format.
 Rejected: comparing the term frequency with the number of numeric keywords, which is wrong for `["-7", "-7"]`; and indexing signed tokens, because a path with only strings must match as text.
 
 A second case: a range of numbers or dates on all fields skipped the untyped paths, because their common text field cannot answer it. It now reads each path.

@@ -1,7 +1,9 @@
 package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
@@ -9,6 +11,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -108,6 +111,33 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         addShard("{'number':2,'day':'2027-01-08'}", "{'number':'2.5'}", "{'number':'unknown','day':'unknown'}");
 
         assertThat(countHits(query)).isEqualTo(expectedCount);
+    }
+
+    /** The limit of every index is 0 while the fields of all indices exceed their share of the metadata. */
+    @Test
+    void answersWhileUntypedValuesAreIndexedAgain() throws IOException {
+        TestIndex shard = addShard("{'code':7}");
+        shard.getHistory().setFieldLimit(0);
+        assertThat(countHits("{'term':{'code':7}}")).isOne();
+
+        shard.getHistory().setFieldLimit(1000);
+        expectFailure(
+                "mapping-1",
+                () -> assertThatCode(() -> countHits("{'term':{'code':7}}")).doesNotThrowAnyException());
+    }
+
+    @Test
+    void excludesANegativeNumberBesideALongString() throws IOException {
+        addShard("{'code':1}", "{'code':['-7','" + "word ".repeat(60) + "']}")
+                .getHistory()
+                .setFieldLimit(0);
+
+        long hitCount = countHits("{'term':{'code':7}}");
+        expectFailure("request-6", () -> assertThat(hitCount).isZero());
+    }
+
+    private static void expectFailure(String bugId, Executable mainAssertion) {
+        assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
     }
 
     private void addFlattenedShard() throws IOException {

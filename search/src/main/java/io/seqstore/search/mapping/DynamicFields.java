@@ -21,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 public final class DynamicFields {
     public static final DynamicFields EMPTY = new DynamicFields(List.of());
 
-    private record Content(List<DynamicField> fields, List<FieldMapping> containers, long pathBytes) {
+    private record Content(
+            List<DynamicField> fields, List<FieldMapping> containers, long pathBytes, long definitionBytes) {
         /** A path is also in the name of its multi-field. */
         long estimateBytes() {
-            return 128 + 256L * fields.size() + 2 * pathBytes;
+            return 128 + 256L * fields.size() + 2 * pathBytes + definitionBytes;
         }
 
         static Content of(Collection<DynamicField> fields) {
@@ -39,6 +40,10 @@ public final class DynamicFields {
                             .toList(),
                     sorted.stream()
                             .mapToLong(field -> countPathBytes(field.getPath()))
+                            .sum(),
+                    sorted.stream()
+                            .flatMap(field -> field.variants().stream())
+                            .mapToLong(FieldMapping::estimateExcessBytes)
                             .sum());
         }
     }
@@ -154,6 +159,10 @@ public final class DynamicFields {
 
     long getPathBytes() {
         return getContent().pathBytes;
+    }
+
+    long getDefinitionBytes() {
+        return getContent().definitionBytes;
     }
 
     static int countPathBytes(String path) {

@@ -19,6 +19,7 @@ public final class DynamicFieldsBuilder {
     private final List<FieldProposal> acceptedProposals = new ArrayList<>();
     private int pathCount;
     private long pathBytes;
+    private long definitionBytes;
 
     public DynamicFieldsBuilder(FieldCatalog catalog) {
         this.catalog = catalog;
@@ -26,6 +27,7 @@ public final class DynamicFieldsBuilder {
         containers = new ArrayList<>(decidedFields.getContainers());
         pathCount = decidedFields.getFields().size();
         pathBytes = decidedFields.getPathBytes();
+        definitionBytes = decidedFields.getDefinitionBytes();
     }
 
     public FieldCatalog getCatalog() {
@@ -53,7 +55,7 @@ public final class DynamicFieldsBuilder {
     }
 
     public boolean isLimitReached() {
-        return catalog.isLimitReached(pathCount, pathBytes);
+        return catalog.isLimitReached(pathCount, pathBytes, definitionBytes);
     }
 
     /** Returns whether {@code path} can never become a container, which would change how the values below it are indexed. */
@@ -139,6 +141,7 @@ public final class DynamicFieldsBuilder {
             pathCount++;
             pathBytes += DynamicFields.countPathBytes(field.name());
         }
+        definitionBytes += field.estimateExcessBytes();
         variants.add(field);
         changedVariants.put(field.name(), variants);
         return acceptedProposals.add(proposal);

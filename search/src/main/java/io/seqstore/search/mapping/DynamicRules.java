@@ -242,16 +242,16 @@ public final class DynamicRules {
     }
 
     private static Predicate<String> compilePatterns(JsonNode patterns, boolean regex) {
-        Predicate<String> predicate = _ -> false;
+        List<Predicate<String>> predicates = new ArrayList<>();
         for (String pattern : Mapping.readStrings(patterns)) {
             try {
-                predicate = predicate.or(
+                predicates.add(
                         regex ? new BoundedRegex(Pattern.compile(pattern)) : name -> Wildcards.matches(pattern, name));
             } catch (PatternSyntaxException e) {
                 throw Mapping.createError(
                         "dynamic template pattern [" + pattern + "] is invalid: " + e.getDescription());
             }
         }
-        return predicate;
+        return name -> predicates.stream().anyMatch(predicate -> predicate.test(name));
     }
 }

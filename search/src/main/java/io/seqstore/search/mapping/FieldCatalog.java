@@ -28,6 +28,8 @@ public final class FieldCatalog {
     /** One document can have every path, and building its segment takes about 5 KB for each one that has a type. */
     private static final long MAX_PATH_COUNT = Runtime.getRuntime().maxMemory() / (16 << 10);
 
+    private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 64;
+
     private final Mapping explicitMapping;
     private final Mapping mapping;
     private final DynamicFields dynamicFields;
@@ -104,11 +106,14 @@ public final class FieldCatalog {
     }
 
     public boolean isLimitReached() {
-        return isLimitReached(dynamicFields.getFields().size(), dynamicFields.getPathBytes());
+        return isLimitReached(
+                dynamicFields.getFields().size(), dynamicFields.getPathBytes(), dynamicFields.getDefinitionBytes());
     }
 
-    boolean isLimitReached(int pathCount, long pathBytes) {
-        return pathCount >= Math.min(fieldLimit, MAX_PATH_COUNT) || pathBytes >= MAX_PATH_BYTES;
+    boolean isLimitReached(int pathCount, long pathBytes, long definitionBytes) {
+        return pathCount >= Math.min(fieldLimit, MAX_PATH_COUNT)
+                || pathBytes >= MAX_PATH_BYTES
+                || definitionBytes >= MAX_DEFINITION_BYTES;
     }
 
     boolean hasDefinition(String path) {

@@ -8,6 +8,7 @@ import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,9 @@ public record FieldMapping(
                             + "store meta ignore_malformed eager_global_ordinals index_options index_phrases index_prefixes "
                             + "term_vector fielddata time_series_dimension time_series_metric")
                     .split(" "));
+
+    private static final long JSON_NODE_BYTES = 128;
+    private static final int ORDINARY_NODE_COUNT = 24;
 
     private static final Interner<JsonNode> DEFINITIONS = Interner.newWeakInterner();
     private static final Interner<FieldMapping> RECEIVED_FIELDS = Interner.newWeakInterner();
@@ -83,6 +87,24 @@ public record FieldMapping(
     /** Returns an equal field that shares its JSON tree, which is most of its heap, with the others of its definition. */
     FieldMapping intern() {
         return parseFieldOrObject(name, DEFINITIONS.intern(definition));
+    }
+
+    /** Estimates the heap beyond that of an ordinary field. Each dynamic path repeats the definition of its template. */
+    public long estimateExcessBytes() {
+        // Any node can define a multi-field or property, whose path repeats the name.
+        long nodeBytes = JSON_NODE_BYTES + name.length();
+        return Math.max(0, estimateTreeBytes(definition, nodeBytes) - ORDINARY_NODE_COUNT * nodeBytes);
+    }
+
+    private static long estimateTreeBytes(JsonNode json, long nodeBytes) {
+        long byteCount = nodeBytes + (json.isTextual() ? json.textValue().length() : 0);
+        for (Map.Entry<String, JsonNode> member : json.properties()) {
+            byteCount += member.getKey().length();
+        }
+        for (JsonNode child : json) {
+            byteCount += estimateTreeBytes(child, nodeBytes);
+        }
+        return byteCount;
     }
 
     public void writeTo(WireWriter writer) {

@@ -8,6 +8,11 @@ final class PathLimit {
     /** Up to this length, the parent's path takes less heap than the definition of a field. */
     private static final int UNCOUNTED_LENGTH = 256;
 
+    /** What {@code {name}} in a dynamic template can become. */
+    private static final long MAX_NAME_LENGTH = 1_024;
+
+    private static final int UNCOUNTED_PLACEHOLDERS = 16;
+
     /** A node can hold a thousand mappings. */
     private static final long MAX_CHARACTERS = Runtime.getRuntime().maxMemory() / 4_096;
 
@@ -17,8 +22,9 @@ final class PathLimit {
     static void checkGrowth(JsonNode current, JsonNode updated) {
         long characterCount = countRepeatedCharacters(updated, 0);
         if (characterCount > MAX_CHARACTERS && characterCount > countRepeatedCharacters(current, 0)) {
-            throw Mapping.createError("the fields below paths of more than " + UNCOUNTED_LENGTH + " characters repeat "
-                    + characterCount + " further characters, above the limit of " + MAX_CHARACTERS);
+            throw Mapping.createError("parent paths above " + UNCOUNTED_LENGTH
+                    + " characters and repetitions of {name} expand the mapping by " + characterCount
+                    + " characters, above the limit of " + MAX_CHARACTERS);
         }
     }
 
@@ -33,7 +39,10 @@ final class PathLimit {
         }
         for (JsonNode namedTemplate : definition.path("dynamic_templates")) {
             for (JsonNode template : namedTemplate) {
-                characterCount += countRepeatedCharacters(template.path("mapping"), 0);
+                JsonNode mapping = template.path("mapping");
+                int placeholderCount = mapping.toString().split("\\{name}", -1).length - 1;
+                characterCount += countRepeatedCharacters(mapping, 0)
+                        + MAX_NAME_LENGTH * Math.max(0, placeholderCount - UNCOUNTED_PLACEHOLDERS);
             }
         }
         for (JsonNode entry : definition.path(Mapping.RESTORED_FIELDS)) {

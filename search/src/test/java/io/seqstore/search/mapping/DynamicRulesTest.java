@@ -22,6 +22,16 @@ class DynamicRulesTest {
     }
 
     @Test
+    void matchesTheLastOfManyPatterns() {
+        String json = "{'dynamic_templates':[{'ids':{'match':[%s'*_id'],'mapping':{'type':'keyword'}}}]}"
+                .formatted("'other',".repeat(100_000));
+        DynamicRules rules = Mapping.parse(json.replace('\'', '"')).getDynamicRules();
+
+        assertThat(rules.createField("user_id", DynamicRules.ValueType.STRING).typeName())
+                .isEqualTo("keyword");
+    }
+
+    @Test
     void matchesALineBreakWithAWildcard() {
         assertThat(createRules("simple", "*_id")
                         .createField("a\nb_id", DynamicRules.ValueType.STRING)

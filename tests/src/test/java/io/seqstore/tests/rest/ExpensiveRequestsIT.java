@@ -78,6 +78,37 @@ class ExpensiveRequestsIT {
     }
 
     @Test
+    void indexesManyPathsUnderALargeDynamicTemplate() {
+        String creation =
+                "PUT /templated {'mappings':{'dynamic_templates':[{'all':{'match':'*','mapping':{'type':'keyword',%s}}}]}}";
+        node.checkError(creation.formatted("'copy_to':'" + "{name}".repeat(100_000) + "'"), 400, "above the limit");
+        node.sendRequest(creation.formatted("'fields':{" + joinElements("'k%d':{'type':'keyword'}", 300) + "}"));
+        String prefix = "a".repeat(900);
+        String document = "{" + joinElements("'" + prefix + "%d':1", 300) + "}";
+        node.sendRequest("POST /templated/_bulk?refresh "
+                + IntStream.range(0, 3)
+                        .mapToObj(number -> "{'index':{}}\n" + document.replace("':", "-" + number + "':") + "\n")
+                        .collect(Collectors.joining()));
+
+        Polling.retryUntilSuccess("the documents are indexed", () -> node.sendRequest("GET /templated/_count"));
+        node.checkResponse("GET /templated/_count?q=" + prefix + "299-2.k299:1", 200, "{'count':1}");
+        node.sendRequest("GET /templated/_mapping");
+        node.sendRequest("DELETE /templated");
+    }
+
+    @Test
+    void indexesManyObjectsUnderALargeDynamicTemplate() {
+        node.sendRequest(
+                "PUT /objects {'mappings':{'dynamic_templates':[{'all':{'match':'f*','mapping':{'properties':{'b':{'type':'long','meta':{%s}}}}}}]}}"
+                        .formatted(joinElements("'k%d':{}", 3_000)));
+        node.sendRequest("PUT /objects/_doc/1?refresh {" + joinElements("'f%d':{'a':1}", 900) + "}");
+
+        Polling.retryUntilSuccess("the document is indexed", () -> node.sendRequest("GET /objects/_count"));
+        node.checkResponse("GET /objects/_count?q=f0.a:1", 200, "{'count':1}");
+        node.sendRequest("DELETE /objects");
+    }
+
+    @Test
     void searchesAFieldNameWithManyDots() {
         String name = "a" + ".a".repeat(100_000);
 

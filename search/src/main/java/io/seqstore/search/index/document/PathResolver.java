@@ -35,7 +35,7 @@ final class PathResolver {
     private Mapping mapping;
 
     private int containerCount;
-    private int cachedBytes;
+    private long cachedBytes;
 
     PathResolver(Mapping mapping, TypeSelector types, DocumentSink sink) {
         this.mapping = mapping;
@@ -101,6 +101,9 @@ final class PathResolver {
         for (int dot = path.indexOf('.'); dot > 0 && depth++ < Mapping.MAX_DEPTH; dot = path.indexOf('.', dot + 1)) {
             FieldMapping container = addContainer(path.substring(0, dot));
             undecided = undecided == null ? container : undecided;
+        }
+        if (undecided != null && node.undecidedContainer == null && isCaching()) {
+            cachedBytes += undecided.estimateExcessBytes();
         }
         node.undecidedContainer = undecided;
         Role role = selectRole(path);
@@ -184,8 +187,12 @@ final class PathResolver {
         boolean hadField = node.encoder != null;
         int fallbackCount = node.fallbacks.size();
         values.indexValue(node, value);
-        if (isCaching()) {
-            cachedBytes += FALLBACK_BYTES * (node.fallbacks.size() - fallbackCount);
+        if (isCaching() && node.fallbacks.size() > fallbackCount) {
+            long excessBytes = node.fallbacks.values().stream()
+                    .mapToLong(ValueIndexer.Fallback::estimateExcessBytes)
+                    .max()
+                    .orElseThrow();
+            cachedBytes += (FALLBACK_BYTES + excessBytes) * (node.fallbacks.size() - fallbackCount);
         }
         if (!hadField) {
             // A dynamic template can make a scalar a flattened field.

@@ -21,7 +21,11 @@ final class ValueIndexer {
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
 
     /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
-    record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {}
+    record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {
+        long estimateExcessBytes() {
+            return encoder == null ? 0 : encoder.field.estimateExcessBytes();
+        }
+    }
 
     private final DynamicRules rules;
     private final TypeSelector types;

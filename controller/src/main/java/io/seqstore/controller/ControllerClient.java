@@ -433,7 +433,7 @@ public final class ControllerClient implements AutoCloseable {
     private void reportUsage() {
         try {
             NodeAddress leader = leaderRequests.getLeader();
-            if (leader != null && !stopping) {
+            if (leader != null && incarnation > 0 && !stopping) {
                 diskUsedFraction = ports.readDiskUsedFraction();
                 var usage = new NodeUsage(
                         diskUsedFraction,

@@ -149,7 +149,12 @@ final class NodeRegistry {
                 NodeState.LIVE,
                 nowMillis,
                 node != null && node.draining(),
-                DiskState.NORMAL,
+                // A restart frees no space, and the next report may follow the admission of the node's copies.
+                node != null
+                                && oldestTrustedIncarnation == node.oldestTrustedIncarnation()
+                                && node.diskState() != DiskState.FAILED
+                        ? node.diskState()
+                        : DiskState.NORMAL,
                 false));
         resetCopies(name, oldestTrustedIncarnation == incarnation || returnedDisk != null);
         return incarnation;

@@ -4,13 +4,14 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Derives the number of replicas from {@code index.auto_expand_replicas} and the data nodes. An absent node counts until it is removed. */
+/** Derives the number of replicas from {@code index.auto_expand_replicas} and the data nodes. An absent node counts until it is drained or removed. */
 final class ReplicaExpansion {
     static final String SETTING_KEY = "index.auto_expand_replicas";
 
@@ -49,10 +50,12 @@ final class ReplicaExpansion {
         if (!range.matches()) {
             return OptionalInt.empty();
         }
-        long otherNodeCount = metadata.getNodes().stream()
-                        .filter(node -> node.descriptor().hasDataRole())
-                        .count()
-                - 1;
+        List<NodeMetadata> dataNodes = metadata.getNodes().stream()
+                .filter(node -> node.descriptor().hasDataRole())
+                .toList();
+        long remainingCount =
+                dataNodes.stream().filter(node -> !node.draining()).count();
+        long otherNodeCount = (remainingCount == 0 ? dataNodes.size() : remainingCount) - 1;
         int maximum = range.group(2).equals("all") ? IndexSettings.MAX_REPLICA_COUNT : Integer.parseInt(range.group(2));
         int minimum = Math.max(
                 Integer.parseInt(range.group(1)),

@@ -109,6 +109,7 @@ public final class ShardRuntime implements Closeable {
                 new DefaultThreadFactory("shard-files", true));
         Duration monitorInterval = Duration.ofMillis(MONITOR_INTERVAL_MILLIS);
         PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, floodStageMonitor::checkDisk);
+        controller.setFloodStage(pressure::isAtFloodStage);
     }
 
     private static void monitorCpuStarvation(ShardLoop loop, PressureMonitor pressure) {
@@ -177,7 +178,6 @@ public final class ShardRuntime implements Closeable {
             allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, affectsHosts)));
         });
         controller.setWriteCounters(this::collectWriteCounters);
-        controller.setFloodStage(pressure::isAtFloodStage);
         LogStallDetector logStallDetector = new LogStallDetector();
         controller.setDiskFailed(() -> storage.hasLogFailure()
                 || logStallDetector.isStalled(

@@ -27,6 +27,28 @@ class FloodStageScenarioTest extends Scenario {
         assertThat(getShard().primaryTerm()).isOne();
     }
 
+    @Test
+    void restartOnAFullDiskDoesNotAdmitItsCopy() {
+        setDiskState(replicaA, DiskState.AT_FLOOD_STAGE);
+        long inSyncVersion = getShard().inSyncVersion();
+
+        // The leader publishes disk states once per second.
+        for (int restartCount = 0; restartCount < 3; restartCount++) {
+            replicaA.killProcess();
+            replicaA.startProcess();
+            setDiskState(replicaA, DiskState.AT_FLOOD_STAGE);
+            scheduler.runFor(1_300);
+        }
+
+        assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion);
+        replicaA.killProcess();
+        replicaA.startProcess();
+        scheduler.runFor(3_000);
+        assertThat(isInSyncSet(replicaA))
+                .as("in sync after a restart with space")
+                .isTrue();
+    }
+
     private void assertCopyLeavesAndReturns(SimulatedNode node) {
         setDiskState(node, DiskState.AT_FLOOD_STAGE);
         assertThat(isInSyncSet(node)).isFalse();

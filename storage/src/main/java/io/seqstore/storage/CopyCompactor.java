@@ -220,6 +220,10 @@ final class CopyCompactor {
         return !lacksSpace;
     }
 
+    private long getMaxOutputBytes() throws IOException {
+        return directory.disk().getUsableBytes(directory.path()) - context.config.walBytes();
+    }
+
     private boolean hasRequiredSpace() throws IOException {
         return directory.disk().getUsableBytes(directory.path()) >= requiredFreeBytes;
     }
@@ -245,8 +249,10 @@ final class CopyCompactor {
         }
         CompactionPlan plan = createPlan(input.files(), limitSeqNo);
         if (!checkFreeSpace(plan.getOutputBytes())) {
-            long maxOutputBytes = directory.disk().getUsableBytes(directory.path()) - context.config.walBytes();
-            if (!context.partialCompactionPermitted.getAsBoolean() || !plan.restrictOutput(maxOutputBytes)) {
+            plan.measureOutput(getMaxOutputBytes());
+        }
+        if (!checkFreeSpace(plan.getOutputBytes())) {
+            if (!context.partialCompactionPermitted.getAsBoolean() || !plan.restrictOutput(getMaxOutputBytes())) {
                 return;
             }
             lacksSpace = false;

@@ -1,4 +1,5 @@
 package io.seqstore.storage;
+import io.seqstore.storage.io.UnsupportedFormatException;
 
 import static java.util.Objects.requireNonNull;
 
@@ -54,9 +55,15 @@ final class DetachedCopies {
             lastNumber.accumulateAndGet(entry.copy().number(), Math::max);
         }
         for (String name : disk.listNames(root)) {
-            if (DIRECTORY_NAME.matcher(name).matches()
-                    && !disk.exists(root.resolve(name).resolve(DESCRIPTOR_NAME))) {
-                disk.deleteRecursively(root.resolve(name));
+            Matcher matcher = DIRECTORY_NAME.matcher(name);
+            if (matcher.matches()
+                    && !mayExist(disk, root.resolve(name).resolve(DESCRIPTOR_NAME))) {
+                try {
+                    disk.deleteRecursively(root.resolve(name));
+                } catch (IOException e) {
+                    LOGGER.warn("cannot delete the incomplete directory {}: {}", root.resolve(name), e.toString());
+                    lastNumber.accumulateAndGet(Long.parseLong(matcher.group(2)), Math::max);
+                }
             }
         }
     }
@@ -67,12 +74,22 @@ final class DetachedCopies {
         for (String name : disk.exists(root) ? disk.listNames(root) : List.<String>of()) {
             Matcher matcher = DIRECTORY_NAME.matcher(name);
             Path descriptorPath = root.resolve(name).resolve(DESCRIPTOR_NAME);
-            if (matcher.matches() && disk.exists(descriptorPath)) {
+            if (matcher.matches() && mayExist(disk, descriptorPath)) {
                 ShardId shardId = requireNonNull(CopyDirectories.parseName(matcher.group(1)));
                 entries.add(readEntry(disk, descriptorPath, shardId, Long.parseLong(matcher.group(2))));
             }
         }
         return entries;
+    }
+
+    /** Files that no copy needs must not prevent a start. */
+    private static boolean mayExist(Disk disk, Path path) {
+        try {
+            return disk.exists(path);
+        } catch (IOException e) {
+            LOGGER.debug("cannot look up {}, so it is kept", path, e);
+            return true;
+        }
     }
 
     private static Entry readEntry(Disk disk, Path path, ShardId shardId, long number) throws IOException {
@@ -81,8 +98,10 @@ final class DetachedCopies {
             return new Entry(
                     new DetachedCopy(number, shardId, reader.readLong(), reader.readLong()),
                     new RecordRange(shardId, reader.readLong(), reader.readLong()));
-        } catch (CorruptDataException e) {
-            LOGGER.warn("the files beside {} are kept without their log records: {}", path, e.getReason());
+        } catch (UnsupportedFormatException e) {
+            throw e;
+        } catch (CorruptDataException | IOException e) {
+            LOGGER.warn("the files beside {} are kept without their log records: {}", path, e.toString());
             return new Entry(new DetachedCopy(number, shardId, 0, 0), RecordRange.ofEmpty(shardId));
         }
     }
@@ -131,14 +150,7 @@ final class DetachedCopies {
 
     /** Releases the log records of the directories that an operator has deleted. Returns whether there was one. */
     boolean forgetDeletedDirectories() {
-        return entries.values().removeIf(entry -> {
-            try {
-                return !disk.exists(root.resolve(entry.getDirectoryName()));
-            } catch (IOException e) {
-                LOGGER.debug("cannot look up {}, so it is kept", entry, e);
-                return false;
-            }
-        });
+        return entries.values().removeIf(entry -> !mayExist(disk, root.resolve(entry.getDirectoryName())));
     }
 
     List<DetachedCopy> listCopies() {

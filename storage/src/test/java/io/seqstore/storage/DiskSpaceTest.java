@@ -1,4 +1,5 @@
 package io.seqstore.storage;
+import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -202,5 +203,23 @@ class DiskSpaceTest {
         long entrySeqNo = test.copy.findRequest(requestId);
 
         assertThrows(AssertionError.class, () -> assertThat(entrySeqNo).isNegative());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {40_000, 100_000})
+    void compactionOfScatteredOverwritesNeedsFreeSpaceOnlyForTheSurvivors(int freeBytes) throws IOException {
+        for (int first = 0; first < 500; first += 100) {
+            test.writeDocuments(1_000, IntStream.range(first, first + 100).mapToObj(String::valueOf).toArray(String[]::new));
+            test.copy.flush();
+        }
+        test.writeDocuments(1, IntStream.range(0, 500).filter(number -> number % 10 != 0).mapToObj(String::valueOf).toArray(String[]::new));
+        test.copy.flush();
+        test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + freeBytes);
+
+        for (int step = 0; step < 3; step++) {
+ test.storage.runMaintenance(0);
+ }
+
+        assertThat(countSegmentBytes()).isLessThan(70_000);
     }
 }

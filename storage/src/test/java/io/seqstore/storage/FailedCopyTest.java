@@ -358,6 +358,18 @@ class FailedCopyTest {
         failedModel.verifyHistory(test.storage.getRecoveredCopies().get(FAILED_SHARD_ID));
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"exists", "openForRead"})
+    void unreadableDetachedDirectoryDoesNotPreventAStart(String methodName) throws IOException {
+        TestStorage test = createStorageWithFailedCopy();
+        test.storage.detachCopy(FAILED_SHARD_ID);
+
+        NodeStorage storage = TestStorage.openStorage(createFailingDisk(test.disk, methodName, "detached"));
+
+        test.model.verifyHistory(storage.getRecoveredCopies().get(TestStorage.SHARD_ID));
+        assertThat(storage.listDetachedCopies()).hasSize(1);
+    }
+
     private TestStorage createStorageWithUnreadableCopy(String methodName, String suffix) throws IOException {
         TestStorage test = new TestStorage(1);
         StoredCopy failedCopy = test.storage.createCopy(FAILED_SHARD_ID, CopyModel.createEmptyState());

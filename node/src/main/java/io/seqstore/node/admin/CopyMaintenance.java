@@ -1,4 +1,5 @@
 package io.seqstore.node.admin;
+import io.seqstore.replication.copy.Timeouts;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -93,13 +94,14 @@ final class CopyMaintenance {
 
     /** Returns whether the action succeeded. The barrier makes it cover every acknowledged write on an in-sync copy. */
     private CompletableFuture<Boolean> maintainLocalCopy(ShardId shardId, Action action) {
-        return copies.passReadBarrier(shardId)
-                .orTimeout(BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionally(outOfSync -> Operation.NO_SEQ_NO)
+        boolean erasing = action == Action.FORCE_MERGE;
+        CompletableFuture<Long> barrier = copies.passReadBarrier(shardId)
+                .orTimeout(erasing ? Timeouts.READ_MILLIS : BARRIER_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS);
+        return barrier.exceptionally(outOfSync -> Operation.NO_SEQ_NO)
                 .thenRunAsync(() -> copies.getCopy(shardId).store().flush(), executor)
                 .thenCompose(ignored -> searchIndices.flushIndex(shardId))
-                .thenCompose(ignored ->
-                        action == Action.FORCE_MERGE ? mergeCopy(shardId) : CompletableFuture.completedFuture(null))
+                // Without the barrier a merge still frees space, but can keep the terms of a deleted document.
+                .thenCompose(ignored -> erasing ? CompletableFuture.allOf(mergeCopy(shardId), barrier) : CompletableFuture.completedFuture(null))
                 .handle((ignored, failure) -> {
                     if (failure != null) {
                         LOG.warn(

@@ -21,6 +21,7 @@ public final class ReplicaRole implements Role {
     private final CopyContext copy;
     private final CopyLog log;
     private final ReplayTracker replays;
+    private final FloodStageRetention floodStageRetention;
     private @Nullable Session session;
     private long announcedGlobalCheckpoint = -1;
 
@@ -56,6 +57,7 @@ public final class ReplicaRole implements Role {
         this.copy = copy;
         this.log = copy.getLog();
         replays = copy.getHost().getReplayTracker();
+        floodStageRetention = new FloodStageRetention(copy);
     }
 
     /** Returns the highest session id seen in this term, or 0. */
@@ -112,9 +114,7 @@ public final class ReplicaRole implements Role {
     @Override
     public void flush() {
         log.advanceGlobalCheckpoint(announcedGlobalCheckpoint);
-        if (mayReleaseHistoryAlone()) {
-            log.setRetentionFloor(log.getGlobalCheckpoint());
-        }
+        floodStageRetention.releaseHistoryIfDue();
         if (session == null || !log.isTermPersisted()) {
             return;
         }
@@ -174,29 +174,6 @@ public final class ReplicaRole implements Role {
         if (session != null && session.snapshotReceiver != null) {
             session.snapshotReceiver.close();
         }
-    }
-
-    /**
-     * A copy at the flood stage gets no session, and so no retention floor, although it needs one to free its disk. Returns
-     * whether no other copy can need its history: each is started, or has been out of sync for the retention period.
-     */
-    private boolean mayReleaseHistoryAlone() {
-        if (log.getRetentionFloor() >= log.getGlobalCheckpoint()
-                || copy.isInSync()
-                || !copy.getHost().isAtFloodStage(copy.getNodeName())) {
-            return false;
-        }
-        ShardMetadata shard = copy.getShard();
-        return shard.assignedCopies().stream().allMatch(assigned -> {
-            long absenceMillis = copy.getAbsenceTimer().getAbsenceMillis(assigned);
-            if (assigned.nodeName().equals(copy.getNodeName())) {
-                // By then the started copies have persisted this copy's checkpoint.
-                return shard.findInSyncCopy(assigned.nodeName()) == null && absenceMillis >= Timeouts.STALL_MILLIS;
-            }
-            return copy.getHost().getMetadata().isCopyStarted(shard, assigned.nodeName())
-                    || (shard.findInSyncCopy(assigned.nodeName()) == null
-                            && absenceMillis >= copy.getIndex().settings().getRetentionPeriodMillis());
-        });
     }
 
     private void openSession(Session newSession) {

@@ -1,4 +1,5 @@
 package io.seqstore.simulator.scenario;
+import io.seqstore.replication.message.ToPrimary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -387,6 +388,39 @@ class RetentionScenarioTest extends Scenario {
 
         assertThat(getShard().eligibleCopies()).hasSize(2);
         assertThat(getStatus(replicaB).retentionFloor()).isEqualTo(seqNo);
+    }
+
+    @Test
+    void copyThatReachesTheFloodStageInACatchUpKeepsWhatOthersHaveNotPersisted() {
+        overwriteWithoutReplicaA();
+        scheduler.runFor(5_000);
+        network.holdMessages(envelope -> envelope.sender().equals(replicaA.getName()) && envelope.message().payload() instanceof ToPrimary.Acknowledgment acknowledgment && acknowledgment.persistedGlobalCheckpoint() >= MISSED_COUNT);
+        replicaA.startProcess();
+        cluster.runUntil("the copy has replayed", () -> getStatus(replicaA) != null && getStatus(replicaA).globalCheckpoint() == MISSED_COUNT);
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.runUntil("the copy has the checkpoint", () -> getStatus(replicaA).globalCheckpoint() == seqNo);
+        replicaB.cutPower();
+        replicaA.setDiskState(DiskState.AT_FLOOD_STAGE);
+        scheduler.runFor(RETENTION_MILLIS / 2);
+
+        assertThat(getStatus(replicaA).retentionFloor()).isLessThan(seqNo);
+    }
+
+    @Test
+    void copyAtTheFloodStageReleasesNothingWithUnconfirmedMetadata() {
+        overwriteWithoutReplicaA();
+        scheduler.runFor(500);
+        replicaB.setDiskState(DiskState.AT_FLOOD_STAGE);
+        replicaB.getProcess().setPaused(true);
+        var _ = sendGet(primary, "a");
+        cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaB));
+        replicaB.getProcess().setPaused(false);
+        scheduler.runFor(3_000);
+        cutOffFromController(replicaB);
+
+        scheduler.runFor(2 * RETENTION_MILLIS);
+
+        assertThat(getStatus(replicaB).retentionFloor()).isLessThan(MISSED_COUNT);
     }
 
     private void overwriteWithoutReplicaA() {

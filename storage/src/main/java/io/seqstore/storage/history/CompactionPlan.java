@@ -1,4 +1,7 @@
 package io.seqstore.storage.history;
+import java.util.List;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.batch.BatchBuilder;
 
 import io.seqstore.common.batch.Batch;
 import io.seqstore.storage.io.DataFile;
@@ -15,6 +18,7 @@ public final class CompactionPlan {
     final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
 
     private final FileSet files;
+    private final Runnable cancellationCheck;
 
     /** The bytes that each rewritten segment releases, by file number. */
     private final Map<Long, Long> releasedBytesByFile = new HashMap<>();
@@ -25,6 +29,7 @@ public final class CompactionPlan {
     public CompactionPlan(FileSet files, long limitSeqNo, int segmentBytes, Runnable cancellationCheck)
             throws IOException {
         this.files = files;
+        this.cancellationCheck = cancellationCheck;
         Compaction.findDroppable(files, files.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
         if (droppedSeqNos.isEmpty()) {
             return;
@@ -40,6 +45,28 @@ public final class CompactionPlan {
             }
             return true;
         });
+    }
+
+    /**
+     * Replaces the estimates, which count every block with a survivor, by measurements. That reads and compresses the survivors, so
+     * it stops at the segment whose output exceeds {@code maxOutputBytes} in total.
+     */
+    public void measureOutput(long maxOutputBytes) throws IOException {
+        long outputBytes = 0;
+        for (Segment segment : files.segments()) {
+            if (outputBytes <= maxOutputBytes && rewritesSegment(segment)) {
+                releasedBytesByFile.put(segment.getFileNumber(), 0L);
+                files.withSegments(List.of(segment)).visitBatches(0, Long.MAX_VALUE, (_, location) -> {
+                    cancellationCheck.run();
+                    Batch batch = segment.readMetadata(location);
+                    if (changesBatch(batch)) {
+                        releasedBytesByFile.merge(segment.getFileNumber(), location.length() - measureKeptBytes(batch), Long::sum);
+                    }
+                    return true;
+                });
+                outputBytes += estimateOutputBytes(segment);
+            }
+        }
     }
 
     /**
@@ -94,6 +121,19 @@ public final class CompactionPlan {
                         && IntStream.range(0, batch.getOperationCount())
                                 .anyMatch(index -> droppedSeqNos.contains(batch.getSeqNo(index))))
                 || batch.getSources().getSourceCount() > batch.getOperationCount();
+    }
+
+    private long measureKeptBytes(Batch batch) {
+        BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
+        SourceReader reader = new SourceReader();
+        boolean empty = true;
+        for (int index = 0; index < batch.getOperationCount(); index++) {
+            if (!droppedSeqNos.contains(batch.getSeqNo(index))) {
+                builder.copyOperation(batch, index, reader);
+                empty = false;
+            }
+        }
+        return empty ? 0 : builder.build().getEncodedLength();
     }
 
     private long estimateKeptBytes(Batch batch) {

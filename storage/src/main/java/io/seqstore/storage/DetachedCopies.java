@@ -1,5 +1,4 @@
 package io.seqstore.storage;
-import io.seqstore.storage.io.UnsupportedFormatException;
 
 import static java.util.Objects.requireNonNull;
 
@@ -11,6 +10,7 @@ import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.DiskFile;
 import io.seqstore.storage.io.FileFormat;
+import io.seqstore.storage.io.UnsupportedFormatException;
 import io.seqstore.storage.wal.RecordRange;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -56,8 +56,7 @@ final class DetachedCopies {
         }
         for (String name : disk.listNames(root)) {
             Matcher matcher = DIRECTORY_NAME.matcher(name);
-            if (matcher.matches()
-                    && !mayExist(disk, root.resolve(name).resolve(DESCRIPTOR_NAME))) {
+            if (matcher.matches() && !mayExist(disk, root.resolve(name).resolve(DESCRIPTOR_NAME))) {
                 try {
                     disk.deleteRecursively(root.resolve(name));
                 } catch (IOException e) {

@@ -1,5 +1,4 @@
 package io.seqstore.storage;
-import java.util.stream.IntStream;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -209,16 +209,25 @@ class DiskSpaceTest {
     @ValueSource(ints = {40_000, 100_000})
     void compactionOfScatteredOverwritesNeedsFreeSpaceOnlyForTheSurvivors(int freeBytes) throws IOException {
         for (int first = 0; first < 500; first += 100) {
-            test.writeDocuments(1_000, IntStream.range(first, first + 100).mapToObj(String::valueOf).toArray(String[]::new));
+            test.writeDocuments(
+                    1_000,
+                    IntStream.range(first, first + 100)
+                            .mapToObj(String::valueOf)
+                            .toArray(String[]::new));
             test.copy.flush();
         }
-        test.writeDocuments(1, IntStream.range(0, 500).filter(number -> number % 10 != 0).mapToObj(String::valueOf).toArray(String[]::new));
+        test.writeDocuments(
+                1,
+                IntStream.range(0, 500)
+                        .filter(number -> number % 10 != 0)
+                        .mapToObj(String::valueOf)
+                        .toArray(String[]::new));
         test.copy.flush();
         test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + freeBytes);
 
         for (int step = 0; step < 3; step++) {
- test.storage.runMaintenance(0);
- }
+            test.storage.runMaintenance(0);
+        }
 
         assertThat(countSegmentBytes()).isLessThan(70_000);
     }

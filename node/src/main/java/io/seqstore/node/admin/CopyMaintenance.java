@@ -1,5 +1,4 @@
 package io.seqstore.node.admin;
-import io.seqstore.replication.copy.Timeouts;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -11,6 +10,7 @@ import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
@@ -101,7 +101,9 @@ final class CopyMaintenance {
                 .thenRunAsync(() -> copies.getCopy(shardId).store().flush(), executor)
                 .thenCompose(ignored -> searchIndices.flushIndex(shardId))
                 // Without the barrier a merge still frees space, but can keep the terms of a deleted document.
-                .thenCompose(ignored -> erasing ? CompletableFuture.allOf(mergeCopy(shardId), barrier) : CompletableFuture.completedFuture(null))
+                .thenCompose(ignored -> erasing
+                        ? CompletableFuture.allOf(mergeCopy(shardId), barrier)
+                        : CompletableFuture.completedFuture(null))
                 .handle((ignored, failure) -> {
                     if (failure != null) {
                         LOG.warn(

@@ -36,11 +36,14 @@ final class FloodStageRetention {
             return;
         }
         // The local metadata can be from before this copy's admission and another's absence.
-        copy.getHost().getPorts().controller().fetchLatestMetadata(latest -> copy.getExecutor().runAndFlush(() -> {
-            if (log.getGlobalCheckpoint() == checkpoint && isHistoryUnneeded(latest)) {
-                log.setRetentionFloor(checkpoint);
-            }
-        }));
+        copy.getHost()
+                .getPorts()
+                .controller()
+                .fetchLatestMetadata(latest -> copy.getExecutor().runAndFlush(() -> {
+                    if (log.getGlobalCheckpoint() == checkpoint && isHistoryUnneeded(latest)) {
+                        log.setRetentionFloor(checkpoint);
+                    }
+                }));
     }
 
     /** Returns whether this copy is out of sync, and each other is started or has been out of sync for the retention period. */
@@ -48,9 +51,11 @@ final class FloodStageRetention {
         ShardMetadata shard = copy.getShard();
         return shard.findInSyncCopy(copy.getNodeName()) == null
                 && shard.equals(metadata.findShard(copy.getShardId()))
-                && shard.assignedCopies().stream().allMatch(assigned -> assigned.nodeName().equals(copy.getNodeName())
-                        || metadata.isCopyStarted(shard, assigned.nodeName())
-                        || (shard.findInSyncCopy(assigned.nodeName()) == null
-                                && copy.getAbsenceTimer().getAbsenceMillis(assigned) >= copy.getIndex().settings().getRetentionPeriodMillis()));
+                && shard.assignedCopies().stream()
+                        .allMatch(assigned -> assigned.nodeName().equals(copy.getNodeName())
+                                || metadata.isCopyStarted(shard, assigned.nodeName())
+                                || (shard.findInSyncCopy(assigned.nodeName()) == null
+                                        && copy.getAbsenceTimer().getAbsenceMillis(assigned)
+                                                >= copy.getIndex().settings().getRetentionPeriodMillis()));
     }
 }

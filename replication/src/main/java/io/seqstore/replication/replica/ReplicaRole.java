@@ -3,7 +3,6 @@ package io.seqstore.replication.replica;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
-import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.ReplayTracker;
 import io.seqstore.replication.copy.Role;

@@ -1,5 +1,4 @@
 package io.seqstore.simulator.scenario;
-import io.seqstore.replication.message.ToPrimary;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.replication.port.ReplicationLimits;
@@ -394,11 +394,16 @@ class RetentionScenarioTest extends Scenario {
     void copyThatReachesTheFloodStageInACatchUpKeepsWhatOthersHaveNotPersisted() {
         overwriteWithoutReplicaA();
         scheduler.runFor(5_000);
-        network.holdMessages(envelope -> envelope.sender().equals(replicaA.getName()) && envelope.message().payload() instanceof ToPrimary.Acknowledgment acknowledgment && acknowledgment.persistedGlobalCheckpoint() >= MISSED_COUNT);
+        network.holdMessages(envelope -> envelope.sender().equals(replicaA.getName())
+                && envelope.message().payload() instanceof ToPrimary.Acknowledgment acknowledgment
+                && acknowledgment.persistedGlobalCheckpoint() >= MISSED_COUNT);
         replicaA.startProcess();
-        cluster.runUntil("the copy has replayed", () -> getStatus(replicaA) != null && getStatus(replicaA).globalCheckpoint() == MISSED_COUNT);
+        cluster.runUntil(
+                "the copy has replayed",
+                () -> getStatus(replicaA) != null && getStatus(replicaA).globalCheckpoint() == MISSED_COUNT);
         long seqNo = indexDocument("a").getSeqNo(0);
-        cluster.runUntil("the copy has the checkpoint", () -> getStatus(replicaA).globalCheckpoint() == seqNo);
+        cluster.runUntil(
+                "the copy has the checkpoint", () -> getStatus(replicaA).globalCheckpoint() == seqNo);
         replicaB.cutPower();
         replicaA.setDiskState(DiskState.AT_FLOOD_STAGE);
         scheduler.runFor(RETENTION_MILLIS / 2);

@@ -1,14 +1,14 @@
 package io.seqstore.storage.history;
-import java.util.List;
-import io.seqstore.common.batch.SourceReader;
-import io.seqstore.common.batch.BatchBuilder;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.SourceReader;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.Segment;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -60,7 +60,8 @@ public final class CompactionPlan {
                     cancellationCheck.run();
                     Batch batch = segment.readMetadata(location);
                     if (changesBatch(batch)) {
-                        releasedBytesByFile.merge(segment.getFileNumber(), location.length() - measureKeptBytes(batch), Long::sum);
+                        releasedBytesByFile.merge(
+                                segment.getFileNumber(), location.length() - measureKeptBytes(batch), Long::sum);
                     }
                     return true;
                 });

@@ -115,11 +115,16 @@ class ErasureIT {
     void forceMergeFailsOnACopyThatMayLackADelete() throws Exception {
         try (TestCluster cluster = TestCluster.start(3)) {
             JsonClient client = cluster.getClient("node-1");
-            client.put("/logs", Map.of("settings", Map.of("number_of_shards", 1, "number_of_replicas", 2))).requireSuccess();
+            client.put("/logs", Map.of("settings", Map.of("number_of_shards", 1, "number_of_replicas", 2)))
+                    .requireSuccess();
             cluster.waitForGreen();
             cluster.killNodes("node-2", "node-3");
 
-            assertThat(client.post("/logs/_forcemerge").requireSuccess().at("/_shards/successful").asInt(-1)).isZero();
+            assertThat(client.post("/logs/_forcemerge")
+                            .requireSuccess()
+                            .at("/_shards/successful")
+                            .asInt(-1))
+                    .isZero();
         }
     }
 

@@ -148,7 +148,7 @@ public final class IndexEndpoints {
         Map<String, FieldCatalog> fieldCatalogs =
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
         MappingRenderer renderer =
-                MappingRenderer.ofWholeMapping(request.getBooleanParameter("list_dynamic_fields", false));
+                MappingRenderer.ofWholeMapping(request, request.getBooleanParameter("list_dynamic_fields", false));
         IndexAliases aliases =
                 new IndexAliases(resolved.metadata(), sections.contains("aliases") ? List.of("*") : List.of(), request);
         return LargeResponses.generateJson(request, generator -> {
@@ -171,7 +171,7 @@ public final class IndexEndpoints {
     }
 
     private RestResponse describeFields(RestRequest request) {
-        MappingRenderer renderer = MappingRenderer.ofFields(request.getListParameter("fields"));
+        MappingRenderer renderer = MappingRenderer.ofFields(request, request.getListParameter("fields"));
         Map<String, FieldCatalog> fieldCatalogs = fieldCatalogReader.apply(
                 IndexParameters.resolveIndices(catalog, request).indices());
         return LargeResponses.generateJson(request, generator -> {

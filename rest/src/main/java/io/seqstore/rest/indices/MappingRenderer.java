@@ -1,5 +1,9 @@
 package io.seqstore.rest.indices;
 
+import io.seqstore.rest.http.RestRequest;
+import io.seqstore.rest.http.LargeResponses;
+import java.util.function.LongConsumer;
+import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -12,6 +16,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes the {@code mappings} of consecutive indices, which often have the same fields. It holds one at a time. */
 final class MappingRenderer {
+    private static final long FIELD_BYTES = 512;
+
     private final Function<FieldCatalog, ObjectNode> renderer;
     private @Nullable FieldCatalog previousCatalog;
     private String previousJson = "";
@@ -20,18 +26,29 @@ final class MappingRenderer {
         this.renderer = renderer;
     }
 
-    static MappingRenderer ofWholeMapping(boolean listsDynamicFields) {
-        return new MappingRenderer(
-                listsDynamicFields ? FieldCatalog::toCopyableMappingJson : FieldCatalog::toMappingJson);
+    static MappingRenderer ofWholeMapping(RestRequest request, boolean listsDynamicFields) {
+        LongConsumer reservation = createReservation(request);
+        return new MappingRenderer(catalog -> {
+            reservation.accept(catalog.getDynamicFields().getFields().size());
+            return listsDynamicFields ? catalog.toCopyableMappingJson() : catalog.toMappingJson();
+        });
+    }
+
+    /** Returns what reserves the tree of a number of fields. A restored or upgraded index can have more than the heap allows. */
+    private static LongConsumer createReservation(RestRequest request) {
+        AtomicLong reservedCount = new AtomicLong();
+        return fieldCount -> LargeResponses.reserveMemory(request, FIELD_BYTES * Math.max(0, fieldCount - reservedCount.getAndAccumulate(fieldCount, Math::max)));
     }
 
     /** For {@code _mapping/field}. */
-    static MappingRenderer ofFields(List<String> patterns) {
+    static MappingRenderer ofFields(RestRequest request, List<String> patterns) {
+LongConsumer reservation = createReservation(request);
         return new MappingRenderer(catalog -> {
             ObjectNode mappings = Json.MAPPER.createObjectNode();
             for (String name : catalog.listFieldNames()) {
                 if (Wildcards.matchesAny(patterns, name)) {
-                    mappings.putObject(name)
+reservation.accept(mappings.size() + 1L);
+ mappings.putObject(name)
                             .put("full_name", name)
                             .putObject("mapping")
                             .set(

@@ -1,5 +1,7 @@
 package io.seqstore.tests.indexing;
 
+import java.nio.file.Path;
+import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -155,6 +157,28 @@ class ManyFieldsIT {
                     "a count after the restart",
                     () -> client.get("/_count?q=size:7").requireSuccess());
             assertThat(response.required("count").asInt()).isEqualTo(indexCount);
+        }
+    }
+
+    @Test
+    void survivesAMappingRequestAfterARestoreFromALargerHeap(@TempDir Path repository) throws Exception {
+        for (String heap : List.of("2g", "256m")) {
+            try (TestCluster cluster = TestCluster.builder(1).withHeap(heap).withSetting("path.repo", repository.toString()).start()) {
+                JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
+                client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", repository.toString()))).requireSuccess();
+                if (heap.equals("2g")) {
+                    client.put("/wide", Map.of("settings", Map.of("index.mapping.total_fields.limit", 150_000))).requireSuccess();
+                    client.put("/wide/_doc/1", createDocument("k", 100_000)).requireSuccess();
+                    Polling.waitUntil("the fields have types", () -> client.get("/wide/_mapping/field/k7").isSuccessful());
+                    client.put("/_snapshot/backups/wide?wait_for_completion=true", null).requireSuccess();
+                } else {
+                    client.post("/_snapshot/backups/wide/_restore?wait_for_completion=true").requireSuccess();
+                    Polling.waitUntil("the document is indexed", () -> client.get("/wide/_count?q=k7:v").text().contains("\"count\":1"));
+
+                    assertThat(client.get("/wide/_mapping").status()).isEqualTo(429);
+                    assertThat(client.get("/wide/_mapping/field/k7").text()).contains("keyword");
+                }
+            }
         }
     }
 

@@ -1,5 +1,6 @@
 package io.seqstore.node.snapshot;
 
+import io.seqstore.search.mapping.FieldCatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -218,6 +219,15 @@ public record RestorePlan(
         return !index.earlierMappings().isEmpty() || index.mappingJson().getBytes(UTF_8).length > MAX_TRANSACTION_BYTES;
     }
 
+    private void requireHeapForFields(Snapshot.Index index) {
+        long limit = FieldCatalog.MAX_RESTORED_PATH_COUNT;
+        // A path takes at least four characters, so a shorter mapping need not be parsed.
+        int fieldCount = index.mappingJson().length() < 4 * limit ? 0 : Mapping.parse(index.mappingJson()).getRestoredFields().size();
+        if (fieldCount > limit) {
+            throw createError("index [" + index.name() + "] has " + fieldCount + " dynamic fields, but the heap of this node allows " + limit + "; give the nodes more heap");
+        }
+    }
+
     private static String getInitialMapping(Snapshot.Index index) {
         if (!index.earlierMappings().isEmpty()) {
             return index.earlierMappings().getFirst();
@@ -249,6 +259,7 @@ public record RestorePlan(
     }
 
     private void addIndex(IndexPlanner planner, String targetName, Snapshot.Index index) {
+        requireHeapForFields(index);
         if (!index.earlierMappings().isEmpty() && !MappingHistory.isSupported(planner.getMetadata())) {
             throw createError("the mapping versions of index [" + index.name() + "] need feature level "
                     + Release.FEATURE_LEVEL_0_3_0 + "; finalize the upgrade first");

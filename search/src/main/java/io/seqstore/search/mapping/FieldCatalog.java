@@ -30,6 +30,9 @@ public final class FieldCatalog {
 
     private static final long MAX_DEFINITION_BYTES = Runtime.getRuntime().maxMemory() / 64;
 
+    /** A restore keeps every type, so it may use the reserve of {@link #MAX_PATH_COUNT}. */
+    public static final long MAX_RESTORED_PATH_COUNT = 4 * MAX_PATH_COUNT;
+
     private final Mapping explicitMapping;
     private final Mapping mapping;
     private final DynamicFields dynamicFields;

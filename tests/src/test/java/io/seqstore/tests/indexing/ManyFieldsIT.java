@@ -161,25 +161,34 @@ class ManyFieldsIT {
     }
 
     @Test
-    void survivesAMappingRequestAfterARestoreFromALargerHeap(@TempDir Path repository) throws Exception {
+    void survivesARestoreFromALargerHeap(@TempDir Path repository) throws Exception {
         for (String heap : List.of("2g", "256m")) {
             try (TestCluster cluster = TestCluster.builder(1).withHeap(heap).withSetting("path.repo", repository.toString()).start()) {
                 JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
                 client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", repository.toString()))).requireSuccess();
                 if (heap.equals("2g")) {
-                    client.put("/wide", Map.of("settings", Map.of("index.mapping.total_fields.limit", 150_000))).requireSuccess();
-                    client.put("/wide/_doc/1", createDocument("k", 100_000)).requireSuccess();
-                    Polling.waitUntil("the fields have types", () -> client.get("/wide/_mapping/field/k7").isSuccessful());
-                    client.put("/_snapshot/backups/wide?wait_for_completion=true", null).requireSuccess();
+                    storeWideIndex(client, "wide", 11);
+                    storeWideIndex(client, "wider", 14);
+                    client.put("/_snapshot/backups/all?wait_for_completion=true", null).requireSuccess();
                 } else {
-                    client.post("/_snapshot/backups/wide/_restore?wait_for_completion=true").requireSuccess();
-                    Polling.waitUntil("the document is indexed", () -> client.get("/wide/_count?q=k7:v").text().contains("\"count\":1"));
+                    String path = "/_snapshot/backups/all/_restore?wait_for_completion=true";
+                    assertThat(client.post(path).text()).contains("[wider] has 70000 dynamic fields");
+                    client.post(path, Map.of("indices", "wide")).requireSuccess();
+                    Polling.waitUntil("the documents are indexed", () -> client.get("/wide/_count?q=k10_7:v").text().contains("\"count\":1"));
 
                     assertThat(client.get("/wide/_mapping").status()).isEqualTo(429);
-                    assertThat(client.get("/wide/_mapping/field/k7").text()).contains("keyword");
+                    assertThat(client.get("/wide/_mapping/field/k10_7").text()).contains("keyword");
                 }
             }
         }
+    }
+
+    private static void storeWideIndex(JsonClient client, String name, int documentCount) {
+        client.put("/" + name, Map.of("settings", Map.of("index.mapping.total_fields.limit", 150_000))).requireSuccess();
+        for (int id = 0; id < documentCount; id++) {
+            client.put("/" + name + "/_doc/" + id, createDocument("k" + id + "_", 5_000)).requireSuccess();
+        }
+        Polling.waitUntil("the fields have types", () -> client.get("/" + name + "/_mapping/field/k0_0").isSuccessful());
     }
 
     private static Map<String, String> createDocument(String namePrefix, int fieldCount) {

@@ -1,6 +1,5 @@
 package io.seqstore.node.snapshot;
 
-import io.seqstore.search.mapping.FieldCatalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -22,6 +21,7 @@ import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.Templates;
 import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -222,9 +222,12 @@ public record RestorePlan(
     private void requireHeapForFields(Snapshot.Index index) {
         long limit = FieldCatalog.MAX_RESTORED_PATH_COUNT;
         // A path takes at least four characters, so a shorter mapping need not be parsed.
-        int fieldCount = index.mappingJson().length() < 4 * limit ? 0 : Mapping.parse(index.mappingJson()).getRestoredFields().size();
+        int fieldCount = index.mappingJson().length() < 4 * limit
+                ? 0
+                : Mapping.parse(index.mappingJson()).getRestoredFields().size();
         if (fieldCount > limit) {
-            throw createError("index [" + index.name() + "] has " + fieldCount + " dynamic fields, but the heap of this node allows " + limit + "; give the nodes more heap");
+            throw createError("index [" + index.name() + "] has " + fieldCount
+                    + " dynamic fields, but the heap of this node allows " + limit + "; give the nodes more heap");
         }
     }
 

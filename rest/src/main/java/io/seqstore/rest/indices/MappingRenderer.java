@@ -1,17 +1,17 @@
 package io.seqstore.rest.indices;
 
-import io.seqstore.rest.http.RestRequest;
-import io.seqstore.rest.http.LargeResponses;
-import java.util.function.LongConsumer;
-import java.util.concurrent.atomic.AtomicLong;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
+import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.RestRequest;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Writes the {@code mappings} of consecutive indices, which often have the same fields. It holds one at a time. */
@@ -37,18 +37,19 @@ final class MappingRenderer {
     /** Returns what reserves the tree of a number of fields. A restored or upgraded index can have more than the heap allows. */
     private static LongConsumer createReservation(RestRequest request) {
         AtomicLong reservedCount = new AtomicLong();
-        return fieldCount -> LargeResponses.reserveMemory(request, FIELD_BYTES * Math.max(0, fieldCount - reservedCount.getAndAccumulate(fieldCount, Math::max)));
+        return fieldCount -> LargeResponses.reserveMemory(
+                request, FIELD_BYTES * Math.max(0, fieldCount - reservedCount.getAndAccumulate(fieldCount, Math::max)));
     }
 
     /** For {@code _mapping/field}. */
     static MappingRenderer ofFields(RestRequest request, List<String> patterns) {
-LongConsumer reservation = createReservation(request);
+        LongConsumer reservation = createReservation(request);
         return new MappingRenderer(catalog -> {
             ObjectNode mappings = Json.MAPPER.createObjectNode();
             for (String name : catalog.listFieldNames()) {
                 if (Wildcards.matchesAny(patterns, name)) {
-reservation.accept(mappings.size() + 1L);
- mappings.putObject(name)
+                    reservation.accept(mappings.size() + 1L);
+                    mappings.putObject(name)
                             .put("full_name", name)
                             .putObject("mapping")
                             .set(

@@ -1,7 +1,5 @@
 package io.seqstore.tests.indexing;
 
-import java.nio.file.Path;
-import org.junit.jupiter.api.io.TempDir;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +8,7 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +22,7 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ManyFieldsIT {
     private static final int INDEX_COUNT = 500;
@@ -163,18 +163,27 @@ class ManyFieldsIT {
     @Test
     void survivesARestoreFromALargerHeap(@TempDir Path repository) throws Exception {
         for (String heap : List.of("2g", "256m")) {
-            try (TestCluster cluster = TestCluster.builder(1).withHeap(heap).withSetting("path.repo", repository.toString()).start()) {
+            try (TestCluster cluster = TestCluster.builder(1)
+                    .withHeap(heap)
+                    .withSetting("path.repo", repository.toString())
+                    .start()) {
                 JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
-                client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", repository.toString()))).requireSuccess();
+                client.put(
+                                "/_snapshot/backups",
+                                Map.of("type", "fs", "settings", Map.of("location", repository.toString())))
+                        .requireSuccess();
                 if (heap.equals("2g")) {
                     storeWideIndex(client, "wide", 11);
                     storeWideIndex(client, "wider", 14);
-                    client.put("/_snapshot/backups/all?wait_for_completion=true", null).requireSuccess();
+                    client.put("/_snapshot/backups/all?wait_for_completion=true", null)
+                            .requireSuccess();
                 } else {
                     String path = "/_snapshot/backups/all/_restore?wait_for_completion=true";
                     assertThat(client.post(path).text()).contains("[wider] has 70000 dynamic fields");
                     client.post(path, Map.of("indices", "wide")).requireSuccess();
-                    Polling.waitUntil("the documents are indexed", () -> client.get("/wide/_count?q=k10_7:v").text().contains("\"count\":1"));
+                    Polling.waitUntil(
+                            "the documents are indexed",
+                            () -> client.get("/wide/_count?q=k10_7:v").text().contains("\"count\":1"));
 
                     assertThat(client.get("/wide/_mapping").status()).isEqualTo(429);
                     assertThat(client.get("/wide/_mapping/field/k10_7").text()).contains("keyword");
@@ -184,11 +193,15 @@ class ManyFieldsIT {
     }
 
     private static void storeWideIndex(JsonClient client, String name, int documentCount) {
-        client.put("/" + name, Map.of("settings", Map.of("index.mapping.total_fields.limit", 150_000))).requireSuccess();
+        client.put("/" + name, Map.of("settings", Map.of("index.mapping.total_fields.limit", 150_000)))
+                .requireSuccess();
         for (int id = 0; id < documentCount; id++) {
-            client.put("/" + name + "/_doc/" + id, createDocument("k" + id + "_", 5_000)).requireSuccess();
+            client.put("/" + name + "/_doc/" + id, createDocument("k" + id + "_", 5_000))
+                    .requireSuccess();
         }
-        Polling.waitUntil("the fields have types", () -> client.get("/" + name + "/_mapping/field/k0_0").isSuccessful());
+        Polling.waitUntil(
+                "the fields have types",
+                () -> client.get("/" + name + "/_mapping/field/k0_0").isSuccessful());
     }
 
     private static Map<String, String> createDocument(String namePrefix, int fieldCount) {

@@ -90,16 +90,11 @@ record FieldOptions(
             return source.withMissing(ValueFormat.parseExactNumber(missing));
         }
         if (source.isMapped()) {
-            return source.withMissing(parseMissing(missing, source));
+            return addMissing(missing, source);
         }
         Runnable assumption = () -> shard.getFieldTypes().assumeFormat(field, values.getFormat());
         try {
-            if (source.getType() == ValueType.UNSIGNED_LONG
-                    && shard.getFieldTypes().hasType(field, ValueType.LONG)) {
-                TypedValue number = ValueFormat.parseExactNumber(missing);
-                return source.withType(number.type()).withMissing(number).withAssumption(assumption);
-            }
-            return source.withMissing(parseMissing(missing, source)).withAssumption(assumption);
+            return addMissing(missing, source).withAssumption(assumption);
         } catch (StoreException error) {
             assumption.run();
             shard.getFieldErrors().recordError("[missing] of " + field, error);
@@ -107,8 +102,11 @@ record FieldOptions(
         }
     }
 
-    private TypedValue parseMissing(JsonNode value, ValueSource source) {
-        return (source.getType().isFloatingPoint() ? ValueFormat.RAW : createFormat(source.getFormat()))
-                .parseValue(value, source.getNowMillis());
+    private ValueSource addMissing(JsonNode value, ValueSource source) {
+        TypedValue parsed = (source.getType().isFloatingPoint() ? ValueFormat.RAW : createFormat(source.getFormat()))
+                .parseUnclampedValue(value, source.getNowMillis());
+        boolean isOutOfRange = source.getType().isInteger() && parsed.type() != source.getType();
+        return (isOutOfRange ? source.withType(source.isMapped() ? ValueType.DOUBLE : parsed.type()) : source)
+                .withMissing(parsed);
     }
 }

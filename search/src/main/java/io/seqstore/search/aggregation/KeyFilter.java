@@ -71,7 +71,7 @@ interface KeyFilter {
                 keys.add(
                         source.hasSeveralTypes()
                                 ? ValueFormat.parseExactNumber(value)
-                                : format.parseValue(value, context.getNowMillis()));
+                                : format.parseUnclampedValue(value, context.getNowMillis()));
             } catch (StoreException _) {
                 // The value may fit the type that the field has in another shard.
             }

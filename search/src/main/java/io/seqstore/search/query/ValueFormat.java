@@ -140,6 +140,16 @@ public final class ValueFormat {
         };
     }
 
+    /** As {@link #parseValue}, but a number outside the range of an integer type keeps its value, in another type. */
+    public TypedValue parseUnclampedValue(JsonNode value, long nowMillis) {
+        TypedValue parsed = parseValue(value, nowMillis);
+        return type.isInteger()
+                        && (parsed.number() == Long.MIN_VALUE || parsed.number() == Long.MAX_VALUE)
+                        && Math.abs(value.asDouble()) >= 1
+                ? parseExactNumber(value).castIfExact(type)
+                : parsed;
+    }
+
     /** Parses a value of a field with several numeric types: an integer of up to 64 bits, or else a double. */
     public static TypedValue parseExactNumber(JsonNode value) {
         String text = RAW.requireDecimal(value.asText());

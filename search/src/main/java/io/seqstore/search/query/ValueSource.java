@@ -137,9 +137,14 @@ public final class ValueSource {
         return new ValueSource(context, variants, format.withType(type), missingValue, assumption);
     }
 
-    /** Returns whether the field has several numeric variants, which {@link Column#values} converts to one type. */
+    /** Returns whether the variants and a whole missing value have several numeric types, which {@link Column#values} converts to one type. */
     public boolean hasSeveralTypes() {
-        return variants.size() > 1;
+        return variants.size() > 1
+                || (missingValue != null
+                        && getType() == ValueType.DOUBLE
+                        && missingValue.toDouble() % 1 == 0
+                        && !variants.isEmpty()
+                        && variants.getFirst().getKind().isInteger());
     }
 
     /** Returns a source that runs {@code recorder} before it reads a segment. */

@@ -16,6 +16,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,6 +74,28 @@ class NumericVariantsTest extends LocalSearchTestBase {
                         .get("buckets"))
                 .map(bucket -> toEntry(bucket, "/key/0"))
                 .containsExactlyInAnyOrderElementsOf(counts.entrySet());
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "9223372036854775809, 0, -1",
+        "-9007199254740993, 9223372036854775807, 9223372036854775809",
+        "-9007199254740993, 9223372036854775807, 1.0E30"
+    })
+    void keepsAParameterOutsideTheRangeOfTheType(String first, String limit, String outside) throws IOException {
+        addShard("{'n':" + first + "}", "{'n':" + limit + "}", "{}");
+        addShard("{}");
+
+        assertThat(countBuckets(ALL, "{'terms':{'field':'n','missing':" + outside + "}}"))
+                .isEqualTo(Map.of(first, 1L, limit, 1L, outside, 2L));
+        assertThat(countBuckets(ALL, "{'terms':{'field':'n','include':[" + outside + "]}}"))
+                .isEmpty();
+        assertThat(countBuckets(ALL, "{'terms':{'field':'n','exclude':[" + outside + "]}}"))
+                .containsOnlyKeys(first, limit);
+        assertThat(runAggregation(ALL, "{'cardinality':{'field':'n','missing':" + outside + "}}")
+                        .get("value")
+                        .asInt())
+                .isEqualTo(3);
     }
 
     @Test

@@ -142,6 +142,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [backup-14: A restore dropped settings that decide behavior](backup-14-restored-settings.md)
 - [backup-15: A spare controller never became a voter](backup-15-spare-controller.md)
 - [backup-16: The upgrade changed dates of release 0.1.0](backup-16-dates-of-0-1-0.md)
+- [catalog-1: The fields of a restored index exhausted the heap](catalog-1-mapping-of-overfilled-index.md)
 - [catalog-1: One removed node confirmed a deletion for its whole in-sync set](catalog-1-removed-node-confirms-deletion.md)
 - [ci-flood-stage: The first write to a new index gets 429 for one full disk of three](ci-flood-stage-before-first-term.md)
 - [clients-1: ingest exited 0 after an OutOfMemoryError](clients-1-ingest-after-error.md)
@@ -210,6 +211,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [flow-6: A restart within the process did not wait for an index that was being opened](flow-6-index-lock-across-restart.md)
 - [flow-7: A write to a starting node exceeded its `timeout`](flow-7-join-wait-exceeds-timeout.md)
 - [flow-8: The id entry of a request with generated ids outlives its documents](flow-8-generated-id-entries-remain.md)
+- [flow-9: One document under a large dynamic template crashed a node](flow-9-large-dynamic-template.md)
 - [history-1: An alias move reordered the items of a bulk](history-1-alias-move-reorders-bulk.md)
 - [history-2: A relocation ended a scroll or point in time](history-2-relocation-ends-scroll.md)
 - [history-3: An idle primary that is cut off never resigns](history-3-idle-primary-never-resigns.md)
@@ -230,19 +232,21 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [indexing-11: Sums omitted numbers after a loss of metadata](indexing-11-lost-type-returns-as-variant.md)
 - [indexing-12: Searches on _ignored and copy targets missed undecided values](indexing-12-ignored-without-quorum.md)
 - [indexing-13: A write that raced with a mapping update was unsearchable](indexing-13-write-races-with-mapping.md)
+- [jvm-1: A blocked system disk stops a node whose data disk works](jvm-1-blocked-system-disk.md)
 - [known-1: An image from a node's last second passes as current](known-1-undetectable-image.md)
 - [known-2: A node that is resumed from a snapshot with its memory counts as paused](known-2-resumed-with-memory.md)
 - [known-3: A restored controller can roll the metadata back unnoticed](known-3-undetected-rollback.md)
 - [known-5: A last frame that the disk has zeroed counts as torn](known-5-zeroed-last-frame.md)
-- [known-7: The salvage of a corrupt only copy loses a block or a batch](known-7-salvage-loses-a-block.md)
+- [known-7: The salvage of a corrupt only copy lost a block or a batch (narrowed)](known-7-salvage-loses-a-block.md)
 - [known-8: A snapshot succeeded without an index that it named](known-8-success-without-named-index.md)
 - [known-9: Nothing checked that a repository shares its file locks](known-9-locks-not-shared.md)
-- [known-18: Any item of a bulk to several shards can decide a dynamic type](known-18-type-within-a-bulk.md)
+- [known-18: Any item of a bulk to several shards can decide a dynamic type (open)](known-18-type-within-a-bulk.md)
+- [known-19: One integer from 2^63 made aggregations round a whole field](known-19-aggregations-round-integers.md)
 - [known-22: Without a quorum, a partial search or a listing could omit an index](known-22-unconfirmed-patterns.md)
-- [known-23: A forced promotion can revive a write that the lost history rolled back](known-23-forced-promotion-revives.md)
+- [known-23: A forced promotion revived a write that the lost history had rolled back](known-23-forced-promotion-revives.md)
 - [known-25: Accepted requests were answered differently from what they ask](known-25-parameters-without-effect.md)
 - [known-26: `cardinality` counted -0.0 and 0.0 once](known-26-zeros-and-float-bounds.md)
-- [known-27: A restore indexes under the latest mapping (open)](known-27-restore-uses-latest-mapping.md)
+- [known-27: A restore indexed under the latest mapping](known-27-restore-uses-latest-mapping.md)
 - [known-29: `/metrics` and the allocation reports were outside the memory budget](known-29-uncharged-reports.md)
 - [known-30: Field scans exhausted the heap](known-30-memory-of-one-document.md)
 - [known-34: One lost and one rebooted controller of three leave no quorum](known-34-lost-and-rebooted-controller.md)
@@ -258,7 +262,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [known-49: Recovered metadata revived a revoked credential](known-49-recovered-metadata-revives-credential.md)
 - [known-50: A log file that a failed copy retains keeps erased sources of other indices](known-50-retained-log-keeps-sources.md)
 - [known-56: A request to a stopping node can fail (open)](known-56-requests-to-a-stopping-node.md)
-- [known-57: A retried write can end with `outcome unknown` (open)](known-57-unknown-outcome.md)
+- [known-57: A retried write can end with `outcome unknown` (narrowed)](known-57-unknown-outcome.md)
 - [leads-1: A metadata conflict reached write items as 409](leads-1-metadata-conflict-as-409.md)
 - [leads-2: A handoff to a dead replica ended the candidacy of the only surviving copy](leads-2-handoff-to-dead-replica.md)
 - [leads-3: A process on a copied directory evicted the running node](leads-3-cloned-directory.md)
@@ -277,7 +281,15 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [leads-16: An absent copy was dropped within its retention period](leads-16-absent-copy-unassigned.md)
 - [leads-17: `ingest` stored a bulk twice across a rollover](leads-17-ingest-duplicates-across-rollover.md)
 - [leads-18: A search through an alias returned nothing while its indices were replaced](leads-18-replaced-indices.md)
-- [leads-19: A retry with the first scroll id can skip the last page (open)](leads-19-scroll-retry-with-first-id.md)
+- [leads-19: A retry with the first scroll id skipped the last page](leads-19-scroll-retry-with-first-id.md)
+- [mapping-1: Deleting indices makes searches of other indices fail for a while](mapping-1-reindexing-after-metadata-limit.md)
+- [membership-1: A sole voter exited because its new peers had a wrong `cluster.name`](membership-1-peers-with-another-name.md)
+- [membership-2: A node without the data role gave a single node's new indices replicas](membership-2-node-without-data.md)
+- [membership-3: A failed disk was reported as empty](membership-3-failed-disk-as-empty.md)
+- [membership-4: A node with a slow disk alternated between absent and live](membership-4-slow-disk-flaps.md)
+- [membership-5: The status showed no copies on an absent node](membership-5-absent-node-without-copies.md)
+- [membership-6: A restart admitted the copies of a full disk](membership-6-restart-on-a-full-disk.md)
+- [membership-7: `auto_expand_replicas: 0-all` blocked a drain](membership-7-expanded-replicas-block-drain.md)
 - [operator-1: A controller on another cluster's directory overwrote all Raft logs](operator-1-foreign-directory.md)
 - [operator-2: A controller that did not vote counted toward the quorum](operator-2-nonvoting-controller.md)
 - [operator-3: Erasure misses a former holder](operator-3-erasure-on-former-holder.md)
@@ -295,6 +307,13 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [page-2: The log view called the oldest lines the newest, and rounded decimals](page-2-order-and-numbers.md)
 - [page-3: The status page's lag and write rates were untrue](page-3-lag-and-rates.md)
 - [phrase-leading-stop-word: A phrase that starts with a stop word got 500](phrase-leading-stop-word.md)
+- [procedure-1: A restore let the policy delete the newest writes of a data stream](procedure-1-restore-replaces-write-index.md)
+- [procedure-2: `drain` reported no target while the copies were being rebuilt](procedure-2-drain-of-stopped-node.md)
+- [procedure-3: Replacing a lost controller after a recent snapshot ended the quorum](procedure-3-reopening-during-catch-up.md)
+- [procedure-5: A restart of a lost controller's replacement ended the quorum](procedure-5-restart-during-catch-up.md)
+- [procedure-6: A restore ignored a pattern for the name of a data stream](procedure-6-rename-ignores-data-stream.md)
+- [procedure-7: A mapping update that a recovery had undone could not be repeated](procedure-7-lost-mapping-update.md)
+- [procedure-8: A snapshot failed while a search index was rebuilt](procedure-8-snapshot-during-rebuild.md)
 - [query-1: A mapping update stopped indexing a path that also has members](query-1-scalar-beside-members.md)
 - [query-2: A negative number in an array hid a document](query-2-negative-number-hides-token.md)
 - [query-4: Highlighting a value with very many matches got 429](query-4-highlight-with-many-matches.md)
@@ -311,7 +330,13 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [replication-11: Two short absences end in a file copy](replication-11-consecutive-absences.md)
 - [replication-12: New tombstones expire after a forced promotion](replication-12-tombstones-of-new-history.md)
 - [replication-13: A query for the empty id got 500](replication-13-empty-id-query.md)
-- [review-1: A second kill during the registration counts as a reboot (open)](review-1-kill-during-registration.md)
+- [request-1: PUT _mapping refused another spelling of a parameter](request-1-restated-default.md)
+- [request-3: An unchanged PUT _mapping stopped the indexing of some values](request-3-restated-mapping.md)
+- [request-4: An excluded pattern ignored a filtered alias](request-4-excluded-pattern-ignores-filtered-alias.md)
+- [request-5: A field alias to a dynamic field was refused](request-5-alias-of-dynamic-field.md)
+- [request-6: Past the field limit, a query for 7 matched and deleted "-7"](request-6-token-of-negative-number.md)
+- [request-7: A copy of an index did not find some of its values](request-7-copy-makes-fields-explicit.md)
+- [review-1: A second kill during the registration counted as a reboot](review-1-kill-during-registration.md)
 - [review-3: A copy kept its old operation in a slot that the primary assigned again](review-3-reused-slot.md)
 - [runtime-1: A restart within the process kept the repository locked](runtime-1-restart-keeps-repository-lock.md)
 - [runtime-2: A suspended node served a stale search](runtime-2-suspended-node.md)
@@ -339,6 +364,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [search-15: Fields and highlights omitted values](search-15-hit-fields.md)
 - [search-16: Two searches got status 500](search-16-status-500.md)
 - [search-17: "7d" was indexed as 7](search-17-suffixed-string.md)
+- [search-18: Buckets differed from OpenSearch at unusual transitions](search-18-buckets-at-transitions.md)
 - [search-leads: Smaller wrong answers](search-leads.md)
 - [security-1: Date math let a tenant take another tenant's name](security-1-date-math-escapes-role.md)
 - [security-2: `create_doc` replaces another client's acknowledged document](security-2-predictable-ids.md)
@@ -347,11 +373,22 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [security-5: A revoked credential completed an open request](security-5-revoked-credential-completes-request.md)
 - [security-6: A deleted user recreated itself through a paused node](security-6-paused-node-commits-for-deleted-user.md)
 - [security-7: Five small differences from the security manual](security-7-differences-from-manual.md)
-- [simulator-3: A controller discards an intact log after a recovery](simulator-3-discarded-intact-log.md)
+- [shard-1: A copy whose files could not be released was never rebuilt](shard-1-copy-cannot-be-rebuilt.md)
+- [shard-2: On a node with many processors, a catch-up fell behind the ingest](shard-2-catch-up-window-per-thread.md)
+- [shard-3: An erased source stayed in a log file that two detached copies retained](shard-3-shared-retained-log.md)
+- [shard-4: Two eligible copies at the flood stage kept history for each other](shard-4-eligible-copies-keep-history.md)
+- [shard-5: A compaction refused to run although its output would fit](shard-5-scattered-deletes.md)
+- [simulator-3: A controller discarded an intact log after a recovery](simulator-3-discarded-intact-log.md)
+- [simulator-4: A check refused an operator's removal of a former primary](simulator-4-removal-in-one-entry.md)
 - [simulator-2: A Raft follower never catches up](simulator-follower-past-the-snapshot.md)
 - [simulator-1: A new copy inherits the report of an unassigned one](simulator-inherited-report.md)
 - [storage-1: A node of 0.2.0 keeps deleted documents after a file copy from a compaction in steps](storage-1-steps-before-finalizing.md)
 - [storage-2: A copy that is out of sync at the flood stage never releases its history](storage-2-flood-stage-keeps-history.md)
+- [storage-3: The marker of a lost log condemned its successor after a second upgrade](storage-3-marker-of-an-earlier-log.md)
+- [storage-4: A copy with a file that cannot be opened was never rebuilt](storage-4-unopenable-file-blocks-rebuild.md)
+- [storage-5: A copy at the flood stage released history that another still needed](storage-5-flood-stage-releases-early.md)
+- [storage-6: An I/O error in `detached/` prevented every start](storage-6-unreadable-detached-directory.md)
+- [storage-7: A force merge reported success on a copy that could lack the delete](storage-7-force-merge-without-barrier.md)
 - [stress-1: A saturated network stops all writes](stress-1-saturated-network.md)
 - [stress-2: Pausing one node crashes the coordinator of bulks](stress-2-coordinator-heap.md)
 - [stress-3: Mapping updates crashed a node, also at each restart](stress-3-mapping-updates-exhaust-heap.md)
@@ -365,6 +402,14 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [stress-11: Unread `pretty` responses hung the node](stress-11-pretty-responses.md)
 - [stress-12: Templates, or one mapping, crashed a node](stress-12-parsed-metadata-exhausts-heap.md)
 - [stress-13: Concurrent bulks all get 429 on an idle node](stress-13-bulks-starve-each-other.md)
+- [tenant-1: One killed node blocked all catalog changes for minutes](tenant-1-waiters-of-a-killed-node.md)
+- [tenant-2: Updates of roles bypassed the metadata limit](tenant-2-role-updates-bypass-metadata-limit.md)
+- [tenant-3: Connections without a certificate crashed a secured node](tenant-3-connections-without-handshake.md)
+- [tenant-4: Long names in settings, mappings and queries crashed a node](tenant-4-long-setting-names.md)
+- [tenant-5: Counts through filtered aliases crashed a node](tenant-5-alias-filters-not-charged.md)
+- [tenant-6: Pattern matching occupied shared threads after its client had left](tenant-6-pattern-matching-occupies-threads.md)
+- [tenant-7: A policy rolled over an index that it did not manage](tenant-7-rollover-under-outdated-policy.md)
+- [tenant-8: Three unlisted bounds refused ordinary requests](tenant-8-unlisted-bounds.md)
 - [tools-1: Snapshots after an erasure still held the source](tools-1-erased-source-in-later-snapshots.md)
 - [tools-2: Indices got no replicas after nodes had joined a single node](tools-2-grown-cluster-without-replicas.md)
 - [tools-3: verify called absent copies identical](tools-3-verify-absent-copies.md)

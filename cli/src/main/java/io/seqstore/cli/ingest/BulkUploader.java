@@ -54,6 +54,22 @@ final class BulkUploader {
         }
     }
 
+    /** The index of a bulk's attempts. */
+    private static final class Pin {
+        final String index;
+        boolean mayBeStored;
+        /** A node of release 0.2.0 cannot pin a bulk, so the attempts after one there also go to the current write index. */
+        boolean isDropped;
+
+        Pin(String index) {
+            this.index = index;
+        }
+
+        void recordAttempt(Retry retry) {
+            mayBeStored |= retry.isOutcomeUnknown && !isDropped && !index.isEmpty();
+        }
+    }
+
     private final List<RestClient> clients;
     private final String indexPath;
     private final Duration retryTimeout;
@@ -133,27 +149,27 @@ final class BulkUploader {
 
     private void sendWithRetries(List<Item> remaining) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        String index = writeIndex;
-        boolean mayBeStored = false;
+        Pin pin = new Pin(writeIndex);
         for (long delayMillis = 50; ; delayMillis = Math.min(2 * delayMillis, 2_000)) {
             RestClient client = selectClient();
-            Retry retry = sendBulk(client, remaining, index, mayBeStored);
+            Retry retry = sendBulk(client, remaining, pin);
+            pin.recordAttempt(retry);
             String newIndex = retry.writeIndex;
             if (newIndex != null) {
                 writeIndex = newIndex;
-                retry = mayBeStored ? removeStoredItems(client, remaining, index) : null;
+                retry = pin.mayBeStored ? removeStoredItems(client, remaining, pin.index) : null;
                 if (retry == null && !remaining.isEmpty()) {
-                    index = newIndex;
-                    mayBeStored = false;
-                    retry = sendBulk(client, remaining, index, /* mayBeStored= */ false);
+                    pin = new Pin(newIndex);
+                    retry = sendBulk(client, remaining, pin);
+                    pin.recordAttempt(retry);
                 }
             }
             if (retry == null || remaining.isEmpty()) {
                 return;
             }
-            mayBeStored |= retry.isOutcomeUnknown && !index.isEmpty();
             if (System.nanoTime() > deadlineNanos) {
-                throw new IOException(retry.reason);
+                throw new IOException(retry.reason
+                        + (pin.mayBeStored ? "; their outcome in index [" + pin.index + "] is unknown" : ""));
             }
             if (delayMillis >= 800) {
                 progress.printNotice(remaining.getFirst().line.location(), "retrying: " + retry.reason);
@@ -205,8 +221,7 @@ final class BulkUploader {
     }
 
     /** Leaves in {@code remaining} the items to resend, and returns the reason for them. */
-    private Retry sendBulk(RestClient client, List<Item> remaining, String pinnedIndex, boolean mayBeStored)
-            throws IOException {
+    private Retry sendBulk(RestClient client, List<Item> remaining, Pin pin) throws IOException {
         StringBuilder body = new StringBuilder();
         for (Item item : remaining) {
             body.append("{\"create\":{\"_id\":\"")
@@ -215,15 +230,15 @@ final class BulkUploader {
                     .append(item.line.json())
                     .append('\n');
         }
-        String pinParameter = mayBeStored ? "resend_index" : "write_index";
+        String pinParameter = pin.mayBeStored ? "resend_index" : "write_index";
         String path = indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status";
         ClientResponse response;
         try {
-            response = sendRequest(
-                    client, path + "&" + pinParameter + "=" + RestClient.encodeComponent(pinnedIndex), body.toString());
+            String query = pin.isDropped ? "" : "&" + pinParameter + "=" + RestClient.encodeComponent(pin.index);
+            response = sendRequest(client, path + query, body.toString());
             if (response.status() == 400
                     && response.describeError().contains("unrecognized parameter: [" + pinParameter)) {
-                // A node of release 0.2.0 cannot pin a bulk.
+                pin.isDropped = true;
                 response = sendRequest(client, path, body.toString());
             }
         } catch (IOException e) {

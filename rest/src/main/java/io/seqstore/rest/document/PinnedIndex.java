@@ -1,6 +1,7 @@
 package io.seqstore.rest.document;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexGroup;
@@ -34,7 +35,15 @@ record PinnedIndex(String indexName, boolean isResend) {
     IndexMetadata selectIndex(ClusterMetadata metadata, String targetName, IndexMetadata writeIndex) {
         if (writeIndex.name().equals(indexName)
                 || (isResend && isMemberOf(IndexGroup.ENTRIES.findValue(metadata, targetName)))) {
-            return metadata.getIndex(indexName);
+            IndexMetadata index = metadata.getIndex(indexName);
+            // A wait would end with an unknown outcome, which pins the bulk to this index even after a rollover.
+            if (!isResend
+                    && metadata.getShards(index).stream()
+                            .anyMatch(shard ->
+                                    ClusterHealth.ofShard(metadata, shard).status() == ClusterHealth.Status.RED)) {
+                throw StoreException.ofOverload("a shard of index [" + indexName + "] accepts no writes");
+            }
+            return index;
         }
         throw new StoreException(
                 412, "write_index_mismatch_exception", "the write index is [" + writeIndex.name() + "]");

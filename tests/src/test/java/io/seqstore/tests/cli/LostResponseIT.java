@@ -36,6 +36,8 @@ class LostResponseIT {
     private HttpServer proxy;
     /** Unless it is 200, the proxy answers searches and gets with this status. */
     private volatile int readStatus = 200;
+    /** The proxy refuses a URI with this text as release 0.2.0 does. */
+    private volatile String refusedPin = "none";
 
     @TempDir
     Path directory;
@@ -80,6 +82,49 @@ class LostResponseIT {
         assertThat(ingestAcrossRollover(name).requireStatus(exitStatus)).contains(output);
 
         assertThat(countDocuments(name + "-*")).isEqualTo(5000);
+    }
+
+    @Test
+    void ingestLeavesAnUnavailableWriteIndexAtARollover() throws Exception {
+        client.put("/red-2", null).requireSuccess();
+        client.put("/_cluster/drain/node-1", null).requireSuccess();
+        try {
+            client.put("/red-1?wait_for_active_shards=0", Map.of("aliases", Map.of("red", Map.of())))
+                    .requireSuccess();
+            String url = startProxy(request -> {
+                if (request.endsWith("write_index=red-1")) {
+                    client.put("/red-2/_alias/red", Map.of("is_write_index", true))
+                            .requireSuccess();
+                }
+                return request.endsWith("red-2");
+            });
+            Path file = Files.writeString(directory.resolve("app.log"), "login\n");
+
+            runSeqstore("ingest", url, "--index=red", "--retry-timeout=25s", file.toString())
+                    .requireStatus(0);
+
+            assertThat(countDocuments("red-2")).isOne();
+        } finally {
+            client.delete("/_cluster/drain/node-1").requireSuccess();
+            cluster.waitForGreen();
+        }
+    }
+
+    @Test
+    void ingestResendsAnUnpinnedBulkWithoutAPin() throws Exception {
+        refusedPin = "write_index=.ds-";
+        String url = startProxy(request -> {
+            if (request.endsWith("write_index=")) {
+                client.post("/logs-mixed-default/_rollover").requireSuccess();
+            }
+            return !request.contains("_index=");
+        });
+        Path file = Files.writeString(directory.resolve("app.log"), "login\n");
+
+        runSeqstore("ingest", url, "--index=logs-mixed-default", file.toString())
+                .requireStatus(0);
+
+        assertThat(countDocuments("logs-mixed-default")).isOne();
     }
 
     /** Loses the response to the first bulk that stores lines. */
@@ -165,6 +210,14 @@ class LostResponseIT {
             try (exchange) {
                 String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
                 String uri = exchange.getRequestURI().toString();
+                if (uri.contains(refusedPin)) {
+                    exchange.sendResponseHeaders(400, 0);
+                    exchange.getResponseBody()
+                            .write(
+                                    "{\"error\":{\"type\":\"illegal_argument_exception\",\"reason\":\"unrecognized parameter: [write_index]\"}}"
+                                            .getBytes(UTF_8));
+                    return;
+                }
                 if (readStatus != 200 && (uri.contains("/_search") || uri.contains("/_mget"))) {
                     exchange.sendResponseHeaders(readStatus, -1);
                     return;

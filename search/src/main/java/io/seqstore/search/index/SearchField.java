@@ -89,6 +89,13 @@ public final class SearchField {
         return keyedTerms == null ? value : keyedTerms.addPrefix(value);
     }
 
+    /** For untyped TEXT: the term that occurs once for each time that {@code token} is a proper part of a numeric string. */
+    public Term createNumericMarker(BytesRef token) {
+        return new Term(
+                indexedName,
+                new BytesRef(KeyedFields.computePresencePrefix(mapping)).utf8ToString() + token.utf8ToString());
+    }
+
     public FieldMapping getMapping() {
         return mapping;
     }

@@ -2,10 +2,14 @@ package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Checks a mapping update against the dynamic fields of its index. */
@@ -22,10 +26,28 @@ public final class MappingUpdates {
 
     /** @param addedFields the fields that {@link #addListedFields} has accepted */
     public static Mapping applyUpdate(
-            Mapping current, List<FieldMapping> dynamicFields, List<FieldMapping> addedFields, JsonNode update) {
+            Mapping current, List<FieldMapping> dynamicFields, List<FieldMapping> addedFields, JsonNode body) {
+        JsonNode update = omitBlankPaths(omitBlankPaths(body, dynamicFields), addedFields);
         Mapping requested = current.mergeWithUnresolvedAliases(update);
         Set<String> aliasTargets = Set.copyOf(requested.getAliases().values());
-        List<FieldMapping> redefinedFields = Mapping.omitScalarsAtObjects(dynamicFields).stream()
+        // Of a path with scalars and members, the update can restate either.
+        Set<String> restatedScalars = dynamicFields.stream()
+                .filter(field -> !field.isContainer()
+                        && requested.getField(field.name()) != null
+                        && !current.isDefined(field.name()))
+                .map(FieldMapping::name)
+                .collect(Collectors.toSet());
+        Set<String> scalarsWithMembers = new TreeSet<>();
+        List<FieldMapping> definableFields = new ArrayList<>();
+        for (FieldMapping field : dynamicFields) {
+            FieldMapping enclosingField = requested.findEnclosingField(field.name());
+            if (enclosingField != null && restatedScalars.contains(enclosingField.name())) {
+                scalarsWithMembers.add(enclosingField.name());
+            } else {
+                definableFields.add(field);
+            }
+        }
+        List<FieldMapping> redefinedFields = Mapping.omitScalarsAtObjects(definableFields).stream()
                 .filter(field -> requested.isDefined(field.name())
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
                         || needsDefinition(requested, field.name())
@@ -46,6 +68,12 @@ public final class MappingUpdates {
             }
         }
         Mapping updated = Mapping.parse(json);
+        for (String path : scalarsWithMembers) {
+            if (updated.getField(path) != null) {
+                throw StoreException.ofIllegalArgument("field [" + path
+                        + "] cannot become explicit, because it is also an object with indexed members");
+            }
+        }
         return updated.withScalarsAt(dynamicFields.stream()
                 .filter(field -> !field.isContainer())
                 .map(FieldMapping::name)
@@ -58,12 +86,20 @@ public final class MappingUpdates {
      * {@link FieldCatalog#toCopyableMappingJson}. One that is past the field limit becomes explicit instead.
      */
     public static List<FieldMapping> addListedFields(DynamicFieldsBuilder builder, JsonNode update) {
-        Mapping requested = update.has(Mapping.RESTORED_FIELDS) ? Mapping.parse(update) : Mapping.EMPTY;
+        if (!update.has(Mapping.RESTORED_FIELDS)) {
+            return List.of();
+        }
+        List<FieldMapping> listedFields = Mapping.parse(Json.MAPPER
+                        .createObjectNode()
+                        .<JsonNode>set(Mapping.RESTORED_FIELDS, update.get(Mapping.RESTORED_FIELDS)))
+                .getRestoredFields();
+        Mapping requested = Mapping.parse(omitBlankPaths(update, listedFields));
         List<FieldMapping> addedFields = new ArrayList<>();
-        for (FieldMapping field : requested.getRestoredFields()) {
+        for (FieldMapping field : listedFields) {
             String path = field.name();
-            if ((hasSameDefinition(requested, field) || requested.isObject(path))
+            if ((hasSameDefinition(requested, field) || requested.isObject(path) || restatesBlankPath(update, field))
                     && !field.isContainer()
+                    && !path.isBlank()
                     && !FieldCatalog.isMetadataName(path)
                     && !builder.hasDefinition(path)
                     && builder.proposeField(field, 0)) {
@@ -71,6 +107,34 @@ public final class MappingUpdates {
             }
         }
         return addedFields;
+    }
+
+    /** A dynamic path, such as "No.", can have a blank component, which no explicit one can. */
+    private static JsonNode omitBlankPaths(JsonNode update, List<FieldMapping> dynamicFields) {
+        List<FieldMapping> omittedFields = dynamicFields.stream()
+                .filter(field -> restatesBlankPath(update, field))
+                .toList();
+        if (omittedFields.isEmpty()) {
+            return update;
+        }
+        ObjectNode result = update.deepCopy();
+        omittedFields.forEach(field -> removeProperty(result, field.name(), 0, Mapping.EMPTY));
+        return result;
+    }
+
+    private static boolean restatesBlankPath(JsonNode update, FieldMapping field) {
+        if (!hasBlankComponent(field.name()) || Mapping.exceedsMaxDepth(field.name())) {
+            return false;
+        }
+        JsonNode definition = update;
+        for (String name : field.name().split("\\.", -1)) {
+            definition = definition.path("properties").path(name);
+        }
+        return definition.equals(field.definition());
+    }
+
+    private static boolean hasBlankComponent(String path) {
+        return Arrays.stream(path.split("\\.", -1)).anyMatch(String::isBlank);
     }
 
     private static boolean hasSameDefinition(Mapping mapping, FieldMapping field) {
@@ -104,7 +168,6 @@ public final class MappingUpdates {
     /** Returns whether {@code path} is indexed only if it is explicit, and is a valid name for an explicit field. */
     private static boolean needsDefinition(Mapping mapping, String path) {
         ObjectMode mode = mapping.getObjectMode(path);
-        return (mode == ObjectMode.STATIC || mode == ObjectMode.STRICT)
-                && Arrays.stream(path.split("\\.", -1)).noneMatch(String::isBlank);
+        return (mode == ObjectMode.STATIC || mode == ObjectMode.STRICT) && !hasBlankComponent(path);
     }
 }

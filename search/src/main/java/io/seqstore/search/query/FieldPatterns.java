@@ -13,14 +13,7 @@ import org.jspecify.annotations.Nullable;
 record FieldPatterns(List<String> patterns) {
     /** Queries on all fields are lenient by default. */
     boolean selectsAllFields(QueryContext context) {
-        return resolvePatterns(context).contains("*");
-    }
-
-    /** Only {@code *} reads all untyped paths through one text field, so an equivalent pattern selects each of them. */
-    FieldPatterns expandUntypedPaths(QueryContext context) {
-        return new FieldPatterns(resolvePatterns(context).stream()
-                .map(pattern -> pattern.replaceFirst("^\\*(?=\\^|$)", "**"))
-                .toList());
+        return resolvePatterns(context).stream().anyMatch(pattern -> pattern.equals("*") || pattern.startsWith("*^"));
     }
 
     private Map<String, Float> resolveBoosts(QueryContext context) {

@@ -152,6 +152,19 @@ public final class FieldQueries {
 
     /** Makes {@code query} match a numeric string of {@code field} if, and only if, it is the same number as one of {@code values}. */
     static Query addNumericStrings(QueryContext context, SearchField field, List<JsonNode> values, Query query) {
+        return addNumericStrings(
+                context,
+                field,
+                values,
+                values.stream()
+                        .map(value -> field.normalizeTerm(value.asText()))
+                        .toList(),
+                query);
+    }
+
+    /** @param terms those that {@code query} looks up */
+    static Query addNumericStrings(
+            QueryContext context, SearchField field, List<JsonNode> values, List<BytesRef> terms, Query query) {
         Query numbers = NumericStringsQuery.matchValues(context, field, values);
         if (numbers.equals(Queries.NONE)) {
             return query;
@@ -159,7 +172,7 @@ public final class FieldQueries {
         return new DisjunctionMaxQuery(
                 List.of(
                         field.getKind() == FieldKind.TEXT
-                                ? NumericStringsQuery.excludeNumericTokens(context, field, values, query)
+                                ? NumericStringsQuery.excludeNumericTokens(context, field, terms, query)
                                 : query,
                         numbers),
                 0);

@@ -69,6 +69,10 @@ public final class FieldTypes {
         return false;
     }
 
+    int getAssumptionCount() {
+        return assumptions.size();
+    }
+
     public boolean hasWrongAssumption() {
         return assumptions.stream()
                 .filter(assumption -> formatsByField.containsKey(assumption.field))

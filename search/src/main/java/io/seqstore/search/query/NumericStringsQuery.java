@@ -1,23 +1,26 @@
 package io.seqstore.search.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.SearchField;
-import io.seqstore.search.mapping.Analyzers;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.index.FilteredTermsEnum;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
@@ -26,9 +29,9 @@ import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MultiTermQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
-import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.AttributeSource;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +39,14 @@ import org.jspecify.annotations.Nullable;
  * strings past the field limit.
  */
 final class NumericStringsQuery extends MultiTermQuery {
-    /** Padding, the signs, the decimal point and the digits sort before this term. */
-    private static final BytesRef NUMBERS_UPPER_TERM = new BytesRef(":");
-
     private final MultiTermQuery candidates;
     private final int prefixLength;
-    private final Predicate<String> predicate;
+    private final Predicate<BigDecimal> predicate;
 
-    private NumericStringsQuery(SearchField keyword, @Nullable BytesRef upperTerm, Predicate<String> predicate) {
+    private NumericStringsQuery(SearchField keyword, Predicate<BigDecimal> predicate) {
         super(keyword.getIndexedName(), CONSTANT_SCORE_BLENDED_REWRITE);
-        candidates = keyword.newTermRangeQuery(new BytesRef(), upperTerm, true, false);
+        // Padding, the signs, the decimal point and the digits lie in this range.
+        candidates = keyword.newTermRangeQuery(new BytesRef(), new BytesRef(":"), true, false);
         prefixLength = keyword.toIndexedTerm(new BytesRef()).length;
         this.predicate = predicate;
     }
@@ -58,56 +59,63 @@ final class NumericStringsQuery extends MultiTermQuery {
         return numbers.isEmpty() ? Queries.NONE : createQuery(context, field, numbers::contains);
     }
 
-    /**
-     * Removes the matches of {@code query} that have the tokens of {@code values} only in numeric strings, since "-7" has
-     * the token 7 too. Another string of the same array can still match, including one that is too long for a keyword.
-     */
-    static Query excludeNumericTokens(QueryContext context, SearchField field, List<JsonNode> values, Query query) {
-        SearchField keyword = findKeyword(context, field);
-        if (keyword == null) {
-            return query;
+    /** Removes the matches of {@code query} that have its {@code tokens} only in numeric strings, as "-7" has 7. */
+    static Query excludeNumericTokens(QueryContext context, SearchField field, List<BytesRef> tokens, Query query) {
+        FieldKind pathKind = field.getMapping().pathKind();
+        if (pathKind != null && pathKind.isInteger()) {
+            return query; // Such a variant indexes no misleading tokens.
         }
-        Set<String> operands = values.stream().map(JsonNode::asText).collect(Collectors.toSet());
-        Set<BytesRef> terms = operands.stream()
-                .flatMap(operand ->
-                        Token.analyzeText(field, field.getSearchAnalyzer(), operand, Queries.MAX_CLAUSE_COUNT).stream())
-                .map(Token::term)
-                .collect(Collectors.toSet());
-        Analyzer analyzer = Analyzers.getAnalyzer(field.getMapping().getAnalyzerName());
-        Predicate<String> hasToken = text -> {
-            context.getTask().checkActive();
-            return !Token.analyzeText(field, analyzer, text, 1, terms::contains).isEmpty();
-        };
-        Query numbers = new BudgetedTermsQuery(
-                new NumericStringsQuery(
-                        keyword,
-                        NUMBERS_UPPER_TERM,
-                        text -> ValueFormat.isDecimal(text) && !operands.contains(text) && hasToken.test(text)),
-                context);
-        // Most paths have no such string, which saves the analysis of all others.
-        if (!hasMatch(context, numbers)) {
-            return query;
-        }
-        Query otherStrings = new BudgetedTermsQuery(
-                new NumericStringsQuery(keyword, null, text -> !ValueFormat.isDecimal(text) && hasToken.test(text)),
-                context);
-        Query longStrings = new TermQuery(new Term(FieldCatalog.IGNORED.getIndexedName(), keyword.getName()));
-        return excludeMatches(query, excludeMatches(excludeMatches(numbers, longStrings), otherStrings));
-    }
-
-    private static boolean hasMatch(QueryContext context, Query query) {
+        SearchField keyword = requireNonNull(findKeyword(context, field));
+        Map<Term, Term> markersByToken = new HashMap<>();
+        tokens.stream()
+                .filter(token -> field.isUntyped() || ValueFormat.isDecimal(token.utf8ToString()))
+                .forEach(token -> markersByToken.put(
+                        new Term(field.getIndexedName(), field.toIndexedTerm(token)),
+                        field.isUntyped()
+                                ? field.createNumericMarker(token)
+                                : new Term(keyword.getIndexedName(), "-" + token.utf8ToString())));
+        DocumentSetQuery excluded = new DocumentSetQuery(context);
         try {
-            return context.getSearcher().count(query) > 0;
+            for (LeafReaderContext segment : context.getSearcher().getLeafContexts()) {
+                context.getTask().checkActive();
+                boolean hasMarker = false;
+                for (Term marker : markersByToken.values()) {
+                    PostingsEnum postings = segment.reader().postings(marker);
+                    if (postings != null) {
+                        excluded.getDocuments(segment).or(postings);
+                        hasMarker = true;
+                    }
+                }
+                if (hasMarker) {
+                    clearUnmarkedOccurrences(segment.reader(), markersByToken, excluded.getDocuments(segment));
+                }
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+        return excluded.isEmpty()
+                ? query
+                : new BooleanQuery.Builder()
+                        .add(query, BooleanClause.Occur.MUST)
+                        .add(excluded, BooleanClause.Occur.MUST_NOT)
+                        .build();
     }
 
-    private static Query excludeMatches(Query query, Query excluded) {
-        return new BooleanQuery.Builder()
-                .add(query, BooleanClause.Occur.MUST)
-                .add(excluded, BooleanClause.Occur.MUST_NOT)
-                .build();
+    /** A token that is more frequent than its marker also occurs in another string of the document. */
+    private static void clearUnmarkedOccurrences(
+            LeafReader reader, Map<Term, Term> markersByToken, FixedBitSet documents) throws IOException {
+        for (Map.Entry<Term, Term> entry : markersByToken.entrySet()) {
+            PostingsEnum token = reader.postings(entry.getKey(), PostingsEnum.FREQS);
+            PostingsEnum marker = reader.postings(entry.getValue(), PostingsEnum.FREQS);
+            while (token != null && token.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+                if (marker != null && marker.docID() < token.docID()) {
+                    marker.advance(token.docID());
+                }
+                if (marker == null || marker.docID() != token.docID() || marker.freq() < token.freq()) {
+                    documents.clear(token.docID());
+                }
+            }
+        }
     }
 
     static Query matchRange(QueryContext context, SearchField field, RangeBounds bounds) {
@@ -140,13 +148,7 @@ final class NumericStringsQuery extends MultiTermQuery {
         SearchField keyword = findKeyword(context, field);
         return keyword == null
                 ? Queries.NONE
-                : new BudgetedTermsQuery(
-                        new NumericStringsQuery(
-                                keyword,
-                                NUMBERS_UPPER_TERM,
-                                text -> ValueFormat.isDecimal(text)
-                                        && predicate.test(ValueFormat.RAW.parseDecimal(text))),
-                        context);
+                : new BudgetedTermsQuery(new NumericStringsQuery(keyword, predicate), context);
     }
 
     private static @Nullable SearchField findKeyword(QueryContext context, SearchField field) {
@@ -166,7 +168,9 @@ final class NumericStringsQuery extends MultiTermQuery {
             @Override
             protected AcceptStatus accept(BytesRef term) {
                 String text = new String(term.bytes, term.offset + prefixLength, term.length - prefixLength, UTF_8);
-                return predicate.test(text) ? AcceptStatus.YES : AcceptStatus.NO;
+                return ValueFormat.isDecimal(text) && predicate.test(ValueFormat.RAW.parseDecimal(text))
+                        ? AcceptStatus.YES
+                        : AcceptStatus.NO;
             }
         };
     }

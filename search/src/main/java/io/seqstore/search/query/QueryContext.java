@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class QueryContext implements AutoCloseable {
     private static final long RESERVATION_STEP_BYTES = 64 * 1024;
     private static final long CLAUSE_BYTES = 2048;
+    private static final long ASSUMPTION_BYTES = 160;
     private static final long TERM_STATE_BYTES = 64;
 
     static {
@@ -90,6 +91,18 @@ public final class QueryContext implements AutoCloseable {
         reserveBytes(count
                 * (CLAUSE_BYTES
                         + TERM_STATE_BYTES * getSearcher().getLeafContexts().size()));
+    }
+
+    /** Runs {@code action}, whose queries end with it, and then counts only the types that they have assumed. */
+    void runTemporaryQueries(Runnable action) {
+        int previousClauseCount = clauseCount;
+        long previousBytes = usedBytes;
+        int previousAssumptionCount = fieldTypes.getAssumptionCount();
+        clauseCount = 0;
+        action.run();
+        clauseCount = previousClauseCount;
+        usedBytes = previousBytes;
+        reserveBytes(ASSUMPTION_BYTES * (fieldTypes.getAssumptionCount() - previousAssumptionCount));
     }
 
     public SearchView getView() {

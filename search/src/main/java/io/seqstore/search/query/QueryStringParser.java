@@ -5,8 +5,12 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.Analyzers;
+import io.seqstore.search.mapping.KeyedFields;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -80,7 +84,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             return FieldQueries.createExistsQuery(context, text);
         }
         Matcher comparison = COMPARISON.matcher(text);
-        if (!selectFields(name).selectsAllFields(context) && !quoted && comparison.matches()) {
+        if (!quoted && comparison.matches()) {
             boolean inclusive = !comparison.group(2).isEmpty();
             return comparison.group(1).equals(">")
                     ? getRangeQuery(name, comparison.group(3), null, inclusive, true)
@@ -105,20 +109,41 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             boolean includesUpper) {
         boolean hasNumberOrDate =
                 Stream.of(lower, upper).anyMatch(bound -> bound != null && RangeBounds.isNumberOrDate(bound));
-        return options.combineFields(
+        boolean lenient = options.leniency().test(context);
+        RangeQuery range = new RangeQuery(
                 context,
-                hasNumberOrDate ? selectFields(name).expandUntypedPaths(context) : selectFields(name),
-                lower + " TO " + upper,
-                new RangeQuery(
+                target -> new RangeBounds(
+                        toBound(target, lower),
+                        includesLower,
+                        toBound(target, upper),
+                        includesUpper,
+                        null,
+                        options.zone()),
+                lenient);
+        Function<String, @Nullable Query> factory =
+                path -> FieldVariants.resolve(context, path).combineQueries(lower + " TO " + upper, lenient, range);
+        return selectFields(name)
+                .combineFields(
                         context,
-                        target -> new RangeBounds(
-                                toBound(target, lower),
-                                includesLower,
-                                toBound(target, upper),
-                                includesUpper,
-                                null,
-                                options.zone()),
-                        options.leniency().test(context)));
+                        options.tieBreaker(),
+                        path -> hasNumberOrDate && path.equals(KeyedFields.UNTYPED_NAME)
+                                ? matchUntypedPaths(factory)
+                                : factory.apply(path));
+    }
+
+    /** The common text field of these paths cannot compare numbers or dates. Running one query at a time needs no clauses. */
+    private Query matchUntypedPaths(Function<String, @Nullable Query> factory) {
+        DocumentSetQuery matches = new DocumentSetQuery(context);
+        context.getSearcher().getLeafContexts().forEach(matches::getDocuments); // These reservations are not temporary.
+        Set<String> paths = new HashSet<>();
+        // Unlike "*", this pattern gives each path.
+        context.getView().getFields().forEachKeyedName("**", path -> {
+            if (paths.add(path)) {
+                context.runTemporaryQueries(
+                        () -> matches.addMatches(Objects.requireNonNullElse(factory.apply(path), Queries.NONE)));
+            }
+        });
+        return matches;
     }
 
     private static @Nullable JsonNode toBound(SearchField target, @Nullable String text) {

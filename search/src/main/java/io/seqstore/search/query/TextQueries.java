@@ -151,7 +151,12 @@ final class TextQueries {
                         context::reserveBytes)
                 : field.newTermQuery(new BytesRef(QueryStringOptions.normalizeText(
                         field, field.getKind() == FieldKind.TEXT ? text.trim() : text)));
-        return FieldQueries.addNumericStrings(context, field, List.of(TextNode.valueOf(text)), query);
+        return FieldQueries.addNumericStrings(
+                context,
+                field,
+                List.of(TextNode.valueOf(text)),
+                tokens.stream().map(Token::term).toList(),
+                query);
     }
 
     static List<Token> analyzeQueryText(QueryContext context, SearchField field, String text) {

@@ -9,6 +9,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.IpAddresses;
+import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -21,7 +22,6 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-import java.util.regex.Pattern;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +30,8 @@ public final class ValueFormat {
     public static final ValueFormat RAW = new ValueFormat(FieldFormat.ofType(ValueType.DOUBLE), null, ZoneOffset.UTC);
 
     /** The exponent is bounded because rounding a decimal takes time in proportion to it. */
-    private static final Pattern DECIMAL =
-            Pattern.compile("[-+]?(\\d{1,100}(\\.\\d{0,100})?|\\.\\d{1,100})([eE][-+]?\\d{1,3})?");
-
     private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
+
     private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
     private static final Cache<FieldFormat, DateFormat> DATE_FORMATS =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
@@ -197,7 +195,7 @@ public final class ValueFormat {
     }
 
     static boolean isDecimal(String text) {
-        return DECIMAL.matcher(text.trim()).matches();
+        return NumericStrings.isDecimal(text);
     }
 
     private String requireDecimal(String text) {

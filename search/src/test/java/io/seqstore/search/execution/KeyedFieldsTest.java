@@ -10,10 +10,13 @@ import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Values that have no field of their own: flattened keys, paths past the field limit, and those that cannot be coerced. */
 class KeyedFieldsTest extends LocalSearchTestBase {
@@ -132,8 +135,19 @@ class KeyedFieldsTest extends LocalSearchTestBase {
                 .getHistory()
                 .setFieldLimit(0);
 
-        long hitCount = countHits("{'term':{'code':7}}");
-        expectFailure("request-6", () -> assertThat(hitCount).isZero());
+        addShard("{'code':1}", "{'code':[-100000000000000000000,-100000000000000000000]}");
+        assertThat(countHits("{'terms':{'code':[7,100000000000000000000]}}")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"'query':'[500 TO 599]'", "'query':'>500 AND <600'", "'query':'word','fields':['*^2']"})
+    void queriesAllFieldsOfAWideIndex(String members) throws IOException {
+        String strings = IntStream.range(0, 2100)
+                .mapToObj(number -> "'k" + number + "':'word'")
+                .collect(Collectors.joining(","));
+        addShard("{'first':1}", "{'code':503," + strings + "}").getHistory().setFieldLimit(1);
+
+        assertThat(countHits("{'query_string':{" + members + "}}")).isOne();
     }
 
     private static void expectFailure(String bugId, Executable mainAssertion) {

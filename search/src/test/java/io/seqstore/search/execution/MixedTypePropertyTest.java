@@ -198,7 +198,17 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
     @MethodSource("listSeeds")
     void arrayPastTheLimitMatchesAsOneBelowIt(int seed) throws IOException {
         setSeed(seed);
-        List<String> elements = List.of("5", "-7", "'5'", "'-5'", "'-7'", "'5 ms'", "'retry -7'", "'75 ms'", "'us'");
+        List<String> elements = List.of(
+                "5",
+                "-7",
+                "'5'",
+                "'-5'",
+                "'-7'",
+                "'5 ms'",
+                "'retry -7'",
+                "'75 ms'",
+                "'us'",
+                "'" + "ms ".repeat(100) + "'");
         List<String> values = Stream.concat(
                         Stream.of("0", "['-5','5" + " ms".repeat(100) + "']"),
                         Stream.generate(() -> List.of(pickElement(elements), pickElement(elements))
@@ -210,7 +220,9 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
         untyped.getHistory().setFieldLimit(0);
         for (String operand : List.of("5", "-5", "7", "-7")) {
             for (String query : List.of(
-                    formatTerm(operand), "{'match':{'v':" + operand + "}}", "{'terms':{'v':['us'," + operand + "]}}")) {
+                    formatTerm(operand),
+                    "{'match':{'v':" + operand + "}}",
+                    "{'terms':{'v':['us',-5," + operand + "]}}")) {
                 assertThat(findMatches(query, untyped)).as(query).isNotNull().isEqualTo(findMatches(query, typed));
             }
         }

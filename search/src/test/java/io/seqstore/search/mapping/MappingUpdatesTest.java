@@ -73,6 +73,35 @@ class MappingUpdatesTest {
                 .isEqualTo(current.toJson());
     }
 
+    @Test
+    void acceptsARestatedScalarThatHasGotMembers() {
+        List<FieldMapping> fields =
+                List.of(FieldCatalog.createField("value", "long"), FieldCatalog.createField("value.code", "long"));
+        assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, fields, createUpdate("'type':'long'"))
+                        .toJson())
+                .isEmpty();
+        assertThatThrownBy(() ->
+                        MappingUpdates.applyUpdate(Mapping.EMPTY, fields, createUpdate("'type':'long','coerce':false")))
+                .hasMessageContaining("also an object");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"No.", ".Session.Id", "params..name"})
+    void acceptsARestatedPathWithAnEmptyComponent(String path) {
+        List<FieldMapping> fields = List.of(FieldCatalog.createField(path, "long"));
+        FieldCatalog source = new FieldCatalog(Mapping.EMPTY, new DynamicFields(List.of(DynamicField.of(fields))), 10);
+        assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, fields, source.toMappingJson())
+                        .toJson())
+                .isEmpty();
+
+        JsonNode update = source.toCopyableMappingJson();
+        DynamicFieldsBuilder copy = new DynamicFieldsBuilder(new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, 10));
+        assertThat(MappingUpdates.addListedFields(copy, update)).isEqualTo(fields);
+        assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, List.of(), fields, update)
+                        .toJson())
+                .isEmpty();
+    }
+
     private static JsonNode createUpdate(String parameters) {
         return Mapping.readJson(("{'properties':{'value':{" + parameters + "}}}").replace('\'', '"'));
     }

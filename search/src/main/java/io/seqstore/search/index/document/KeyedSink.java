@@ -8,6 +8,7 @@ import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.function.LongConsumer;
@@ -46,11 +47,16 @@ final class KeyedSink implements DocumentSink {
         Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
         byte[] marker = KeyedFields.computePresencePrefix(field);
         BytesConsumer textStarts = addPrefix(marker, KeyedFields.TEXT_STARTS);
-        BytesConsumer stopWords = addPrefix(marker, KeyedFields.TOKENS);
+        BytesConsumer markers = addPrefix(marker, KeyedFields.TOKENS);
         BytesConsumer tokens = addPrefix(KeyedFields.computePrefix(field), KeyedFields.TOKENS);
         return (bytes, offset, length) -> {
             textStarts.accept(bytes, offset, 0);
-            passTokens(analyzer, new String(bytes, offset, length, UTF_8), tokens, stopWords);
+            String text = new String(bytes, offset, length, UTF_8);
+            passTokens(analyzer, text, tokens, markers);
+            if (NumericStrings.hasMisleadingTokens(text)) {
+                // See SearchField.createNumericMarker.
+                passTokens(analyzer, text, markers, markers);
+            }
         };
     }
 

@@ -6,6 +6,7 @@ import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IpAddresses;
+import io.seqstore.search.mapping.NumericStrings;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
@@ -13,6 +14,7 @@ import java.time.ZoneOffset;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
@@ -101,7 +103,7 @@ public final class ValueEncoder {
         }
         return switch (kind) {
             case TEXT -> {
-                strings.accept(value.bytes, value.offset, value.length);
+                strings.accept(value.bytes, value.offset, isKeywordOnlyNumber(value) ? 0 : value.length);
                 yield true;
             }
             case KEYWORD -> encodeKeyword(value);
@@ -116,6 +118,15 @@ public final class ValueEncoder {
             case BOOLEAN -> encodeBoolean(value);
             case UNINDEXED -> true;
         };
+    }
+
+    /** Queries on an integer path compare the numbers of its text variant through their keywords. */
+    private boolean isKeywordOnlyNumber(JsonScalar value) {
+        return field.pathKind() != null
+                && field.pathKind().isInteger()
+                && NumericStrings.hasMisleadingTokens(value.getText())
+                && Stream.of(multiFields)
+                        .anyMatch(keyword -> keyword.kind == FieldKind.KEYWORD && value.length <= keyword.ignoreAbove);
     }
 
     private boolean encodeKeyword(JsonScalar value) {

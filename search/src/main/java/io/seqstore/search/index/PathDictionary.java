@@ -32,11 +32,27 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
     }
 
     boolean hasPrefix(String prefix) {
-        return hasPrefix(new BytesRef(prefix));
+        BytesRef start = new BytesRef(prefix);
+        return searchTerms(start, terms -> StringHelper.startsWith(terms.term(), start));
     }
 
-    boolean hasPrefix(BytesRef prefix) {
-        return searchTerms(prefix, terms -> StringHelper.startsWith(terms.term(), prefix));
+    /** Returns whether a live document has a term with {@code prefix}. */
+    boolean hasLiveDocument(BytesRef prefix) {
+        return segments.stream()
+                .anyMatch(segment -> new PathDictionary(List.of(segment), field).searchTerms(prefix, terms -> {
+                    Bits liveDocuments = segment.getLiveDocs();
+                    for (BytesRef term = terms.term();
+                            term != null && StringHelper.startsWith(term, prefix);
+                            term = terms.next()) {
+                        PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
+                        while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+                            if (liveDocuments == null || liveDocuments.get(postings.docID())) {
+                                return true;
+                            }
+                        }
+                    }
+                    return false;
+                }));
     }
 
     /** Passes each path with {@code prefix}, once per segment that has it, until {@code predicate} accepts one. */

@@ -218,9 +218,10 @@ public record ViewFields(
         return pattern.split("\\*", 2)[0];
     }
 
+    /** Deleted documents do not count, because merges remove them at different times on each copy. */
     private boolean hasUntypedValues(FieldMapping field) {
         return new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field))
-                .hasPrefix(new BytesRef(KeyedFields.computePresencePrefix(field)));
+                .hasLiveDocument(new BytesRef(KeyedFields.computePresencePrefix(field)));
     }
 
     private static FieldMapping createDefaultField(String path, FieldKind kind) {

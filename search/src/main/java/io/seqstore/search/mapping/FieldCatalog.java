@@ -166,7 +166,7 @@ public final class FieldCatalog {
 
     /** Returns the formats in which a date field takes values: its own and, if it is dynamic, those of date detection. */
     public String getInputDatePattern(FieldMapping field) {
-        return mapping.isDefined(field.name())
+        return mapping.isDefined(field.name()) && !mapping.acceptsScalars(field.name())
                 ? field.dateFormat().getPattern()
                 : mapping.getDynamicRules().appendDateFormats(field.dateFormat());
     }

@@ -150,6 +150,16 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits("{'query_string':{" + members + "}}")).isOne();
     }
 
+    @Test
+    void disregardsTheKindsOfDeletedValues() throws IOException {
+        TestIndex shard = addShard("{'code':1}", "{'code':'-7'}", "{'code':'100'}");
+        shard.getHistory().setFieldLimit(0);
+        assertThat(countHits("{'match':{'code':7}}")).isZero();
+
+        shard.index("id-0", "{}");
+        assertThat(countHits("{'match':{'code':7}}")).isOne();
+    }
+
     private static void expectFailure(String bugId, Executable mainAssertion) {
         assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
     }

@@ -107,6 +107,12 @@ class MappingChangeTest extends LocalSearchTestBase {
         }
     }
 
+    @Test
+    void keepsTheDateFormatsOfAScalarAtAnExplicitObject() throws IOException {
+        createShard("'properties':{'start':{'subobjects':'true'}}", "{'start':'2027-01-08'}");
+        assertThat(countHits("{'range':{'start':{'gte':'2027/01/01'}}}")).isOne();
+    }
+
     private TestIndex createShard(String mappingMembers, String source) throws IOException {
         TestIndex shard = addShard();
         putMapping(shard, mappingMembers);

@@ -6,6 +6,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,8 +55,11 @@ public final class MappingUpdates {
                         || isAliasTarget(field, aliasTargets))
                 .toList();
         Mapping merged = Mapping.parse(current.toJson(redefinedFields)).merge(update);
-        Mapping previous = current.withContainers(
-                dynamicFields.stream().filter(FieldMapping::isContainer).toList());
+        // Only the first variant of a path can make it a container.
+        Set<String> paths = new HashSet<>();
+        Mapping previous = current.withContainers(dynamicFields.stream()
+                .filter(field -> paths.add(field.name()) && field.isContainer())
+                .toList());
         ObjectNode json = merged.toJson();
         for (FieldMapping field :
                 Stream.concat(redefinedFields.stream(), addedFields.stream()).toList()) {

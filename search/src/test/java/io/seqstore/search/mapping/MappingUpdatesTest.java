@@ -105,4 +105,14 @@ class MappingUpdatesTest {
     private static JsonNode createUpdate(String parameters) {
         return Mapping.readJson(("{'properties':{'value':{" + parameters + "}}}").replace('\'', '"'));
     }
+
+    @Test
+    void keepsARestatedFieldWithAFlattenedVariantDynamic() {
+        List<FieldMapping> variants =
+                List.of(FieldCatalog.createField("labels", "long"), FieldCatalog.createField("labels", "flattened"));
+
+        assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, variants, Mapping.EMPTY.toJson(variants))
+                        .getFields())
+                .isEmpty();
+    }
 }

@@ -37,6 +37,8 @@ class CredentialVersionsTest {
 
         ClusterMetadata recovered = createMetadata("uuid", 10_000, new MetadataEntry(USER, 5, "{}"));
         assertThat(reopenVersions(recovered).isOutdated(recovered, USER)).isTrue();
+        // A restarted node can have missed changes, so it must not report the stored ones as complete.
+        assertThat(reopenVersions(recovered).findVersionsAfter(10)).isNull();
 
         ClusterMetadata foreign = createMetadata("other", 10, new MetadataEntry(USER, 5, "{}"));
         assertThat(reopenVersions(foreign).isOutdated(foreign, USER)).isFalse();

@@ -1,10 +1,11 @@
 package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
@@ -124,9 +125,11 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits("{'term':{'code':7}}")).isOne();
 
         shard.getHistory().setFieldLimit(1000);
-        expectFailure(
-                "mapping-1",
-                () -> assertThatCode(() -> countHits("{'term':{'code':7}}")).doesNotThrowAnyException());
+        StoreException failure = catchThrowableOfType(
+                StoreException.class, () -> assertThat(countHits("{'term':{'code':7}}")).isOne());
+
+        assertThat(failure == null ? 200 : failure.getStatus()).isIn(200, 503);
+        expectFailure("mapping-1", () -> assertThat(failure).isNull());
     }
 
     @Test

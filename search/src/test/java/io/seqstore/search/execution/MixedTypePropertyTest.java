@@ -157,9 +157,13 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
         for (int count = 0; count < QUERY_COUNT; count++) {
             String query = pickQuery();
             Set<String> expected = findMatches(query, typed);
-            // Only a string that is not coerced to a number has a keyword, and tokens for a fuzzy query.
-            boolean dependsOnCoercion =
-                    laterValues.equals(NUMERIC_TEXTS) && (query.contains("keyword") || query.contains("~"));
+            // Only a string that is not coerced to a number has a keyword and tokens.
+            boolean dependsOnCoercion = laterValues.equals(NUMERIC_TEXTS) && query.contains("keyword");
+            if (laterValues.equals(NUMERIC_TEXTS) && query.contains("us~2") && expected != null) {
+                // The token 7 is two edits from "us".
+                expected = new HashSet<>(expected);
+                expected.add("-7");
+            }
             if (!dependsOnCoercion && (expected != null || query.contains("range"))) {
                 assertThat(findMatches(query, untypedShards))
                         .as("%s on %s", query, values)

@@ -112,6 +112,16 @@ class RandomMappingChangeTest {
     @ParameterizedTest
     @MethodSource("listSeeds")
     void findsEachValueAlikeOnEveryCopy(long seed) throws IOException {
+        runSteps(seed, /* restatesMapping= */ false);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void findsEachValueAfterTheMappingIsSentBack(long seed) throws IOException {
+        runSteps(seed, /* restatesMapping= */ true);
+    }
+
+    private void runSteps(long seed, boolean restatesMapping) throws IOException {
         random = new Random(seed * 0x9E3779B97F4A7C15L);
         hasCopyingTemplate = random.nextInt(4) == 0;
         for (int number = 0; number < COPY_COUNT; number++) {
@@ -121,7 +131,7 @@ class RandomMappingChangeTest {
         updateMapping(createTemplateUpdate());
         for (int step = 0; step < STEP_COUNT; step++) {
             int copyNumber = random.nextInt(COPY_COUNT);
-            switch (random.nextInt(21)) {
+            switch (random.nextInt(restatesMapping ? 21 : 19)) {
                 case 0, 1, 2 -> updateMapping(createUpdate());
                 case 3, 12 -> changeLimit();
                 case 4 -> changeQuorum(random.nextBoolean());
@@ -131,7 +141,13 @@ class RandomMappingChangeTest {
                 case 9 -> verifyCopies();
                 case 10 -> writeToOtherShard();
                 case 11 -> decideFieldsOfOtherShard();
-                case 13 -> restateMapping();
+                case 13 -> {
+                    if (restatesMapping) {
+                        restateMapping();
+                    } else {
+                        writeValue();
+                    }
+                }
                 default -> writeValue();
             }
         }

@@ -110,6 +110,13 @@ public final class CheckedStore implements CopyStore {
         return logPositionsBySeqNo.tailMap(seqNo, false).keySet();
     }
 
+    /** Returns the document ids of the operations up to the global checkpoint. */
+    public List<String> listStableIds() {
+        return readStableOperations(0, globalCheckpoint, new LinkedHashMap<>()).values().stream()
+                .map(OperationRecord::id)
+                .toList();
+    }
+
     public boolean hasVoidAbove(long seqNo) {
         return !voidedSlots.findOverlap(seqNo + 1, Long.MAX_VALUE).isEmpty();
     }

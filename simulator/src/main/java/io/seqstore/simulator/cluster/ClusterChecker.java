@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,8 +44,8 @@ public final class ClusterChecker {
     /** The highest incarnation of each node whose record in {@code path.runtime} may have been lost. */
     private final Map<String, Long> rebootedIncarnationsByNode = new HashMap<>();
 
-    /** The nodes that an operator has declared lost. */
-    private final Set<String> declaredLostNames = new HashSet<>();
+    /** The last incarnation of each node that an operator has declared lost. */
+    private final Map<String, Long> declaredLostIncarnationsByNode = new HashMap<>();
 
     private record CopyKey(ShardId shardId, String nodeName) {}
 
@@ -110,7 +111,12 @@ public final class ClusterChecker {
                 shard);
         List<CheckedStore> stores = List.copyOf(findRunningInSyncCopies(shard).values());
         stores.forEach(CheckedStore::checkStableHistory);
-        for (String id : model.getCommittedIds()) {
+        Set<String> ids = new LinkedHashSet<>(model.getCommittedIds());
+        if (model.isAbandoned()) {
+            // An abandoned model lacks the ids of later writes.
+            stores.forEach(store -> ids.addAll(store.listStableIds()));
+        }
+        for (String id : ids) {
             List<Optional<DocumentVersion>> versions = stores.stream()
                     .map(store -> Optional.ofNullable(store.findVersion(id)).filter(version -> !version.deleted()))
                     .distinct()
@@ -151,7 +157,7 @@ public final class ClusterChecker {
     }
 
     void recordRemovalRequest(String nodeName) {
-        declaredLostNames.add(nodeName);
+        declaredLostIncarnationsByNode.put(nodeName, cluster.getController().getIncarnation(nodeName));
     }
 
     void recordCorruptionReport(ShardId shardId, String nodeName, long incarnation) {
@@ -188,7 +194,7 @@ public final class ClusterChecker {
             checkRule(
                     previous.primaryNode() == null
                             || shard.findCandidate(previous.primaryNode()) != null
-                            || isRemovedByOperator(shard, previous.primaryNode()),
+                            || isRemovedByOperator(shard, requireNonNull(previous.findPrimary())),
                     "P1: a primary stopped being a candidate before its successor had acted",
                     previous,
                     shard);
@@ -220,9 +226,10 @@ public final class ClusterChecker {
     }
 
     /** One log entry can hold a primary's resignation, its absence and the removal of its node. */
-    private boolean isRemovedByOperator(ShardMetadata shard, String nodeName) {
+    private boolean isRemovedByOperator(ShardMetadata shard, InSyncCopy member) {
+        String nodeName = member.nodeName();
         NodeMetadata node = cluster.getController().getMetadata().findNode(nodeName);
-        return declaredLostNames.contains(nodeName)
+        return member.incarnation() <= declaredLostIncarnationsByNode.getOrDefault(nodeName, 0L)
                 && shard.findAssignedCopy(nodeName) == null
                 && (node == null || !node.isReachable());
     }

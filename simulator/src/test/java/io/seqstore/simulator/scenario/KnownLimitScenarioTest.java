@@ -2,6 +2,7 @@ package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.replication.port.PeerConditions;
 import io.seqstore.simulator.check.Coverage;
@@ -42,7 +43,7 @@ class KnownLimitScenarioTest extends Scenario {
         Reply<?> reply = sendGet(primary, "a");
         cluster.runUntil("the get is answered", reply::isDone);
 
-        expectFailure("known-37", () -> assertThat(reply.getFailure()).isNull());
+        expectUnavailability("known-37", reply);
     }
 
     @Test
@@ -77,6 +78,12 @@ class KnownLimitScenarioTest extends Scenario {
         Reply<?> reply = startWrite(WriteAction.INDEX, "b");
         cluster.runUntil("the write is answered", reply::isDone);
 
-        expectFailure("leads-8", () -> assertThat(reply.getFailure()).isNull());
+        expectUnavailability("leads-8", reply);
+    }
+
+    private static void expectUnavailability(String bugId, Reply<?> reply) {
+        StoreException failure = reply.getFailure();
+        assertThat(failure == null ? 200 : failure.getStatus()).isIn(200, 503);
+        expectFailure(bugId, () -> assertThat(failure).isNull());
     }
 }

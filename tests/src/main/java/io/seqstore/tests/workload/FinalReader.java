@@ -34,8 +34,7 @@ public final class FinalReader {
     private final List<String> urls;
     private final Event.Header header;
     private final List<Event> events = Collections.synchronizedList(new ArrayList<>());
-
-    private volatile Set<String> placement = Set.of();
+    private final JsonNode convergedCopies;
 
     /** A copy has moved, so a request that is pinned to its former node cannot succeed. */
     private static final class CopiesChangedException extends RuntimeException {
@@ -45,6 +44,7 @@ public final class FinalReader {
     private FinalReader(List<String> urls, Event.Header header) {
         this.urls = urls;
         this.header = header;
+        convergedCopies = waitForConvergence();
     }
 
     /** Returns {@code history} followed by the final reads. Fails unless all copies get in sync and converge. */
@@ -58,8 +58,7 @@ public final class FinalReader {
 
     private static History readConvergedCopies(History history, List<String> urls) {
         FinalReader reader = new FinalReader(urls, history.getHeader());
-        JsonNode copies = reader.waitForConvergence();
-        reader.placement = listPlacement(copies);
+        JsonNode copies = reader.convergedCopies;
         copies.valueStream()
                 .gather(Gatherers.mapConcurrent(CONCURRENT_COPY_COUNT, reader::readCopy))
                 .forEach(reader.events::add);
@@ -242,15 +241,20 @@ public final class FinalReader {
             try {
                 return request.get();
             } catch (IllegalStateException failure) {
-                if (!listPlacement(selectClient()
-                                .get(Queries.formatShardsPath(header))
-                                .requireSuccess())
-                        .containsAll(placement)) {
+                if (hasCopyMoved()) {
                     throw new CopiesChangedException();
                 }
                 throw failure;
             }
         });
+    }
+
+    /** The failure of a node during the final reads is no move, even if its copies are rebuilt elsewhere. */
+    private boolean hasCopyMoved() {
+        JsonNode copies = selectClient().get(Queries.formatShardsPath(header)).requireSuccess();
+        return !listPlacement(copies).containsAll(listPlacement(convergedCopies))
+                && selectClient().get("/_cat/nodes?format=json&h=name").requireSuccess().findValuesAsText("name")
+                        .containsAll(convergedCopies.findValuesAsText("node"));
     }
 
     private static Set<String> listPlacement(JsonNode copies) {

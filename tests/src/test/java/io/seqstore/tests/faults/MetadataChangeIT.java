@@ -114,6 +114,7 @@ class MetadataChangeIT {
                             .asText())
                     .isEqualTo("master_not_discovered_exception");
             JsonResponse listing = stale.get("/_cat/indices");
+            assertThat(listing.status()).isIn(200, 503);
             KnownBug.expectFailure(
                     "known-22",
                     () -> assertThat(listing.status() == 503 || listing.text().contains("app-new"))

@@ -38,7 +38,7 @@ class LargeMetadataUpgradeIT {
                 client.put("/large-" + number, null).requireSuccess();
             }
             cluster.stopNodes("node-1");
-            Files.writeString(optionsFile, "-Xmx256m");
+            Files.writeString(optionsFile, "-Xmx192m");
             cluster.setClassPath("node-1", System.getProperty("java.class.path"));
 
             cluster.launchNodes("node-1");

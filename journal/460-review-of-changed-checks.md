@@ -1,6 +1,6 @@
 # 460: A second reading of changed and waived checks
 
-The reader wrote none of these changes. The replacements below have had no second reader themselves.
+The reader wrote none of these changes. Another reader checked the replacements; see the last section.
 
 ## Changes before release 0.2.0
 
@@ -9,7 +9,7 @@ The reader wrote none of these changes. The replacements below have had no secon
 | known-62 | Weaker: a wait hid the voids in the lag. | The alerts are evaluated before the wait for zero lag. The metric was fixed as page-3. |
 | known-63 | The interval of 135 ms is right: a 200 ms timer on 50 ms ticks can expire after 150 ms. The other change was weaker, because it left the delivery unbounded. | The delivery has a limit of 20 ms. |
 | known-64 | Weaker: 4% of the seeds had no final check, and the controller's own distrust of a disk could excuse a loss. | Those runs continue, and their copies must agree or report a conflict. Distrust of an intact disk excuses nothing. **Found [review-3](review-3-reused-slot.md).** |
-| known-65 | Weaker: the waiver relied on the verdict under test. The operator's steps are documented procedures. | It also needs a reboot, disk fault or early kill that the simulator has recorded. **Found [review-1](review-1-kill-during-registration.md)**, which is open. |
+| known-65 | Weaker: the waiver relied on the verdict under test. The operator's steps are documented procedures. | It also needs a reboot, disk fault or early kill that the simulator has recorded. **Found [review-1](review-1-kill-during-registration.md).** |
 | known-66 | As strict: only a copy that reported a corruption since its admission is exempt, and only in a conflict. | Documented. |
 | known-67 | As strict: P5 covers no lost disk, and the excuse ends when the copy has caught up. 36df262 narrowed an excuse. | Documented. |
 | known-68 | As strict: the checkpoint may fall only to the slot before the replaced void. | Documented. |
@@ -46,3 +46,23 @@ passed, 4,847 of them through the loss of every candidate.
 - The first excuse for pinned gets exempted every node, because a listing omits the copies of absent nodes. Printing the exempt nodes showed it.
 - Counting every distrusted disk as intact raised a false alarm for one with a flipped byte.
 - Forbidding all file copies in `AbsentCopyScenarioTest` was too strict; the checker's own rule passes there.
+
+## Reading of the replacements and of later changes
+
+This reader wrote none of them. Its own replacements have had no further reader. None exposed a product bug.
+
+| Change | Verdict |
+|---|---|
+| `LargeMetadataUpgradeIT` went from 192 to 256 MB | Weaker. Restored: 15 of 15 runs passed, and 2 of 2 with 176 MB. |
+| `RandomMappingChangeTest` got a new step | It replaced all 500 histories. Both sets now run. |
+| `MixedTypePropertyTest` skipped a fuzzy query | Weaker. The query is compared again, with exactly one further match. |
+| `CredentialVersionsTest` lost an assertion | The fix changed the answer, and the new one is now asserted. |
+| `SearchApiIT` sends the latest scroll id | It follows leads-19, which changes documented behavior. A new test reads every hit with the first id and expects the final 409. |
+| The checker excepts a removed primary (simulator-4) | Justified, but even a refused removal counted for the rest of the run. It now covers no later incarnation. |
+| Runs continue after the loss of every candidate | Stricter, but the copies were compared only for ids from before the loss. Now all stored ids count. |
+| The final reads restart after a move | Weaker: a failed node counted as a move. Every node that held a copy must now still be listed. |
+| Expected failures | Each wraps only its main assertion. Those of known-22, known-37, leads-8 and mapping-1 accepted any error, and now none but 503. |
+| Salvage tests damage two bytes; `AssignmentScenarioTest` clears the voids; `LostResponseIT`; `ScrollRetryIT` | New triggers for the same assertions. |
+| The other replacements, mutation texts and seeds | As strict or stricter. `RollingUpgradeIT` excuses the pinned gets of a removed node for the whole run. |
+
+Seeds 0 to 5,999 passed with the stricter checker, 274 of them through the loss of every candidate. No run is known to have restarted its final reads.

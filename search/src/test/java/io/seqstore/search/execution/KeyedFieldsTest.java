@@ -126,7 +126,8 @@ class KeyedFieldsTest extends LocalSearchTestBase {
 
         shard.getHistory().setFieldLimit(1000);
         StoreException failure = catchThrowableOfType(
-                StoreException.class, () -> assertThat(countHits("{'term':{'code':7}}")).isOne());
+                StoreException.class,
+                () -> assertThat(countHits("{'term':{'code':7}}")).isOne());
 
         assertThat(failure == null ? 200 : failure.getStatus()).isIn(200, 503);
         expectFailure("mapping-1", () -> assertThat(failure).isNull());

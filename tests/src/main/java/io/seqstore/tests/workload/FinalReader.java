@@ -253,7 +253,10 @@ public final class FinalReader {
     private boolean hasCopyMoved() {
         JsonNode copies = selectClient().get(Queries.formatShardsPath(header)).requireSuccess();
         return !listPlacement(copies).containsAll(listPlacement(convergedCopies))
-                && selectClient().get("/_cat/nodes?format=json&h=name").requireSuccess().findValuesAsText("name")
+                && selectClient()
+                        .get("/_cat/nodes?format=json&h=name")
+                        .requireSuccess()
+                        .findValuesAsText("name")
                         .containsAll(convergedCopies.findValuesAsText("node"));
     }
 

@@ -236,15 +236,23 @@ class SearchApiIT {
     void returnsEachHitOnceForTheFirstScrollIdOnAnyNode() {
         SampleLogs.createIndex(cluster, "first-id", "{\"number_of_shards\":3}", 0, 1000);
         JsonClient client = cluster.getClient();
-        JsonNode firstPage = client.post("/first-id/_search?scroll=5m&size=150&sort=_doc").requireSuccess();
-        Map<String, String> continuation = Map.of("scroll_id", firstPage.path("_scroll_id").asText());
+        JsonNode firstPage =
+                client.post("/first-id/_search?scroll=5m&size=150&sort=_doc").requireSuccess();
+        Map<String, String> continuation =
+                Map.of("scroll_id", firstPage.path("_scroll_id").asText());
 
         List<JsonNode> pages = new ArrayList<>(List.of(firstPage));
         while (pages.size() * 150 < 1000) {
-            pages.add(cluster.getClient("node-" + (1 + pages.size() % 3)).post("/_search/scroll", continuation).requireSuccess());
+            pages.add(cluster.getClient("node-" + (1 + pages.size() % 3))
+                    .post("/_search/scroll", continuation)
+                    .requireSuccess());
         }
 
-        assertThat(pages.stream().flatMap(page -> page.at("/hits/hits").valueStream()).map(hit -> hit.at("/_source/number").asInt()).sorted().toList())
+        assertThat(pages.stream()
+                        .flatMap(page -> page.at("/hits/hits").valueStream())
+                        .map(hit -> hit.at("/_source/number").asInt())
+                        .sorted()
+                        .toList())
                 .isEqualTo(IntStream.range(0, 1000).boxed().toList());
         assertThat(client.post("/_search/scroll", continuation).status()).isEqualTo(409);
         client.send("DELETE", "/_search/scroll", continuation).requireSuccess();

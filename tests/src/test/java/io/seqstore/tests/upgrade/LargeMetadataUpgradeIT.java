@@ -13,7 +13,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Release 0.2.0 wrote the mapping of a template once per index. The fill uses a larger heap, so that it does not crash. The metadata is a fifth of the later heap, at which 0.2.0 exits. */
+/** Release 0.2.0 wrote the mapping of a template once per index. The fill uses a larger heap, so that it does not crash. The metadata exceeds a fifth of the later heap, at which 0.2.0 exits. */
 class LargeMetadataUpgradeIT {
     @Test
     void deletesAnIndexOfMetadataThatThePreviousReleaseFilled(@TempDir Path directory) throws Exception {

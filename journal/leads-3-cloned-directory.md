@@ -10,7 +10,7 @@ ever whose address changed during a restart of the whole cluster: its heartbeats
 They now count only from the registered address.
 
 That left a clone waiting, to register at the original's first absence. So a process now pings the registered address first. If the incarnation
-that its directory names answers there, under the same leader, it records incarnation 0, which no controller trusts, and exits. Without the
+that its directory names answers there, under the same leader and term, it records incarnation 0, which no controller trusts, and exits. Without the
 comparison of leaders, a copy of a whole running cluster would have refused to start. And if an old copy does register, the controller remembers
 the original disk as it does after a start on an empty one (operator-10), so that disk is trusted again when it returns.
 

@@ -117,9 +117,8 @@ public final class ControllerClient implements AutoCloseable {
         subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
         network.registerHandler(
                 MessageTypes.PING,
-                (_, _) -> CompletableFuture.completedFuture(new WireWriter()
-                        .writeVarLong(incarnation)
-                        .writeString(String.valueOf(leaderRequests.getLeader()))));
+                (_, _) -> CompletableFuture.completedFuture(
+                        new WireWriter().writeVarLong(incarnation).writeString(leaderRequests.getLeadershipId())));
         network.registerHandler(
                 MessageTypes.READ_WITNESS,
                 (_, _) -> CompletableFuture.supplyAsync(
@@ -305,14 +304,13 @@ public final class ControllerClient implements AutoCloseable {
 
     /**
      * Fails if the process that last used this directory still runs in this cluster. The copy lacks that process's later
-     * writes, so it is never trusted again. The leader's address tells this cluster from a copy of all its nodes.
+     * writes, so it is never trusted again. The leadership tells this cluster from a copy of all its nodes.
      */
     private CompletableFuture<ClusterMetadata> verifyDirectoryIsNoCopy(ClusterMetadata metadata) {
         NodeMetadata node = metadata.findNode(nodeName);
-        NodeAddress leader = leaderRequests.getLeader();
+        long diskIncarnation = incarnationFile.getIncarnation();
         if (node == null
-                || leader == null
-                || node.incarnation() != incarnationFile.getIncarnation()
+                || (diskIncarnation != 0 && diskIncarnation != node.incarnation())
                 || node.getAddress().equals(network.getLocalAddress())) {
             return CompletableFuture.completedFuture(metadata);
         }
@@ -323,7 +321,7 @@ public final class ControllerClient implements AutoCloseable {
                             if (failure == null
                                     && response.hasRemaining()
                                     && response.readVarLong() == node.incarnation()
-                                    && response.readString().equals(leader.toString())) {
+                                    && response.readString().equals(leaderRequests.getLeadershipId())) {
                                 incarnationFile.recordIncarnation(0);
                                 throw StoreException.ofIllegalArgument(
                                         "path.data is a copy of the directory of node [" + nodeName

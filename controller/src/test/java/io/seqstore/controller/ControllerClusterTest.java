@@ -484,9 +484,22 @@ class ControllerClusterTest {
         Path copy = Files.createDirectory(directory.resolve("copy"));
         Files.copy(directory.resolve("d/node.incarnation"), copy.resolve("node.incarnation"));
         cluster.changeAddress("d");
-        Settings settings = cluster.createSettings("d").withValue("path.data", copy);
+        Settings settings = cluster.createSettings("d")
+                .withValue("path.data", copy)
+                .withValue(
+                        "cluster.controllers",
+                        String.join(
+                                ",",
+                                Stream.of("a", "b", "c")
+                                        .map(name -> name + "@localhost:"
+                                                + cluster.getAddress(name)
+                                                        .endpoint()
+                                                        .port())
+                                        .toList()));
 
-        assertThatThrownBy(() -> registerProcess(settings, "d")).hasMessageContaining("path.data is a copy");
+        for (int startCount = 0; startCount < 2; startCount++) {
+            assertThatThrownBy(() -> registerProcess(settings, "d")).hasMessageContaining("path.data is a copy");
+        }
 
         cluster.killMembers("d");
         long incarnation = registerProcess(settings, "d");
@@ -741,6 +754,33 @@ class ControllerClusterTest {
         assertThat(putEntry("last", "1").getEntries("test"))
                 .extracting(entry -> entry.key().name())
                 .containsExactlyInAnyOrder("first", "recovered", "last");
+    }
+
+    @Test
+    void acceptedLossSurvivesARestartBeforeItsCommit() throws IOException {
+        List<String> names = List.of("a", "b", "c");
+        var loss = new Command.AcceptMetadataLoss(7);
+        names.forEach(name -> cluster.getServer(name).getCore().getRaft().stop().join());
+        for (String name : names) {
+            WireWriter approval =
+                    new WireWriter().writeLong(0).writeBoolean(true).writeLong(loss.acceptanceId());
+            assertThatThrownBy(cluster.getTransport(name.equals("a") ? "b" : "a")
+                            .request(
+                                    cluster.getAddress(name),
+                                    Lane.CONTROL,
+                                    MessageTypes.APPROVE_RECOVERY,
+                                    approval,
+                                    Duration.ofSeconds(30))::join)
+                    .hasMessageContaining("its Raft directory is not open");
+        }
+
+        cluster.killMembers("a", "b", "c");
+        cluster.startMembers("a", "b", "c");
+        cluster.awaitRegistrations();
+
+        assertThat(loss.isAppliedIn(putEntry("last", "1"))).isTrue();
+        waitUntil(
+                () -> names.stream().noneMatch(name -> Files.exists(directory.resolve(name, "metadata-loss.pending"))));
     }
 
     /** A voter removal is resent after a change of the leader, when the result may have no live majority. */

@@ -3,8 +3,10 @@ package io.seqstore.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.CopyExecutor;
@@ -367,10 +369,11 @@ final class LocalShard implements CopyExecutor {
         HostConfig config = host.getConfig();
         boolean markedFailed =
                 requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
-        if (fileOperationFailed
-                && current.primaryNode() != null
-                && !markedFailed
-                && current.findInSyncCopy(config.nodeName()) == null) {
+        // A controller of 0.2.0 would assign the copy of a new shard to this node again at once.
+        boolean replaceable = current.primaryNode() != null
+                || (current.primaryTerm() == 0
+                        && FeatureLevels.getClusterLevel(host.getMetadata()) >= Release.FEATURE_LEVEL_0_3_0);
+        if (fileOperationFailed && replaceable && !markedFailed && current.findInSyncCopy(config.nodeName()) == null) {
             // The controller would otherwise wait for its catch-up for ever.
             reporter.reportUnusableCopy(current, true, 0);
             return;

@@ -27,7 +27,7 @@ public final class LeaderRequests {
     private final EventLoop loop;
     private final Set<Request> pendingRequests = new LinkedHashSet<>();
     private volatile @Nullable NodeAddress leader;
-    private long leaderTerm;
+    private volatile long leaderTerm;
 
     public LeaderRequests(Messenger messenger, EventLoop loop) {
         this.messenger = messenger;
@@ -36,6 +36,12 @@ public final class LeaderRequests {
 
     public @Nullable NodeAddress getLeader() {
         return leader;
+    }
+
+    /** Returns the leader's name and term, which a copy of the cluster does not share, since it holds an election of its own. */
+    public String getLeadershipId() {
+        NodeAddress current = leader;
+        return current == null ? "" : current.name() + " " + leaderTerm;
     }
 
     public CompletableFuture<WireReader> sendRequest(int messageType, WireWriter payload, Duration timeout) {

@@ -29,6 +29,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -51,6 +52,9 @@ public final class MetadataRecovery {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
     private static final long REPLAY_INTERVAL_MILLIS = 1_000;
 
+    /** Also that of a member whose directory cannot be written. */
+    private static final long NO_GATE_ID = 0;
+
     private final String nodeName;
     private final Raft raft;
     private final EventLoop loop;
@@ -59,6 +63,7 @@ public final class MetadataRecovery {
     private final RandomGenerator random;
     private final Function<RaftLog, AppliedState> logReplayer;
     private final MetadataLossReport report;
+    private final AcceptedLossFile acceptedLossFile;
     private final UnmatchedWitnesses unmatchedWitnesses = new UnmatchedWitnesses();
     private @Nullable AcceptMetadataLoss acceptedLoss;
     private @Nullable AcceptMetadataLoss lossWithSkippedTerms;
@@ -86,11 +91,14 @@ public final class MetadataRecovery {
         this.random = random;
         this.logReplayer = logReplayer;
         report = new MetadataLossReport(disk, dataDirectory);
+        acceptedLossFile = new AcceptedLossFile(disk, dataDirectory);
     }
 
-    /** Any thread may call it. */
+    /** Any thread may call it, before the event loop uses this object. */
     public void start() throws IOException {
         report.deleteFiles();
+        acceptedLoss = acceptedLossFile.readLoss(random);
+        updateWitnessedIndex();
         messenger.registerHandler(
                 MessageTypes.APPROVE_RECOVERY,
                 (_, approval) -> completedFuture(approval).thenComposeAsync(this::handleApproval, loop));
@@ -106,7 +114,7 @@ public final class MetadataRecovery {
     public void recordAppliedState(AppliedState state) {
         unmatchedWitnesses.applyState(state);
         if (acceptedLoss != null && acceptedLoss.isAppliedIn(state.metadata())) {
-            acceptedLoss = null;
+            setAcceptedLoss(null);
         }
         updateWitnessedIndex();
     }
@@ -121,6 +129,13 @@ public final class MetadataRecovery {
         return acceptedLoss;
     }
 
+    private void setAcceptedLoss(@Nullable AcceptMetadataLoss loss) {
+        if (!Objects.equals(loss, acceptedLoss)) {
+            acceptedLossFile.writeLoss(loss);
+            acceptedLoss = loss;
+        }
+    }
+
     private void updateWitnessedIndex() {
         raft.setWitnessedIndex(acceptedLoss == null ? unmatchedWitnesses.getMaxRaftIndex() : -1);
     }
@@ -128,9 +143,9 @@ public final class MetadataRecovery {
     private CompletableFuture<WireWriter> handleApproval(WireReader approval) {
         long gateId = approval.readLong();
         if (approval.readBoolean()) {
-            acceptedLoss = new AcceptMetadataLoss(approval.readLong());
+            setAcceptedLoss(new AcceptMetadataLoss(approval.readLong()));
             updateWitnessedIndex();
-            if (!acceptedLoss.equals(lossWithSkippedTerms)) {
+            if (!Objects.equals(acceptedLoss, lossWithSkippedTerms)) {
                 lossWithSkippedTerms = acceptedLoss;
                 raft.skipTerms();
             }
@@ -230,7 +245,7 @@ public final class MetadataRecovery {
         try {
             if (acceptedLoss == null && report.isAccepted()) {
                 LOG.warn("an operator accepted the loss of metadata: {}", problems);
-                acceptedLoss = new AcceptMetadataLoss(random.nextLong());
+                setAcceptedLoss(new AcceptMetadataLoss(random.nextLong()));
             } else if (acceptedLoss == null) {
                 publishReport(problems);
             }
@@ -295,17 +310,31 @@ public final class MetadataRecovery {
                         loop);
     }
 
-    /** An approval opens only the directory as it was when the decision was made. */
+    /**
+     * An approval opens only the directory as it was when the decision was made. Any voter can be elected then, so all first record
+     * an accepted loss, from an approval that names no gate.
+     */
     private void sendApprovals(List<NodeAddress> voters, Map<String, MemberStatus> statuses, boolean lossAccepted) {
-        for (NodeAddress voter : voters) {
-            WireWriter approval = new WireWriter()
-                    .writeLong(requireNonNull(statuses.get(voter.name())).gateId())
-                    .writeBoolean(lossAccepted);
-            if (lossAccepted) {
-                approval.writeLong(requireNonNull(acceptedLoss).acceptanceId());
-            }
-            messenger.send(voter, MessageTypes.APPROVE_RECOVERY, approval);
-        }
+        AcceptMetadataLoss loss = lossAccepted ? acceptedLoss : null;
+        CompletableFuture.allOf(voters.stream()
+                        .filter(voter -> lossAccepted
+                                && requireNonNull(statuses.get(voter.name())).gateId() != NO_GATE_ID)
+                        .map(voter -> messenger.request(
+                                voter,
+                                MessageTypes.APPROVE_RECOVERY,
+                                encodeApproval(NO_GATE_ID, loss),
+                                REQUEST_TIMEOUT))
+                        .toArray(CompletableFuture[]::new))
+                .thenRun(() -> voters.forEach(voter -> messenger.send(
+                        voter,
+                        MessageTypes.APPROVE_RECOVERY,
+                        encodeApproval(
+                                requireNonNull(statuses.get(voter.name())).gateId(), loss))));
+    }
+
+    private static WireWriter encodeApproval(long gateId, @Nullable AcceptMetadataLoss loss) {
+        WireWriter approval = new WireWriter().writeLong(gateId).writeBoolean(loss != null);
+        return loss == null ? approval : approval.writeLong(loss.acceptanceId());
     }
 
     private void publishReport(List<String> problems) throws IOException {

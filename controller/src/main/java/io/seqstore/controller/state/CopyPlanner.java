@@ -194,7 +194,9 @@ final class CopyPlanner {
                     shard.findInSyncCopy(copy.nodeName()) != null ? 0 : getOutOfSyncSinceMillis(copy, nowMillis);
             boolean promotable = editor.getMetadata().isCopyPromotable(shard, copy);
             // A copy that has just left the in-sync set has not failed to be rebuilt yet.
-            boolean rebuildFailed = copy.failed() && shard.primaryNode() != null && copy.outOfSyncSinceMillis() != 0;
+            boolean rebuildFailed = copy.failed()
+                    && (shard.primaryNode() != null || shard.primaryTerm() == 0)
+                    && copy.outOfSyncSinceMillis() != 0;
             AssignedCopy updated = shard.findCandidate(copy.nodeName()) != null
                     ? copy.withSyncState(sinceMillis, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
                     : copy.withFailed(rebuildFailed).withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites());

@@ -90,7 +90,12 @@ final class ShardController {
             getPendingShard(shard.shardId()).addReport(report);
             reportedShards.add(shard.shardId());
         }
-        if (!report.usable() && shard.primaryTerm() == 0 && report.term() == 0) {
+        if (shard.primaryTerm() == 0 && report.condition() != CopyReport.Condition.LOST) {
+            // A copy that its node cannot create stays assigned, so that the next one goes elsewhere.
+            CopyReport latest = getPendingShard(shard.shardId())
+                    .findReport(editor.getMetadata().getNode(copy.nodeName()));
+            editor.putShard(shard.withAssignedCopy(copy.withFailed(latest != null && !latest.usable())));
+        } else if (shard.primaryTerm() == 0 && report.term() == 0) {
             // The copy holds nothing, and there is no primary to rebuild it. The planner assigns a new one.
             editor.putShard(CopyPlanner.unassignCopy(shard, copy.nodeName()));
             getPendingShard(shard.shardId()).endWait();

@@ -317,6 +317,38 @@ class ControllerStateMachineTest {
         assertThat(getShard().inSyncCopies()).hasSize(3);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void newShardStartsAlthoughItsOnlyNodeFailedToCreateIt(boolean repaired) {
+        cluster.executeTransaction(new MetadataChange.CreateIndex(
+                "single", Map.of("number_of_shards", "1", "number_of_replicas", "0"), "{}"));
+        ShardMetadata shard = cluster.getMetadata()
+                .getShards(cluster.getMetadata().getIndex("single"))
+                .iterator()
+                .next();
+        String name = shard.assignedCopies().getFirst().nodeName();
+        cluster.failDisk(name);
+        cluster.applyCommand(new Command.ReportCopy(new CopyReport(
+                shard.shardId(),
+                name,
+                cluster.getMetadata().getNode(name).incarnation(),
+                shard.inSyncVersion(),
+                0,
+                CopyReport.Condition.FAILED,
+                0,
+                CopyContent.EMPTY)));
+        if (repaired) {
+            cluster.applyCommand(cluster.createReport(shard, name, true, 0));
+        }
+
+        cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        cluster.settleShards();
+
+        ShardMetadata started = cluster.getMetadata().getShard(shard.shardId());
+        assertThat(cluster.getMetadata().hasStartedPrimary(started)).isTrue();
+        assertThat(name.equals(started.primaryNode())).isEqualTo(repaired);
+    }
+
     @Test
     void drainEndsAlthoughItsFirstTargetCannotCreateTheCopy() {
         cluster.applyCommand(cluster.createRegistration("spare", "spare", "disk", 0));

@@ -1,0 +1,11 @@
+# recovery-2: A new shard stayed red if its only node could not create the files
+
+**Found by** the independent check of the recovery fixes. Release 0.2.0 has it too.
+
+**Cause.** The report of shard-1 needed a primary.
+
+**Fix.** A copy is also reported before the first term. It stays assigned and marked, and the shard gets another copy after 5 s.
+
+**Cost.** It needs feature level 2, because a leader of 0.2.0 would assign the same node again in a tight loop.
+
+**Test.** `ControllerStateMachineTest.newShardStartsAlthoughItsOnlyNodeFailedToCreateIt`.

@@ -4,6 +4,6 @@ Found by the independent test of security. 29 small roles, each then updated to 
 
 **Cause.** Every change of an existing credential was exempt, because it can be a revocation.
 
-**Fix.** Only a change that leaves the entry no larger, or within 256 characters, is exempt.
+**Fix.** Only a change that adds at most 256 characters is exempt (route-3).
 
 **Test.** `MetadataSizeLimitTest.refusesANewCredentialButAcceptsItsChange`.

@@ -29,10 +29,10 @@ record MetadataSizeLimit(long maxBytes) {
             "lifecycle_policy",
             "snapshot_repository");
 
-    /** A change that leaves an entry small, or no larger, can be a revocation. */
+    /** A change that adds little to an existing entry can be a revocation. */
     private static final String CREDENTIAL_KIND_PREFIX = "security_";
 
-    private static final int MAX_SMALL_CREDENTIAL_CHARACTERS = 256;
+    private static final int MAX_CREDENTIAL_GROWTH_CHARACTERS = 256;
 
     /** Throws a status 400 error unless {@code changes} may turn {@code before} into {@code after}. A deletion always may. */
     void checkTransaction(ClusterMetadata before, ClusterMetadata after, List<MetadataChange> changes) {
@@ -69,7 +69,7 @@ record MetadataSizeLimit(long maxBytes) {
 
     private static boolean isEnlarged(@Nullable MetadataEntry existing, MetadataChange.PutEntry put) {
         return existing == null
-                || put.json().length() > Math.max(existing.json().length(), MAX_SMALL_CREDENTIAL_CHARACTERS);
+                || put.json().length() > existing.json().length() + MAX_CREDENTIAL_GROWTH_CHARACTERS;
     }
 
     private static long computeSizeBytes(ClusterMetadata metadata) {

@@ -29,7 +29,7 @@ class MetadataSizeLimitTest {
         assertThatThrownBy(() -> checkEntry(kind, "{}")).hasMessageContaining("above the limit");
         assertThatCode(() -> checkEntry(kind, "{\"longer\":1}")).doesNotThrowAnyException();
         assertThatThrownBy(() -> checkEntry(kind, "1".repeat(10_000))).hasMessageContaining("above the limit");
-        assertThatCode(() -> checkEntry(kind, "2".repeat(10_000))).doesNotThrowAnyException();
+        assertThatCode(() -> checkEntry(kind, "2".repeat(10_030))).doesNotThrowAnyException();
     }
 
     @Test

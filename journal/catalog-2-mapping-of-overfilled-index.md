@@ -1,4 +1,4 @@
-# catalog-1: The fields of a restored index exhausted the heap
+# catalog-2: The fields of a restored index exhausted the heap
 
 Found by the follow-up of a lead. An index with 100,000 dynamic fields was restored on a node with 256 MB, and `GET _mapping` ended that node.
 So did the indexing, if one document had all of them.

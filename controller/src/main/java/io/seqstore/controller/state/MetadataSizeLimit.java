@@ -68,8 +68,7 @@ record MetadataSizeLimit(long maxBytes) {
     }
 
     private static boolean isEnlarged(@Nullable MetadataEntry existing, MetadataChange.PutEntry put) {
-        return existing == null
-                || put.json().length() > existing.json().length() + MAX_CREDENTIAL_GROWTH_CHARACTERS;
+        return existing == null || put.json().length() > existing.json().length() + MAX_CREDENTIAL_GROWTH_CHARACTERS;
     }
 
     private static long computeSizeBytes(ClusterMetadata metadata) {

@@ -38,6 +38,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The {@code /_security} API: users, roles and API keys. */
 public final class SecurityEndpoints {
@@ -108,7 +109,11 @@ public final class SecurityEndpoints {
                     "[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
         }
         Optional<String> newHash = Optional.ofNullable(password).map(Secrets::hashPassword);
+        AtomicBoolean isUnleasedGrant = new AtomicBoolean();
         boolean existed = updateEntry(USERS, name, (metadata, existing) -> {
+            isUnleasedGrant.set(password == null
+                    && existing.isPresent()
+                    && isUnleasedGrant(metadata, existing.get().roles(), fields.getStrings("roles")));
             long version = USERS.getVersion(metadata, name);
             Optional<User> versioned = existing.filter(_ -> Revocations.isEnabled(metadata));
             return Optional.of(new User(
@@ -131,7 +136,7 @@ public final class SecurityEndpoints {
         });
         return respondToChange(
                 List.of(USERS.getKey(name)),
-                existed,
+                existed && !isUnleasedGrant.get(),
                 200,
                 Json.MAPPER.createObjectNode().put("created", !existed));
     }
@@ -139,10 +144,30 @@ public final class SecurityEndpoints {
     private RestResponse putRole(RestRequest request) {
         Role role = Role.parseRole(request.parseJsonBody());
         String name = parseName(request, Role.SUPERUSER_NAME);
-        boolean existed = updateEntry(ROLES, name, (_, _) -> Optional.of(role));
+        AtomicBoolean isUnleasedGrant = new AtomicBoolean();
+        boolean existed = updateEntry(ROLES, name, (metadata, existing) -> {
+            isUnleasedGrant.set(
+                    existing.isPresent() && isUnleasedGrant(metadata, listGrants(existing.get()), listGrants(role)));
+            return Optional.of(role);
+        });
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("role").put("created", !existed);
-        return respondToChange(List.of(ROLES.getKey(name)), existed, 200, response);
+        return respondToChange(List.of(ROLES.getKey(name)), existed && !isUnleasedGrant.get(), 200, response);
+    }
+
+    /**
+     * Returns whether an update only adds grants below feature level 2, where a revocation needs every node. An identical update
+     * can repeat a revocation.
+     */
+    private static boolean isUnleasedGrant(ClusterMetadata metadata, List<?> oldGrants, List<?> newGrants) {
+        Set<Object> oldSet = new HashSet<>(oldGrants);
+        Set<Object> newSet = new HashSet<>(newGrants);
+        return !Revocations.isEnabled(metadata) && newSet.size() > oldSet.size() && newSet.containsAll(oldSet);
+    }
+
+    private static List<Object> listGrants(Role role) {
+        return Stream.<Object>concat(role.cluster().stream(), role.indices().stream())
+                .toList();
     }
 
     private RestResponse createApiKey(RestRequest request) {

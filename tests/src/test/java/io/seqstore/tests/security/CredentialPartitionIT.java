@@ -166,6 +166,14 @@ class CredentialPartitionIT {
                     .forEach(name -> network.blockOneWay(name, "node-2"));
 
             assertThat(admin.delete("/_security/user/revoked").text()).contains("the change is stored, but nodes");
+            admin.put("/_security/user/extended", USER).requireSuccess();
+            admin.put("/_security/role/extended", "{}").requireSuccess();
+            assertThat(List.of(
+                            admin.put("/_security/user/extended", Map.of("roles", List.of("extended"))),
+                            admin.put("/_security/role/extended", Map.of("cluster", List.of("monitor"))),
+                            admin.put("/_security/role/extended", "{}")))
+                    .extracting(JsonResponse::status)
+                    .containsExactly(200, 200, 503);
             admin.put("/_cluster/feature_level/2", null).requireSuccess();
             assertThat(admin.delete("/_security/user/revoked").text()).contains("the change is stored, but nodes");
         }

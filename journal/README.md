@@ -142,8 +142,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [backup-14: A restore dropped settings that decide behavior](backup-14-restored-settings.md)
 - [backup-15: A spare controller never became a voter](backup-15-spare-controller.md)
 - [backup-16: The upgrade changed dates of release 0.1.0](backup-16-dates-of-0-1-0.md)
-- [catalog-1: The fields of a restored index exhausted the heap](catalog-1-mapping-of-overfilled-index.md)
 - [catalog-1: One removed node confirmed a deletion for its whole in-sync set](catalog-1-removed-node-confirms-deletion.md)
+- [catalog-2: The fields of a restored index exhausted the heap](catalog-2-mapping-of-overfilled-index.md)
 - [ci-flood-stage: The first write to a new index gets 429 for one full disk of three](ci-flood-stage-before-first-term.md)
 - [clients-1: ingest exited 0 after an OutOfMemoryError](clients-1-ingest-after-error.md)
 - [clients-2: One request-level 429 stopped pino](clients-2-request-level-429.md)
@@ -203,6 +203,12 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [core-12: A stalled file copy holds the retention floor without a limit](core-12-stalled-file-copy.md)
 - [core-13: A failover forgets the window of an interrupted catch-up](core-13-window-lost-at-failover.md)
 - [core-14: An absent replacement copy was dropped within its retention period](core-14-absent-extra-copy.md)
+- [field-1: A repeated PUT _mapping got 400 after a later document](field-1-restated-scalar-with-members.md)
+- [field-2: A key with a leading or trailing dot stopped the migration script](field-2-empty-path-component.md)
+- [field-3: `missing`, `include` and `exclude` were clamped to an integer type](field-3-clamped-parameters.md)
+- [field-4: Three faults of query_string on all fields](field-4-query-string-on-all-fields.md)
+- [field-6: Matches changed although no live document had](field-6-deleted-values-decide-kinds.md)
+- [field-7: A copy does not find values that its latest mapping excludes](field-7-copy-uses-latest-mapping.md)
 - [flow-1: A firewall that forgot idle connections stalled requests](flow-1-idle-connections-dropped.md)
 - [flow-2: Hundreds of TLS handshakes made a node absent](flow-2-tls-handshakes-delay-heartbeats.md)
 - [flow-3: One integer from 2^63 made `search_after` skip documents](flow-3-sort-rounds-numeric-variants.md)
@@ -317,6 +323,9 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [query-1: A mapping update stopped indexing a path that also has members](query-1-scalar-beside-members.md)
 - [query-2: A negative number in an array hid a document](query-2-negative-number-hides-token.md)
 - [query-4: Highlighting a value with very many matches got 429](query-4-highlight-with-many-matches.md)
+- [recovery-1: A clone that spelled the controllers' addresses differently was not detected](recovery-1-clone-with-other-addresses.md)
+- [recovery-2: A new shard stayed red if its only node could not create the files](recovery-2-new-shard-cannot-be-created.md)
+- [recovery-3: A controller's restart just after `recover-metadata` skipped the recovery](recovery-3-restart-skips-recovery.md)
 - [replication-1: Catch-up under ingest exhausts the heap](replication-1-catch-up-exhausts-heap.md)
 - [replication-2: A slow replica receives the live stream until its heap is exhausted](replication-2-slow-replica-exhausts-heap.md)
 - [replication-3: A node with a blocked disk keeps its primaries](replication-3-blocked-disk-prevents-failover.md)
@@ -338,6 +347,10 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [request-7: A copy of an index did not find some of its values](request-7-copy-makes-fields-explicit.md)
 - [review-1: A second kill during the registration counted as a reboot](review-1-kill-during-registration.md)
 - [review-3: A copy kept its old operation in a slot that the primary assigned again](review-3-reused-slot.md)
+- [route-1: In a mixed cluster, `ingest` resent a bulk to the wrong index](route-1-unpinned-attempt.md)
+- [route-2: `ingest` stayed pinned to a red index after a rollover](route-2-ingest-pinned-to-red-index.md)
+- [route-3: Above the metadata limit, a password change got 400](route-3-revocation-above-metadata-limit.md)
+- [route-4: Before the finalization, a stopped node failed updates that revoke nothing](route-4-grant-before-finalization.md)
 - [runtime-1: A restart within the process kept the repository locked](runtime-1-restart-keeps-repository-lock.md)
 - [runtime-2: A suspended node served a stale search](runtime-2-suspended-node.md)
 - [runtime-3: Clients that time out and retry during an outage end the surviving node](runtime-3-abandoned-writes.md)
@@ -365,6 +378,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [search-16: Two searches got status 500](search-16-status-500.md)
 - [search-17: "7d" was indexed as 7](search-17-suffixed-string.md)
 - [search-18: Buckets differed from OpenSearch at unusual transitions](search-18-buckets-at-transitions.md)
+- [search-19: A restated field with a flattened variant became explicit](search-19-restated-field-with-flattened-variant.md)
 - [search-leads: Smaller wrong answers](search-leads.md)
 - [security-1: Date math let a tenant take another tenant's name](security-1-date-math-escapes-role.md)
 - [security-2: `create_doc` replaces another client's acknowledged document](security-2-predictable-ids.md)

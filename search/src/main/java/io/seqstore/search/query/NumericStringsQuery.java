@@ -67,13 +67,15 @@ final class NumericStringsQuery extends MultiTermQuery {
         }
         SearchField keyword = requireNonNull(findKeyword(context, field));
         Map<Term, Term> markersByToken = new HashMap<>();
-        tokens.stream()
-                .filter(token -> field.isUntyped() || ValueFormat.isDecimal(token.utf8ToString()))
-                .forEach(token -> markersByToken.put(
-                        new Term(field.getIndexedName(), field.toIndexedTerm(token)),
-                        field.isUntyped()
-                                ? field.createNumericMarker(token)
-                                : new Term(keyword.getIndexedName(), "-" + token.utf8ToString())));
+        for (BytesRef token : tokens) {
+            // No keyword is invalid UTF-8, so a word has no marker.
+            BytesRef negated = ValueFormat.isDecimal(token.utf8ToString())
+                    ? new BytesRef("-" + token.utf8ToString())
+                    : new BytesRef(new byte[] {(byte) 0xFF});
+            markersByToken.put(
+                    new Term(field.getIndexedName(), field.toIndexedTerm(token)),
+                    field.isUntyped() ? field.createNumericMarker(token) : new Term(keyword.getIndexedName(), negated));
+        }
         DocumentSetQuery excluded = new DocumentSetQuery(context);
         try {
             for (LeafReaderContext segment : context.getSearcher().getLeafContexts()) {

@@ -84,7 +84,12 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             return FieldQueries.createExistsQuery(context, text);
         }
         Matcher comparison = COMPARISON.matcher(text);
-        if (!quoted && comparison.matches()) {
+        // On all fields, a word such as <nil> is text: as a range it would match nearly every document.
+        if (!quoted
+                && comparison.matches()
+                && (!selectFields(name).selectsAllFields(context)
+                        || (RangeBounds.isNumberOrDate(comparison.group(3))
+                                && !comparison.group(3).contains(">")))) {
             boolean inclusive = !comparison.group(2).isEmpty();
             return comparison.group(1).equals(">")
                     ? getRangeQuery(name, comparison.group(3), null, inclusive, true)

@@ -164,6 +164,27 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits("{'match':{'code':7}}")).isOne();
     }
 
+    @Test
+    void readsAWordInAngleBracketsAsText() throws IOException {
+        addShard("{'message':'error is <nil>'}", "{'message':'all good'}");
+        assertThat(countHits("{'query_string':{'query':'<nil>'}}")).isOne();
+    }
+
+    @Test
+    void matchesAWordBesideANegativeNumberInAVariant() throws IOException {
+        addShard("{'v':true}", "{'v':['-7','hello']}");
+        assertThat(countHits("{'terms':{'v':[7,'hello']}}")).isOne();
+    }
+
+    @Test
+    void matchesTheNumericStringsOfAVariantExactly() throws IOException {
+        addShard("{'flag':true,'size':1}", "{'flag':'.7','size':'-1e30'}");
+        long flagCount = countHits("{'term':{'flag':7}}");
+        long sizeCount = countHits("{'match':{'size':'-1e30 hello'}}");
+        expectFailure("variant-2", () -> assertThat(flagCount).isZero());
+        expectFailure("variant-2", () -> assertThat(sizeCount).isOne());
+    }
+
     private static void expectFailure(String bugId, Executable mainAssertion) {
         assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
     }

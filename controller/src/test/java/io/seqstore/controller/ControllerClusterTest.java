@@ -783,6 +783,20 @@ class ControllerClusterTest {
                 () -> names.stream().noneMatch(name -> Files.exists(directory.resolve(name, "metadata-loss.pending"))));
     }
 
+    @Test
+    void acceptedLossIsDiscardedOnceALeaderServesWithoutIt() throws IOException {
+        String follower = cluster.findFollowers().getFirst();
+        cluster.killMembers(follower);
+        Path pendingPath = Files.createFile(directory.resolve(follower, "metadata-loss.pending"));
+        ClusterMetadata before = putEntry("missed", "1");
+
+        cluster.startMembers(follower);
+        cluster.awaitRegistrations();
+
+        waitUntil(() -> !Files.exists(pendingPath));
+        assertThat(putEntry("last", "1").getVersion()).isLessThan(before.getVersion() + 1_000);
+    }
+
     /** A voter removal is resent after a change of the leader, when the result may have no live majority. */
     @Test
     void repeatedVoterRemovalIsNotRefused() {

@@ -156,6 +156,9 @@ public final class MetadataRecovery {
     /** Starts a round if one is due. A failed round or request is repeated in the next round. */
     public void advanceTime(long tickMillis) {
         elapsedMillis += tickMillis;
+        if (isLossFromEarlierProcess() && raft.hasLeader()) {
+            discardAbandonedLoss();
+        }
         if (roundRunning || elapsedMillis < nextRoundMillis) {
             return;
         }
@@ -177,6 +180,26 @@ public final class MetadataRecovery {
                             }
                         },
                         loop);
+    }
+
+    private boolean isLossFromEarlierProcess() {
+        return acceptedLoss != null && lossWithSkippedTerms == null;
+    }
+
+    /** A leader that serves has committed the loss, or runs on a disk that was not part of that recovery. */
+    private void discardAbandonedLoss() {
+        for (NodeAddress voter : raft.getVoters()) {
+            messenger
+                    .request(voter, MessageTypes.READ_VERSION, new WireWriter(0), REQUEST_TIMEOUT)
+                    .thenRunAsync(
+                            () -> {
+                                if (isLossFromEarlierProcess()) {
+                                    setAcceptedLoss(null);
+                                    updateWitnessedIndex();
+                                }
+                            },
+                            loop);
+        }
     }
 
     /** Before an election, the applied state is only that of the snapshot. */

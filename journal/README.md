@@ -323,6 +323,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [query-1: A mapping update stopped indexing a path that also has members](query-1-scalar-beside-members.md)
 - [query-2: A negative number in an array hid a document](query-2-negative-number-hides-token.md)
 - [query-4: Highlighting a value with very many matches got 429](query-4-highlight-with-many-matches.md)
+- [quorum-1: An erasure was confirmed although a former copy kept the source](quorum-1-erasure-ignores-undeletable-copy.md)
+- [quorum-2: An abandoned `recover-metadata` ran at a later change of the leader](quorum-2-abandoned-recovery.md)
 - [recovery-1: A clone that spelled the controllers' addresses differently was not detected](recovery-1-clone-with-other-addresses.md)
 - [recovery-2: A new shard stayed red if its only node could not create the files](recovery-2-new-shard-cannot-be-created.md)
 - [recovery-3: A controller's restart just after `recover-metadata` skipped the recovery](recovery-3-restart-skips-recovery.md)
@@ -436,3 +438,6 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [tools-10: A refused restore left blocked indices in a live alias](tools-10-refused-restore-leaves-indices.md)
 - [tools-11: `match` missed a padded number in a text variant](tools-11-padded-number.md)
 - [upgrade-search-format: A rollback to 0.2.0 reported every search index as corrupt](upgrade-search-format.md)
+- [variant-1: A query string for `<nil>` matched and deleted every document](variant-1-word-in-angle-brackets.md)
+- [variant-2: Numeric strings in the text variant of a typed path match wrongly](variant-2-numeric-strings-in-variants.md)
+- [variant-3: A range on all fields of a wide index gets 429](variant-3-range-on-wide-shards.md)

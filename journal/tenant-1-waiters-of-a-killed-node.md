@@ -8,6 +8,6 @@ No node could then create an index or delete a user for 162 s.
 **Fix.** An entry is named after its process, and one timeout removes all entries of that process. Changes resumed after 4 s.
 A lock that admits one transaction per process was rejected: without a quorum, its holders would time out one after another.
 
-**Cost.** A plan that takes over 3 s also costs the other transactions of its node their positions. A write's `timeout` does not cover the creation of its index.
+**Cost.** A plan that takes over 3 s also costs the other transactions of its node their positions. A write's `timeout` does not cover the creation of its index; `AutoCreationTimeoutIT` is expected to fail.
 
 **Test.** `CatalogTest.removesAllWaitersOfACrashedProcessAtOnce` and `namesItsWaitersAfterItsProcess`.

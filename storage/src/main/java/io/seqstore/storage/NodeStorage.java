@@ -48,6 +48,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
     /** The shards whose files are being deleted or detached, so that no restart needs to read them. */
     private final Set<ShardId> releasedShards = ConcurrentHashMap.newKeySet();
 
+    /** The {@link #releasedShards} for which an attempt has failed. */
+    private final Set<ShardId> undeletableShards = ConcurrentHashMap.newKeySet();
+
     private NodeStorage(StorageContext context, CopyDirectories directories, Map<ShardId, StoredCopy> recoveredCopies)
             throws IOException {
         this.context = context;
@@ -130,17 +133,33 @@ public final class NodeStorage implements CopyStorage, Closeable {
             copy.close();
         }
         // The copy pins the log until its deletion is durable.
-        directories.deleteDirectory(directories.resolveDirectory(shardId));
+        try {
+            directories.deleteDirectory(directories.resolveDirectory(shardId));
+        } catch (IOException e) {
+            undeletableShards.add(shardId);
+            throw e;
+        }
         copies.remove(shardId);
         context.wal.removeShard(shardId);
         context.unrecoveredRanges.remove(shardId);
         context.unreadableShards.remove(shardId);
         releasedShards.remove(shardId);
+        undeletableShards.remove(shardId);
     }
 
     @Override
     public void detachCopy(ShardId shardId) throws IOException {
         releasedShards.add(shardId);
+        try {
+            keepFiles(shardId);
+        } catch (IOException e) {
+            undeletableShards.add(shardId);
+            throw e;
+        }
+        deleteCopy(shardId);
+    }
+
+    private void keepFiles(ShardId shardId) throws IOException {
         StoredCopy copy = copies.get(shardId);
         RecordRange unflushedRange = context.unrecoveredRanges.getOrDefault(shardId, RecordRange.ofEmpty(shardId));
         long historyId = 0;
@@ -157,7 +176,6 @@ public final class NodeStorage implements CopyStorage, Closeable {
             context.detachedCopies.addCopy(
                     directory, fileNames, historyId, unflushedRange.limitTo(getDurablePosition()));
         }
-        deleteCopy(shardId);
     }
 
     @Override
@@ -249,6 +267,10 @@ public final class NodeStorage implements CopyStorage, Closeable {
     public void eraseLog() throws IOException {
         flushAll();
         context.wal.eraseRetainedFiles();
+        if (!undeletableShards.isEmpty()) {
+            throw new IOException(
+                    "the files of the former copies of shards " + undeletableShards + " cannot be deleted");
+        }
     }
 
     void runFlushes(long nowMillis) throws IOException {

@@ -194,6 +194,21 @@ class FailedCopyTest {
     }
 
     @Test
+    void erasureFailsUntilAReleasedCopyIsGone() throws IOException {
+        TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");
+        test.disk.setFaultHook((_, _) -> {
+            throw new IOException("Structure needs cleaning");
+        });
+        assertThatThrownBy(() -> test.storage.detachCopy(FAILED_SHARD_ID)).isInstanceOf(IOException.class);
+        test.disk.setFaultHook((_, _) -> {});
+
+        assertThatThrownBy(test.storage::eraseLog).hasMessageContaining(FAILED_SHARD_ID.toString());
+
+        test.storage.deleteCopy(FAILED_SHARD_ID);
+        test.storage.eraseLog();
+    }
+
+    @Test
     void lossOfLogFileMarksUnreadableCopyAsCorrupt() throws IOException {
         TestStorage test = createStorageWithUnreadableCopy("openForRead", "manifest");
         test.disk.deleteRecursively(test.findFiles(".wal").getLast());

@@ -1,10 +1,12 @@
 package io.seqstore.tests.search;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
@@ -12,6 +14,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.Map;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Searches on a node whose {@code search.memory_limit} runs out. */
@@ -51,6 +54,27 @@ class SearchMemoryIT {
                     .at("/hits/hits");
             assertThat(hits.size()).isEqualTo(PAGE_SIZE);
             assertThat(hits.findValuesAsText("_id")).doesNotContainAnyElementsOf(firstPage.findValuesAsText("_id"));
+        }
+    }
+
+    @Test
+    void answersARangeOnAllFieldsOfAWideIndex() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1).withHeap("256m").start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/wide", Map.of("settings", Map.of("number_of_shards", 8, "number_of_replicas", 0)))
+                    .requireSuccess();
+            Map<String, String> source = IntStream.range(0, 5_000).boxed().collect(toMap(key -> "k" + key, _ -> "x"));
+            for (int id = 0; id < 20; id++) {
+                client.put("/wide/_doc/" + id + "?refresh=true", source).requireSuccess();
+            }
+
+            int status = client.post(
+                            "/wide/_search",
+                            Map.of("query", Map.of("query_string", Map.of("query", "[2027-01-01 TO 2027-02-01]"))))
+                    .status();
+
+            assertThat(status).isIn(200, 429);
+            KnownBug.expectFailure("variant-3", () -> assertThat(status).isEqualTo(200));
         }
     }
 

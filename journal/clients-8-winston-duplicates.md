@@ -9,6 +9,9 @@ lines.
 default configuration keeps the bug. The first version retried a batch with an unserializable line without end (api-1, found by the
 independent check of the fix).
 
-**Rejected.** `retryLimit: 0` discards every line of a failed bulk.
+**Rejected.** `retryLimit: -1` alone ends the duplicates, but discards every line of a failed bulk. The configuration sets it only as a second
+guard: the replaced request reports no failure, so no test needs the option. The finder's script runs that option alone.
 
-**Test.** `ExternalClientsIT.documentedWinstonConfigurationStoresTheOtherLinesOnce`.
+**Wrong guesses.** `retryLimit: 0` does not turn retries off; the library reads it as 400. A failed health or template check at startup does not end the program.
+
+**Tests.** `ExternalClientsIT.documentedWinstonConfigurationStoresTheOtherLinesOnce` and `documentedWinstonConfigurationStartsDuringAnOutage`.

@@ -6,6 +6,7 @@ Found by the independent check of the fix of leads-17. A node of 0.2.0 stored a 
 
 **Fix.** A bulk that was once sent without a pin stays without one.
 
-**Remains.** As in 0.2.0, a rollover between those attempts duplicates the bulk. Such a node cannot be told where to write.
+**Remains.** As in 0.2.0, a rollover between those attempts duplicates the bulk. Such a node cannot be told where to write, and both
+attempts to search the target for the ids failed (leads-17).
 
-**Test.** `LostResponseIT.ingestResendsAnUnpinnedBulkWithoutAPin`.
+**Tests.** `LostResponseIT.ingestResendsAnUnpinnedBulkWithoutAPin`, and `ingestThroughAnOlderNodeStoresNoDuplicateAcrossARollover` as an expected failure.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
 import com.sun.net.httpserver.HttpServer;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -125,6 +126,16 @@ class LostResponseIT {
                 .requireStatus(0);
 
         assertThat(countDocuments("logs-mixed-default")).isOne();
+    }
+
+    @Test
+    void ingestThroughAnOlderNodeStoresNoDuplicateAcrossARollover() throws Exception {
+        refusedPin = "_index=";
+        ingestAcrossRollover("logs-older-default").requireStatus(0);
+        int documentCount = countDocuments("logs-older-default");
+
+        assertThat(documentCount).isGreaterThanOrEqualTo(5000);
+        KnownBug.expectFailure("route-1", () -> assertThat(documentCount).isEqualTo(5000));
     }
 
     /** Loses the response to the first bulk that stores lines. */

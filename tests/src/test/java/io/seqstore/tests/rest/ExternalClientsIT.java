@@ -233,26 +233,7 @@ class ExternalClientsIT extends SharedCluster {
     @ValueSource(ints = {429, 503, 0})
     void documentedPinoConfigurationStoresEachLineOnce(int status) throws Exception {
         String index = "logs-pino" + status + "-default";
-        AtomicInteger requestCount = new AtomicInteger();
-        HttpServer proxy =
-                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-                    try (exchange) {
-                        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
-                        boolean isFailing = requestCount.incrementAndGet() <= 6;
-                        exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
-                        exchange.getResponseHeaders().add("Content-Type", "application/json");
-                        if (isFailing && status != 0) {
-                            exchange.sendResponseHeaders(status, -1);
-                            return;
-                        }
-                        JsonResponse response = first.client().post("/_bulk", body);
-                        if (!isFailing) {
-                            exchange.sendResponseHeaders(response.status(), 0);
-                            exchange.getResponseBody().write(response.text().getBytes(UTF_8));
-                        }
-                    }
-                });
-        proxy.start();
+        HttpServer proxy = startFailingProxy(status, true);
         try {
             Path script = Files.writeString(
                     directory.resolve("pino.cjs"),
@@ -269,6 +250,61 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.sendRequest("GET /" + index + "/_search?size=5000").findValuesAsText("number"))
                 .hasSize(2500)
                 .doesNotHaveDuplicates();
+    }
+
+    /** With its own retries off, the transport alone would discard a failed bulk, and give up its health check. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void documentedWinstonConfigurationStartsDuringAnOutage(boolean isHealthy) throws Exception {
+        String index = "logs-winston" + isHealthy + "-default";
+        HttpServer proxy = startFailingProxy(500, isHealthy);
+        try {
+            Path script = Files.writeString(
+                    directory.resolve("winston.cjs"),
+                    readExample("function storeItems")
+                                    .replace(":9200", ":" + proxy.getAddress().getPort())
+                            + readExample("new ElasticsearchTransport").replace("logs-app-default", index)
+                            + """
+                    const logger = require("winston").createLogger({ transports: [transport] });
+                    for (let number = 0; number < 20; number++) logger.info("short");
+                    """);
+            Process process = startProgram(
+                    "env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
+            Polling.waitUntil("the program ends", () -> !process.isAlive());
+        } finally {
+            proxy.stop(0);
+        }
+
+        assertThat(second.countDocuments(index + "*")).isEqualTo(20);
+    }
+
+    /** Fails the first six requests with {@code status}, and forwards later ones as bulks. */
+    private HttpServer startFailingProxy(int status, boolean isHealthy) throws IOException {
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer proxy =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+                        boolean isFailing = requestCount.incrementAndGet() <= 6;
+                        exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
+                        exchange.getResponseHeaders().add("Content-Type", "application/json");
+                        if (exchange.getRequestURI().getPath().equals("/_cluster/health")) {
+                            exchange.sendResponseHeaders(isHealthy ? 200 : 500, -1);
+                            return;
+                        }
+                        if (isFailing && status != 0) {
+                            exchange.sendResponseHeaders(status, -1);
+                            return;
+                        }
+                        JsonResponse response = first.client().post("/_bulk", body);
+                        if (!isFailing) {
+                            exchange.sendResponseHeaders(response.status(), 0);
+                            exchange.getResponseBody().write(response.text().getBytes(UTF_8));
+                        }
+                    }
+                });
+        proxy.start();
+        return proxy;
     }
 
     /** Returns the code block of docs/clients.md that contains {@code text}. */

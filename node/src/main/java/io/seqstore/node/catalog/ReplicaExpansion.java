@@ -55,8 +55,9 @@ final class ReplicaExpansion {
                 .toList();
         long remainingCount =
                 dataNodes.stream().filter(node -> !node.draining()).count();
-        long otherNodeCount = (remainingCount == 0 ? dataNodes.size() : remainingCount) - 1;
         int maximum = range.group(2).equals("all") ? IndexSettings.MAX_REPLICA_COUNT : Integer.parseInt(range.group(2));
+        // A count above the range would not be restored if the drain is cancelled.
+        long otherNodeCount = (remainingCount == 0 || currentCount > maximum ? dataNodes.size() : remainingCount) - 1;
         int minimum = Math.max(
                 Integer.parseInt(range.group(1)),
                 IndexSettings.MIN_IN_SYNC_COPIES.parseValue(

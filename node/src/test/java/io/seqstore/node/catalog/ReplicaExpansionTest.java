@@ -1,5 +1,9 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.IndexMetadata;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Endpoint;
@@ -18,6 +22,31 @@ class ReplicaExpansionTest {
     @ParameterizedTest
     @CsvSource({"0, 3", "1, 2", "4, 3"})
     void drainingNodesDoNotCountUnlessAllAreDraining(int drainingCount, String expectedReplicaCount) {
+        IndexDefinition definition = ReplicaExpansion.applyToNewIndex(
+                IndexDefinition.EMPTY.withSetting(ReplicaExpansion.SETTING_KEY, "0-all"), createMetadata(drainingCount));
+
+        assertThat(definition.settings()).containsEntry("index.number_of_replicas", expectedReplicaCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0-all, 2", "0-3, 2", "0-1, 3"})
+    void cancelledDrainLeavesTheReplicaCountUnchanged(String range, int expectedCountDuringDrain) {
+        int countDuringDrain = planReplicaCount(range, 3, 1);
+
+        assertThat(planReplicaCount(range, countDuringDrain, 0)).isEqualTo(3);
+        assertThat(countDuringDrain).isEqualTo(expectedCountDuringDrain);
+    }
+
+    private static int planReplicaCount(String range, int currentCount, int drainingCount) {
+        String key = IndexSettings.NUMBER_OF_REPLICAS.key();
+        var settings = IndexSettings.parse(Map.of(ReplicaExpansion.SETTING_KEY, range, key, Integer.toString(currentCount)));
+        return ReplicaExpansion.planChanges(new IndexMetadata(1, "logs", 0, settings, List.of()), createMetadata(drainingCount)).stream()
+                .map(change -> Integer.parseInt(((MetadataChange.UpdateSettings) change).values().get(key)))
+                .findFirst()
+                .orElse(currentCount);
+    }
+
+    private static ClusterMetadata createMetadata(int drainingCount) {
         Endpoint endpoint = new Endpoint("host", 1);
         List<NodeMetadata> nodes = IntStream.range(0, 4)
                 .mapToObj(number -> new NodeMetadata(
@@ -31,12 +60,7 @@ class ReplicaExpansionTest {
                         DiskState.NORMAL,
                         false))
                 .toList();
-        ClusterMetadata metadata = ClusterMetadata.EMPTY.applyDelta(new MetadataDelta(
+        return ClusterMetadata.EMPTY.applyDelta(new MetadataDelta(
                 0, 1, "uuid", nodes, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
-
-        IndexDefinition definition = ReplicaExpansion.applyToNewIndex(
-                IndexDefinition.EMPTY.withSetting(ReplicaExpansion.SETTING_KEY, "0-all"), metadata);
-
-        assertThat(definition.settings()).containsEntry("index.number_of_replicas", expectedReplicaCount);
     }
 }

@@ -760,6 +760,39 @@ class ControllerClusterTest {
     void acceptedLossSurvivesARestartBeforeItsCommit() throws IOException {
         List<String> names = List.of("a", "b", "c");
         var loss = new Command.AcceptMetadataLoss(7);
+        approveLossWithoutCommit(names, loss);
+
+        cluster.killMembers("a", "b", "c");
+        cluster.startMembers("a", "b", "c");
+        cluster.awaitRegistrations();
+
+        assertThat(loss.isAppliedIn(putEntry("last", "1"))).isTrue();
+        waitUntil(
+                () -> names.stream().noneMatch(name -> Files.exists(directory.resolve(name, "metadata-loss.pending"))));
+    }
+
+    /** Release 0.2.0 neither reads nor deletes the file, as if it had another name. */
+    @Test
+    void acceptedLossIsDiscardedIfThePreviousReleaseHasServedSince() throws IOException {
+        List<String> names = List.of("a", "b", "c");
+        var loss = new Command.AcceptMetadataLoss(7);
+        approveLossWithoutCommit(names, loss);
+
+        List<String> rollback = List.of("metadata-loss.pending", "ignored");
+        for (List<String> rename : List.of(rollback, rollback.reversed())) {
+            cluster.killMembers("a", "b", "c");
+            for (String name : names) {
+                Files.move(directory.resolve(name, rename.getFirst()), directory.resolve(name, rename.getLast()));
+            }
+            cluster.startMembers("a", "b", "c");
+            cluster.awaitRegistrations();
+        }
+
+        assertThat(loss.isAppliedIn(putEntry("last", "1"))).isFalse();
+        assertThat(names).noneMatch(name -> Files.exists(directory.resolve(name, "metadata-loss.pending")));
+    }
+
+    private void approveLossWithoutCommit(List<String> names, Command.AcceptMetadataLoss loss) {
         names.forEach(name -> cluster.getServer(name).getCore().getRaft().stop().join());
         for (String name : names) {
             WireWriter approval =
@@ -773,14 +806,6 @@ class ControllerClusterTest {
                                     Duration.ofSeconds(30))::join)
                     .hasMessageContaining("its Raft directory is not open");
         }
-
-        cluster.killMembers("a", "b", "c");
-        cluster.startMembers("a", "b", "c");
-        cluster.awaitRegistrations();
-
-        assertThat(loss.isAppliedIn(putEntry("last", "1"))).isTrue();
-        waitUntil(
-                () -> names.stream().noneMatch(name -> Files.exists(directory.resolve(name, "metadata-loss.pending"))));
     }
 
     @Test

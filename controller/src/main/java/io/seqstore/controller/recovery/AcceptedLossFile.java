@@ -1,5 +1,7 @@
 package io.seqstore.controller.recovery;
 
+import io.seqstore.controller.client.IncarnationFile;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.controller.state.Command.AcceptMetadataLoss;
 import io.seqstore.storage.io.Disk;
@@ -16,21 +18,33 @@ final class AcceptedLossFile {
     private static final Logger LOG = LoggerFactory.getLogger(AcceptedLossFile.class);
 
     private final Disk disk;
+    private final Path dataDirectory;
     private final Path path;
 
     AcceptedLossFile(Disk disk, Path dataDirectory) {
         this.disk = disk;
+        this.dataDirectory = dataDirectory;
         path = dataDirectory.resolve("metadata-loss.pending");
     }
 
-    /** A corrupt file gives another id, with which the recovery is at worst repeated. */
+    /**
+     * Discards a loss after which the node has registered, as under release 0.2.0, because a leader has then served. A corrupt file
+     * gives another id, with which the recovery is at worst repeated.
+     */
     @Nullable
     AcceptMetadataLoss readLoss(RandomGenerator random) throws IOException {
         try {
-            return disk.exists(path)
-                    ? new AcceptMetadataLoss(
-                            FileFormat.CLUSTER_STATE.readFileAtStart(disk, path).readLong())
-                    : null;
+            if (!disk.exists(path)) {
+                return null;
+            }
+            WireReader reader = FileFormat.CLUSTER_STATE.readFileAtStart(disk, path);
+            var loss = new AcceptMetadataLoss(reader.readLong());
+            if (reader.hasRemaining() && reader.readLong() < readIncarnation()) {
+                LOG.info("deleting [{}]: the cluster has served metadata since", path);
+                writeLoss(null);
+                return null;
+            }
+            return loss;
         } catch (CorruptDataException e) {
             return new AcceptMetadataLoss(random.nextLong());
         }
@@ -41,10 +55,17 @@ final class AcceptedLossFile {
             if (loss == null) {
                 disk.deleteRecursively(path);
             } else {
-                FileFormat.CLUSTER_STATE.writeFile(disk, path, writer -> writer.writeLong(loss.acceptanceId()));
+                long incarnation = readIncarnation();
+                FileFormat.CLUSTER_STATE.writeFile(disk, path, writer -> writer.writeLong(loss.acceptanceId()).writeLong(incarnation));
             }
         } catch (IOException e) {
             LOG.warn("cannot update [{}]: {}", path, e.toString());
         }
+    }
+
+    /** Returns 0 if none is recorded. */
+    private long readIncarnation() throws IOException {
+        long incarnation = new IncarnationFile(disk, dataDirectory).getIncarnation();
+        return incarnation == Long.MAX_VALUE ? 0 : incarnation;
     }
 }

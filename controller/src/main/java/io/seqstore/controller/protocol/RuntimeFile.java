@@ -14,9 +14,11 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -33,6 +35,7 @@ public final class RuntimeFile implements RuntimeRecord {
 
     private static final Path BOOT_ID_PATH = Path.of("/proc/sys/kernel/random/boot_id");
     private static final String BOOT_PREFIX = "seqstore-boot.";
+    private static final String IDENTITY_NAME = "seqstore-identity";
     private static final Pattern RECORD_NAME =
             Pattern.compile("[a-z.]+-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
 
@@ -52,7 +55,7 @@ public final class RuntimeFile implements RuntimeRecord {
         return directory.resolve(subject.getFileName() + "-" + UUID.nameUUIDFromBytes(key.getBytes(UTF_8)));
     }
 
-    /** Must precede each use of {@code directory}, in case it is on a disk, where a power loss leaves stale records. */
+    /** Must precede each use of {@code directory}, in case it is a copy, or on a disk, where a power loss leaves stale records. */
     public static void deleteRecordsOfOtherBoots(Path directory) throws IOException {
         if (FileLookups.exists(BOOT_ID_PATH)) {
             deleteRecordsOfOtherBoots(directory, Files.readString(BOOT_ID_PATH).strip());
@@ -64,11 +67,24 @@ public final class RuntimeFile implements RuntimeRecord {
         Path marker = directory.resolve(BOOT_PREFIX + bootId);
         try {
             createPrivateDirectory(directory);
+            marker = directory.resolve(BOOT_PREFIX + bootId + "." + readDirectoryId(directory));
             Files.write(marker, new byte[0]);
             new LocalDisk().syncDirectory(directory);
         } catch (IOException e) {
             LOG.warn("cannot write [{}]: {}", marker, e.toString());
         }
+        deleteRecordsOfOtherMarkers(directory, marker);
+    }
+
+    /** Returns an id that no copy of the files keeps. The directory's own creation time can be that of its last change. */
+    private static UUID readDirectoryId(Path directory) throws IOException {
+        Path path = Files.write(directory.resolve(IDENTITY_NAME), new byte[0], StandardOpenOption.CREATE);
+        return UUID.nameUUIDFromBytes(new TreeMap<>(Files.readAttributes(path, "unix:dev,ino,creationTime"))
+                .toString()
+                .getBytes(UTF_8));
+    }
+
+    private static void deleteRecordsOfOtherMarkers(Path directory, Path marker) throws IOException {
         List<Path> paths;
         try {
             paths = new LocalDisk()

@@ -1,8 +1,8 @@
 package io.seqstore.controller.recovery;
 
-import io.seqstore.controller.client.IncarnationFile;
-import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.state.Command.AcceptMetadataLoss;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
@@ -56,7 +56,10 @@ final class AcceptedLossFile {
                 disk.deleteRecursively(path);
             } else {
                 long incarnation = readIncarnation();
-                FileFormat.CLUSTER_STATE.writeFile(disk, path, writer -> writer.writeLong(loss.acceptanceId()).writeLong(incarnation));
+                FileFormat.CLUSTER_STATE.writeFile(
+                        disk,
+                        path,
+                        writer -> writer.writeLong(loss.acceptanceId()).writeLong(incarnation));
             }
         } catch (IOException e) {
             LOG.warn("cannot update [{}]: {}", path, e.toString());

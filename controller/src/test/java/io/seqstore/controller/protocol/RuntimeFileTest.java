@@ -3,9 +3,11 @@ package io.seqstore.controller.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -25,5 +27,20 @@ class RuntimeFileTest {
 
         assertThat(file.readRecord()).isNull();
         assertThat(otherFile).exists();
+    }
+
+    @Test
+    void recordInACopyOfTheDirectoryIsDeleted(@TempDir Path original, @TempDir Path copy) throws IOException {
+        RuntimeFile.deleteRecordsOfOtherBoots(original, "first");
+        new RuntimeFile(original, "a", Path.of("/data/raft")).writeRecord(new WireWriter().writeLong(1));
+        for (String name : new LocalDisk().listNames(original)) {
+            Files.copy(original.resolve(name), copy.resolve(name), StandardCopyOption.COPY_ATTRIBUTES);
+        }
+        var copiedFile = new RuntimeFile(copy, "a", Path.of("/data/raft"));
+        assertThat(copiedFile.readRecord()).isNotNull();
+
+        RuntimeFile.deleteRecordsOfOtherBoots(copy, "first");
+
+        assertThat(copiedFile.readRecord()).isNull();
     }
 }

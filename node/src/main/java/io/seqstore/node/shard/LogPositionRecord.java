@@ -8,6 +8,8 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.RuntimeFile;
 import io.seqstore.controller.state.Command;
+import io.seqstore.storage.io.DirectoryLock;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -29,8 +31,10 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A process can end after its registration is committed, but before it knows its incarnation. So until then, the file lists
  * the ids of the processes that have appended nothing. No such list has the length of a position record.
+ *
+ * <p>A clone of the node in another container can share the file, so a position is final only once its writer has released a lock.
  */
-final class LogPositionRecord {
+final class LogPositionRecord implements Closeable {
     private static final Logger LOG = LoggerFactory.getLogger(LogPositionRecord.class);
 
     /** The position, the incarnation and the disk id. */
@@ -44,6 +48,7 @@ final class LogPositionRecord {
     private final String nodeName;
     private volatile ByteBuffer mapping = ByteBuffer.allocate(RECORD_BYTES);
     private volatile boolean processListed;
+    private volatile @Nullable DirectoryLock writerLock;
 
     LogPositionRecord(Path runtimeDirectory, String nodeName, Path dataDirectory) {
         directory = runtimeDirectory;
@@ -53,7 +58,13 @@ final class LogPositionRecord {
 
     /** Returns what the previous process left, if anything. The caller holds the lock of the data directory. */
     Command.@Nullable RecordFinalPosition readFinalPosition() {
-        byte[] bytes = readRecord();
+        byte[] bytes;
+        try (var _ = acquireLock()) {
+            bytes = readRecord();
+        } catch (IOException e) {
+            LOG.warn("cannot lock [{}], so this start counts as one after a reboot: {}", path, e.toString());
+            return null;
+        }
         if (bytes.length != RECORD_BYTES) {
             return null;
         }
@@ -88,6 +99,7 @@ final class LogPositionRecord {
     /** Must return before {@code incarnation} appends to the log. */
     void beginIncarnation(long incarnation, long diskId, long position) {
         try {
+            writerLock = acquireLock();
             Path newPath = writeNewFile(
                     new WireWriter().writeLong(position).writeLong(incarnation).writeLong(diskId));
             try (FileChannel channel = FileChannel.open(newPath, READ, WRITE)) {
@@ -110,6 +122,24 @@ final class LogPositionRecord {
     /** Must precede each announcement of a durable position to a shard. */
     void updatePosition(long position) {
         mapping.putLong(0, position);
+    }
+
+    /** Must follow the last {@link #updatePosition}. */
+    @Override
+    public void close() throws IOException {
+        DirectoryLock lock = writerLock;
+        if (lock != null) {
+            lock.close();
+        }
+    }
+
+    private DirectoryLock acquireLock() throws IOException {
+        RuntimeFile.createPrivateDirectory(directory);
+        DirectoryLock lock = DirectoryLock.tryAcquire(directory, path.getFileName() + ".lock");
+        if (lock == null) {
+            throw new IOException("a process with the same node.name, path.data and path.runtime is running");
+        }
+        return lock;
     }
 
     private byte[] readRecord() {

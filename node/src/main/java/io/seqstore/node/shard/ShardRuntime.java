@@ -229,7 +229,9 @@ public final class ShardRuntime implements Closeable {
         fileExecutor.close();
         storageThreads.close();
         CompletableFuture<?> finalPositionCommit = commitFinalPosition();
-        storage.close();
+        try (positionRecord) {
+            storage.close();
+        }
         finalPositionCommit.join();
     }
 

@@ -1,19 +1,19 @@
 package io.seqstore.node.catalog;
 
-import io.seqstore.common.metadata.MetadataChange;
-import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.common.metadata.IndexMetadata;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -23,7 +23,8 @@ class ReplicaExpansionTest {
     @CsvSource({"0, 3", "1, 2", "4, 3"})
     void drainingNodesDoNotCountUnlessAllAreDraining(int drainingCount, String expectedReplicaCount) {
         IndexDefinition definition = ReplicaExpansion.applyToNewIndex(
-                IndexDefinition.EMPTY.withSetting(ReplicaExpansion.SETTING_KEY, "0-all"), createMetadata(drainingCount));
+                IndexDefinition.EMPTY.withSetting(ReplicaExpansion.SETTING_KEY, "0-all"),
+                createMetadata(drainingCount));
 
         assertThat(definition.settings()).containsEntry("index.number_of_replicas", expectedReplicaCount);
     }
@@ -39,9 +40,13 @@ class ReplicaExpansionTest {
 
     private static int planReplicaCount(String range, int currentCount, int drainingCount) {
         String key = IndexSettings.NUMBER_OF_REPLICAS.key();
-        var settings = IndexSettings.parse(Map.of(ReplicaExpansion.SETTING_KEY, range, key, Integer.toString(currentCount)));
-        return ReplicaExpansion.planChanges(new IndexMetadata(1, "logs", 0, settings, List.of()), createMetadata(drainingCount)).stream()
-                .map(change -> Integer.parseInt(((MetadataChange.UpdateSettings) change).values().get(key)))
+        var settings =
+                IndexSettings.parse(Map.of(ReplicaExpansion.SETTING_KEY, range, key, Integer.toString(currentCount)));
+        return ReplicaExpansion.planChanges(
+                        new IndexMetadata(1, "logs", 0, settings, List.of()), createMetadata(drainingCount))
+                .stream()
+                .map(change -> Integer.parseInt(
+                        ((MetadataChange.UpdateSettings) change).values().get(key)))
                 .findFirst()
                 .orElse(currentCount);
     }

@@ -14,7 +14,7 @@ class LogPositionRecordTest {
     Path directory;
 
     @Test
-    void listsProcessesUntilOneBeginsItsIncarnation() {
+    void listsProcessesUntilOneBeginsItsIncarnation() throws IOException {
         assertThat(openRecord().beginRegistration(1)).isEmpty();
         assertThat(openRecord().beginRegistration(2)).containsExactly(1L);
         LogPositionRecord record = openRecord();
@@ -22,6 +22,7 @@ class LogPositionRecordTest {
         assertThat(openRecord().readFinalPosition()).isNull();
 
         record.beginIncarnation(7, 8, 3);
+        record.close();
 
         assertThat(openRecord().readFinalPosition().logPosition()).isEqualTo(3);
         assertThat(openRecord().beginRegistration(4)).isEmpty();
@@ -36,6 +37,19 @@ class LogPositionRecordTest {
         record.beginIncarnation(7, 8, 9);
 
         assertThat(openRecord().beginRegistration(2)).isEmpty();
+    }
+
+    /** A clone in another container has the same node.name, path.data and path.runtime. */
+    @Test
+    void positionOfARunningProcessIsNotFinal() throws IOException {
+        LogPositionRecord record = openRecord();
+        record.beginIncarnation(7, 8, 3);
+
+        assertThat(openRecord().readFinalPosition()).isNull();
+
+        record.updatePosition(4);
+        record.close();
+        assertThat(openRecord().readFinalPosition().logPosition()).isEqualTo(4);
     }
 
     private LogPositionRecord openRecord() {

@@ -34,7 +34,12 @@ public final class DirectoryLock implements Closeable {
     /** As {@link #acquire}, but returns null if the directory is in use. */
     public static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
         new LocalDisk().createDirectories(directory);
-        Path path = directory.toRealPath().resolve("node.lock");
+        return tryAcquire(directory, "node.lock");
+    }
+
+    /** Locks only what {@code lockName} stands for in an existing, shared {@code directory}. Returns null if that is in use. */
+    public static @Nullable DirectoryLock tryAcquire(Path directory, String lockName) throws IOException {
+        Path path = directory.toRealPath().resolve(lockName);
         synchronized (DirectoryLock.class) {
             if (!LOCKED_PATHS.contains(path)) {
                 FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE, StandardOpenOption.WRITE);

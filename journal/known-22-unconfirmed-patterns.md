@@ -7,10 +7,17 @@ Found by a review of the documented limits. With all its data nodes cut off from
 
 **Fix.** Such a search reports the unknown remainder as one failed shard, which is how every client recognizes a partial result.
 
-**Remains.** `_cat` listings and other reports still use that metadata. No exact answer exists: the node receives the same
-messages whether the controllers are down or run behind a partition, where they can register a node and create an index on it.
-The node must answer alike in both cases, so one of three promises has to go: that listings are served without a quorum, that a quorum
-can create an index on a new node while all old data nodes are away, or that a listing is current. The manual has given up the last since
-0.2.0, because no document depends on it. [200](200-stale-names.md) rejected giving up the second.
+**Wrong guess.** The listings were first left alone, as having no exact answer. But tests showed three stale ones where a reachable node knew better. Each now gets 503:
 
-**Test.** `MetadataChangeIT.resolvesNoPatternOrAliasFromStaleMetadata`, in which the listing is expected to fail.
+- Only data nodes were asked, although a dedicated controller had the newer version.
+- A restarted node answered with version 0, although its witness had the newer one.
+- `_cat/indices/NAME` and `_cat/shards/NAME` asked no other node.
+
+**Cost.** Without a quorum, a listing waits up to 500 ms longer for a silent controller, and one that names an index needs every data node.
+
+**Remains.** A listing is stale if all data nodes are cut off together from every node that has seen the change. They receive the same
+messages whether the controllers are down or run behind a partition, so they answer alike, and the manual promises an answer in the first case.
+In the second, the metadata changes without any request: the leader must mark them absent, or its health would stay green after they had all failed.
+`_cat/nodes` and `_cat/shards` therefore cannot be both available and current.
+
+**Test.** `StaleMetadataIT.listsNothingIf*`; `MetadataChangeIT.resolvesNoPatternOrAliasFromStaleMetadata`, in which the listing is expected to fail.

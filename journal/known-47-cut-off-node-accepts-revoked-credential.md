@@ -31,6 +31,7 @@ answered 200 with `unconfirmed_nodes`. The entry lists the nodes that have not c
 **Eviction.** The independent test of security suspected, and a test showed, that 10,000 later announcements evicted a record while the lease
 still held. A node whose metadata is older than an evicted record now accepts no stored credential.
 
-**Assumption.** A removed node is stopped, as the procedure demands. Otherwise the loss of most data nodes would fail every later revocation.
+**Assumption.** A removed node is stopped, as the procedure demands. No rule can do without it. Most data nodes that run cut off cannot tell that from a lost
+quorum, in which they must serve. The controllers cannot tell it from the loss of those nodes, after whose removal a revocation must succeed.
 
-**Test.** `CredentialPartitionIT`; `LeaseQuorumTest`; `CredentialVersionsTest`.
+**Test.** `CredentialPartitionIT`, in which the revocation on a removed node is expected to fail; `LeaseQuorumTest`; `CredentialVersionsTest`.

@@ -186,6 +186,11 @@ public final class ControllerClient implements AutoCloseable {
         return subscription.getMetadata();
     }
 
+    /** Returns the highest metadata version that this node is known to have seen, also in an earlier process. */
+    public long getWitnessedVersion() {
+        return Math.max(getMetadata().getVersion(), witnessStore.getWitness().metadataVersion());
+    }
+
     /** Returns the name of the last known controller leader. */
     public @Nullable String getLeaderName() {
         NodeAddress leader = leaderRequests.getLeader();

@@ -7,6 +7,8 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.node.search.SearchService;
+import io.seqstore.node.shard.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -76,6 +78,9 @@ final class DeletionFence {
 
         private List<Deletion> deletions = List.of();
 
+        /** No copy of an index that was deleted through this version has a valid read barrier. */
+        private long expiredBarrierVersion;
+
         /**
          * Returns the changes that record the planned deletions, and that release the names which the plan uses. Throws a
          * status 503 error if a deletion is unlikely to be confirmed, or if one that reserves such a name is not. Blocks.
@@ -126,7 +131,24 @@ final class DeletionFence {
                     minimumVersion,
                     // The caller may have no privilege on the index behind an alias.
                     "Their index is being deleted; its name is free once one of them returns or all are removed");
+            if (minimumVersion > expiredBarrierVersion && mayHaveUninformedCopy(metadata, selected, minimumVersion)) {
+                Futures.runDelayed(
+                                SearchService.BARRIER_EXPIRY_DELAY.toMillis(),
+                                () -> CompletableFuture.completedFuture(true))
+                        .join();
+                expiredBarrierVersion = minimumVersion;
+            }
             return createRemovals(metadata, selected);
+        }
+
+        /** Such a copy serves searches until its last barrier expires. That of an absent node may have just left its in-sync set. */
+        private boolean mayHaveUninformedCopy(ClusterMetadata metadata, List<Deletion> selected, long minimumVersion) {
+            return metadata.getNodes().stream()
+                            .anyMatch(node -> node.descriptor().hasDataRole() && !node.isReachable())
+                    || selected.stream()
+                            .flatMap(deletion -> deletion.nodeSets.stream())
+                            .flatMap(List::stream)
+                            .anyMatch(name -> confirmedVersionsByNode.getOrDefault(name, -1L) < minimumVersion);
         }
 
         /** Throws unless each in-sync set has a node that holds {@code minimumVersion}, or only nodes that an operator removed. */

@@ -53,8 +53,8 @@ public final class MetadataAccess {
             long version = message.getPayload().readVarLong();
             message.respondWhenComplete(controller
                     .waitForMetadata(metadata -> metadata.getVersion() >= version, PEER_TIMEOUT)
-                    .thenApply(metadata -> new WireWriter()
-                            .writeVarLong(metadata.getVersion())
+                    .thenApply(_ -> new WireWriter()
+                            .writeVarLong(controller.getWitnessedVersion())
                             .writeLong(FaultPoints.getWallClockMillis())));
         });
     }
@@ -74,15 +74,19 @@ public final class MetadataAccess {
      * nodes as in sync, so no report may call a shard healthy. Blocks.
      */
     public boolean checkQuorum() {
+        return confirmQuorum().join();
+    }
+
+    /** As {@link #checkQuorum}, without blocking. */
+    public CompletableFuture<Boolean> confirmQuorum() {
         return fetchConfirmedMetadata()
                 .handle((metadata, failure) -> failure == null)
-                .completeOnTimeout(false, QUORUM_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
-                .join();
+                .completeOnTimeout(false, QUORUM_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /**
      * As {@link #fetchConfirmedMetadata}, but keeps reports available without a controller quorum: the local metadata
-     * is then used if every other data node answers and has no newer version. They can all be stale together, so an
+     * is then used if every other data node answers and no node has seen a newer version. They can all be stale together, so an
      * answer about documents must not depend on it.
      */
     public CompletableFuture<ClusterMetadata> fetchReportMetadata() {
@@ -102,12 +106,18 @@ public final class MetadataAccess {
     private CompletableFuture<Report> confirmMetadataWithDataNodes() {
         boolean isInitialized = getMetadata().getVersion() > 0;
         List<NodeMetadata> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
-        return queryPeers(dataNodes, 0, PEER_TIMEOUT).thenCompose(peers -> {
-            boolean isCurrent = isInitialized && peers.size() == dataNodes.size() && !hasNewerVersion(peers);
-            return isCurrent
-                    ? CompletableFuture.completedFuture(new Report(getMetadata(), /* isConfirmed= */ false))
-                    : fetchConfirmedReport();
-        });
+        CompletableFuture<List<PeerState>> otherPeers = queryPeers(
+                listPeers(node -> !node.descriptor().hasDataRole()), 0, Duration.ofMillis(REPORT_FETCH_TIMEOUT_MILLIS));
+        return queryPeers(dataNodes, 0, PEER_TIMEOUT)
+                .thenCombine(
+                        otherPeers,
+                        (peers, others) -> isInitialized
+                                && peers.size() == dataNodes.size()
+                                && !hasNewerVersion(peers)
+                                && !hasNewerVersion(others))
+                .thenCompose(isCurrent -> isCurrent
+                        ? CompletableFuture.completedFuture(new Report(getMetadata(), /* isConfirmed= */ false))
+                        : fetchConfirmedReport());
     }
 
     private boolean hasNewerVersion(List<PeerState> peers) {

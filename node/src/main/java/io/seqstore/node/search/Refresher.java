@@ -31,7 +31,7 @@ final class Refresher {
     /** A copy that is cut off does not learn of its removal, and uses its last barrier until that expires. */
     private static final Duration REMOVAL_MEMORY = ViewRenewer.MAX_BARRIER_AGE.multipliedBy(5);
     /** Includes slack for clocks that run at different rates. */
-    private static final Duration EXPIRY_DELAY = ViewRenewer.MAX_BARRIER_AGE.plusMillis(20);
+    static final Duration EXPIRY_DELAY = ViewRenewer.MAX_BARRIER_AGE.plusMillis(20);
 
     private final Peers peers;
     private final ViewRenewer renewer;

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Search on one node: it coordinates requests, and serves other coordinators from its own copies. Thread-safe. */
 public final class SearchService implements AutoCloseable {
+    /** After this time, no copy answers a search from an earlier read barrier. */
+    public static final Duration BARRIER_EXPIRY_DELAY = Refresher.EXPIRY_DELAY;
+
     private static final int MAX_CONCURRENT_SEARCH_COUNT = 2000;
     private static final int MAX_ATTEMPT_COUNT = 3;
     /** Lets a copy that failed during a fetch close, so that the next attempt uses another. */

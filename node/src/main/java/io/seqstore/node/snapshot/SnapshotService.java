@@ -153,14 +153,17 @@ public final class SnapshotService implements AutoCloseable {
         return repository;
     }
 
-    public void deleteSnapshot(Repository repository, String name) throws IOException {
-        repository.deleteSnapshot(
-                name,
-                () -> callUntilClosed(metadataAccess::fetchReportMetadata).getIndices().stream()
-                        .map(RestoreBlock::findSource)
-                        .filter(Objects::nonNull)
-                        .map(RestorePlan::parseSnapshotUuid)
-                        .collect(Collectors.toSet()));
+    /** Needs a controller quorum, because stale metadata can name a former repository or lack a restore. */
+    public void deleteSnapshot(String repositoryName, String name) throws IOException {
+        metadataAccess.fetchConfirmedMetadata().join();
+        openRepository(repositoryName)
+                .deleteSnapshot(
+                        name,
+                        () -> callUntilClosed(metadataAccess::fetchConfirmedMetadata).getIndices().stream()
+                                .map(RestoreBlock::findSource)
+                                .filter(Objects::nonNull)
+                                .map(RestorePlan::parseSnapshotUuid)
+                                .collect(Collectors.toSet()));
     }
 
     /**

@@ -179,7 +179,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     }
 
     private CopyTables fetchCopyTables(RestRequest request) {
-        Catalog.ResolvedIndices resolved = IndexParameters.resolveAllIndices(catalog, request);
+        Catalog.ResolvedIndices resolved = IndexParameters.resolveListedIndices(catalog, request);
         IndexParameters.reserveCopyReports(request, resolved.indices());
         return new CopyTables(
                 resolved.metadata(),

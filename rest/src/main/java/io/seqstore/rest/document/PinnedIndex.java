@@ -5,7 +5,9 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.RestRequest;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,17 +37,30 @@ record PinnedIndex(String indexName, boolean isResend) {
     IndexMetadata selectIndex(ClusterMetadata metadata, String targetName, IndexMetadata writeIndex) {
         if (writeIndex.name().equals(indexName)
                 || (isResend && isMemberOf(IndexGroup.ENTRIES.findValue(metadata, targetName)))) {
-            IndexMetadata index = metadata.getIndex(indexName);
-            // A wait would end with an unknown outcome, which pins the bulk to this index even after a rollover.
-            if (!isResend
-                    && metadata.getShards(index).stream()
-                            .anyMatch(shard ->
-                                    ClusterHealth.ofShard(metadata, shard).status() == ClusterHealth.Status.RED)) {
-                throw StoreException.ofOverload("a shard of index [" + indexName + "] accepts no writes");
-            }
-            return index;
+            return metadata.getIndex(indexName);
         }
         throw new StoreException(
                 412, "write_index_mismatch_exception", "the write index is [" + writeIndex.name() + "]");
+    }
+
+    /**
+     * Fails a first attempt with status 429 if a shard is red. A wait would end with an unknown outcome, which pins the bulk to this
+     * index even after a rollover. Only a controller quorum can tell: a shard that is red in old metadata may accept writes.
+     */
+    CompletableFuture<?> requireWritable(MetadataAccess metadataAccess) {
+        if (isResend || !hasRedShard(metadataAccess.getMetadata())) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return metadataAccess.confirmQuorum().thenAccept(hasQuorum -> {
+            if (hasQuorum && hasRedShard(metadataAccess.getMetadata())) {
+                throw StoreException.ofOverload("a shard of index [" + indexName + "] accepts no writes");
+            }
+        });
+    }
+
+    private boolean hasRedShard(ClusterMetadata metadata) {
+        IndexMetadata index = metadata.findIndex(indexName);
+        return index != null
+                && metadata.getShards(index).stream().anyMatch(shard -> ClusterHealth.refusesWrites(metadata, shard));
     }
 }

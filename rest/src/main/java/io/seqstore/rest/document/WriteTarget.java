@@ -61,6 +61,11 @@ final class WriteTarget {
                             Privilege.WRITE,
                             IndexNames.getResourceName(getIndex().name()));
                 })
+                .thenCompose(_ -> pinnedIndex == null
+                        ? CompletableFuture.completedFuture(true)
+                        : pinnedIndex
+                                .requireWritable(catalog.getMetadataAccess())
+                                .thenApply(_ -> true))
                 .exceptionally(error -> {
                     failure = StoreException.from(error);
                     return null;

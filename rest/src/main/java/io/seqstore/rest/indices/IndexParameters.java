@@ -57,6 +57,13 @@ public final class IndexParameters {
         return resolveIndices(catalog, request, options, /* isQuorumRequired= */ false);
     }
 
+    /** As {@link #resolveAllIndices}, but even a known name needs current metadata. */
+    public static Catalog.ResolvedIndices resolveListedIndices(Catalog catalog, RestRequest request) {
+        return catalog.getMetadataAccess().getMetadata().findIndex(request.getParameter("index", "")) == null
+                ? resolveAllIndices(catalog, request)
+                : resolveCurrentIndices(catalog, request);
+    }
+
     private static Catalog.ResolvedIndices resolveIndices(
             Catalog catalog, RestRequest request, IndexOptions options, boolean isQuorumRequired) {
         Catalog.ResolvedIndices resolved = catalog.resolveIndices(

@@ -179,7 +179,7 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse deleteSnapshot(RestRequest request) throws IOException {
-        service.deleteSnapshot(openRepository(request), request.getRequiredParameter("snapshot"));
+        service.deleteSnapshot(getRepositoryName(request), request.getRequiredParameter("snapshot"));
         return RestResponse.ofAcknowledged();
     }
 

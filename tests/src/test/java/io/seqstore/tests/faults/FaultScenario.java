@@ -358,6 +358,11 @@ final class FaultScenario implements AutoCloseable {
         network.resetConnections(name);
     }
 
+    void refuseConnections(String name) throws IOException {
+        logStep("refuse the connections of " + name);
+        network.refuseConnections(name);
+    }
+
     void healNetwork() throws IOException {
         logStep("heal the network");
         network.unblockAll();

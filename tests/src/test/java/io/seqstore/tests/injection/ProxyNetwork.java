@@ -29,6 +29,7 @@ public final class ProxyNetwork implements Closeable {
     private record Direction(String source, String destination) {}
 
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+    private final Set<String> refusedNames = ConcurrentHashMap.newKeySet();
     private final Map<Direction, Long> delayMillisByDirection = new ConcurrentHashMap<>();
     private final Map<Socket, Direction> directionsBySocket = new ConcurrentHashMap<>();
     private final List<ServerSocket> listeners = new ArrayList<>();
@@ -62,7 +63,14 @@ public final class ProxyNetwork implements Closeable {
         delayMillisByDirection.put(new Direction(source, destination), delayMillis);
     }
 
+    /** Resets the connections of the node, and closes each new one at once, as a firewall that rejects packets does. */
+    public void refuseConnections(String name) throws IOException {
+        refusedNames.add(name);
+        resetConnections(name);
+    }
+
     public void unblockAll() {
+        refusedNames.clear();
         delayMillisByDirection.clear();
         blockedDirections.clear();
     }
@@ -99,6 +107,9 @@ public final class ProxyNetwork implements Closeable {
             waitUntilUnblocked(reverse);
             upstream.connect(new InetSocketAddress(LocalNode.HOST, port));
             directionsBySocket.putAll(Map.of(accepted, direction, upstream, reverse));
+            if (refusedNames.contains(direction.source) || refusedNames.contains(direction.destination)) {
+                return null;
+            }
             threads.submit(() -> forwardBytes(reverse, upstream, accepted));
             forwardBytes(direction, accepted, upstream);
             waitUntilUnblocked(reverse);

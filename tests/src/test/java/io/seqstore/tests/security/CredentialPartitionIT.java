@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.harness.TestTools;
@@ -132,6 +133,15 @@ class CredentialPartitionIT {
 
             assertThat(deletion.isSuccessful() && status == 200).isFalse();
             assertThat(deletion.text()).contains("the change is stored, but nodes");
+
+            Polling.waitUntil(
+                    "node-2 is removed",
+                    () -> admin.delete("/_cluster/nodes/node-2").isSuccessful());
+            admin.delete("/_security/user/other").requireSuccess();
+            int removedNodeStatus =
+                    clients.connectUser("node-2", "other:password").get("/").status();
+            KnownBug.expectFailure(
+                    "known-47", () -> assertThat(removedNodeStatus).isNotEqualTo(200));
         }
     }
 

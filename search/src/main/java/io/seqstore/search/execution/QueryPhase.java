@@ -60,7 +60,7 @@ public final class QueryPhase {
     private QueryResult computeResult(
             int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
-        context.setKnownTypes(state.knownTypes());
+        context.setKnownTypes(state.knownTypes(), nodeResult.getFieldTypes());
         ShardAggregator aggregator =
                 new ShardAggregator(source.aggregations(), source.query(), context, shardIndex, documentLoader);
         HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);

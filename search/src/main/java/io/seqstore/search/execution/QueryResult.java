@@ -92,6 +92,7 @@ public final class QueryResult {
         isTerminatedEarly |= reader.readBoolean();
         fieldErrors.mergeFrom(reader);
         fieldTypes.mergeFrom(reader);
+        fieldTypes.reserveMergedBytes(task);
         List<Hit> mergedHits = new ArrayList<>(reader.readList(Hit::readFrom));
         if (!mergedHits.isEmpty()) {
             mergedHits.addAll(hits);

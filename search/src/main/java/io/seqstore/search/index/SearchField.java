@@ -11,6 +11,7 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.Collection;
@@ -89,11 +90,15 @@ public final class SearchField {
         return keyedTerms == null ? value : keyedTerms.addPrefix(value);
     }
 
-    /** For untyped TEXT: the term that occurs once for each time that {@code token} is a proper part of a numeric string. */
-    public Term createNumericMarker(BytesRef token) {
+    /** Returns whether the field has the markers that {@link NumericStrings} describes. */
+    public boolean hasNumericMarkers() {
+        return getKind() == FieldKind.TEXT && (untyped || mapping.pathKind() != null);
+    }
+
+    public Term createNumericMarker(String number) {
         return new Term(
-                indexedName,
-                new BytesRef(KeyedFields.computePresencePrefix(mapping)).utf8ToString() + token.utf8ToString());
+                KeyedFields.TOKENS.getIndexedName(),
+                new BytesRef(KeyedFields.computePresencePrefix(mapping)).utf8ToString() + number);
     }
 
     public FieldMapping getMapping() {

@@ -33,6 +33,11 @@ public enum FieldKind {
         return this == LONG || this == UNSIGNED_LONG;
     }
 
+    /** Returns the bit of this kind in a set that nodes exchange, so new kinds must be added last. */
+    public int toFlag() {
+        return 1 << ordinal();
+    }
+
     public boolean isFloatingPoint() {
         return this == DOUBLE || this == FLOAT;
     }

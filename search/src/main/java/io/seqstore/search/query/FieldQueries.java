@@ -165,16 +165,15 @@ public final class FieldQueries {
     /** @param terms those that {@code query} looks up */
     static Query addNumericStrings(
             QueryContext context, SearchField field, List<JsonNode> values, List<BytesRef> terms, Query query) {
-        Query numbers = NumericStringsQuery.matchValues(context, field, values);
-        if (numbers.equals(Queries.NONE)) {
+        if (values.stream().noneMatch(NumericStringsQuery::isNumber)) {
             return query;
         }
         return new DisjunctionMaxQuery(
                 List.of(
-                        field.getKind() == FieldKind.TEXT
+                        field.hasNumericMarkers()
                                 ? NumericStringsQuery.excludeNumericTokens(context, field, terms, query)
                                 : query,
-                        numbers),
+                        NumericStringsQuery.matchValues(context, field, values)),
                 0);
     }
 

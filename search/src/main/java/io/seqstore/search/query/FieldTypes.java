@@ -1,44 +1,60 @@
 package io.seqstore.search.query;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The types of the fields that one search sorts or aggregates on. Indices can map a field differently, or lack it, and no
  * node knows all their types in advance. So each shard reports the types that it has, and any type that it had to assume
- * for the whole search. The coordinator repeats the query phase, with the types found, if an assumption was wrong. Not
- * thread-safe.
+ * for the whole search. The coordinator repeats the query phase, with the types found, if an assumption was wrong. Only the
+ * merging methods may run concurrently.
  */
 public final class FieldTypes {
     private static final ValueType[] TYPES = ValueType.values();
+
+    /** An assumption and the format that is recorded with it, apart from the name. */
+    private static final int ASSUMPTION_BYTES = 384;
 
     /** @param format null if only the {@link #findSortType sort type} was assumed */
     private record Assumption(
             String field, ValueType type, @Nullable FieldFormat format) {}
 
+    /** The sets are immutable, so that copies share them. */
     private final Map<String, Set<FieldFormat>> formatsByField = new HashMap<>();
+
     private final Set<Assumption> assumptions = new HashSet<>();
     private final Set<String> incompleteFields = new TreeSet<>();
+    private long unreservedBytes;
 
     /** Returns the types, without assumptions: the start of the next query phase. */
     public FieldTypes copyFormats() {
         FieldTypes copy = new FieldTypes();
-        formatsByField.forEach((field, formats) -> copy.formatsByField.put(field, new HashSet<>(formats)));
+        copy.formatsByField.putAll(formatsByField);
         return copy;
     }
 
     void recordFormat(String field, FieldFormat format) {
-        formatsByField.computeIfAbsent(field, _ -> new HashSet<>()).add(format);
+        formatsByField.merge(
+                field,
+                Set.of(format),
+                (formats, added) -> formats.contains(format)
+                        ? formats
+                        : Stream.concat(formats.stream(), added.stream()).collect(Collectors.toUnmodifiableSet()));
     }
 
     /** Records that {@code field} has values of a further type, which sorts and aggregations cannot read. */
@@ -48,12 +64,12 @@ public final class FieldTypes {
 
     /** Records that a result is valid only if {@link #findFormat} finally returns {@code format}, or null. */
     public void assumeFormat(String field, FieldFormat format) {
-        assumptions.add(new Assumption(field, format.type(), format));
+        addAssumption(new Assumption(field, format.type(), format));
     }
 
     /** Records that a result is valid only if {@link #findSortType} finally returns {@code type}, or null. */
     public void assumeSortType(String field, ValueType type) {
-        assumptions.add(new Assumption(field, type, null));
+        addAssumption(new Assumption(field, type, null));
     }
 
     public void recordPresence(String name) {
@@ -69,8 +85,35 @@ public final class FieldTypes {
         return false;
     }
 
-    int getAssumptionCount() {
-        return assumptions.size();
+    /** Returns the union of the flags that are recorded for {@code name}. */
+    int getFlags(String name) {
+        return formatsByField.getOrDefault(name, Set.of()).stream()
+                .mapToInt(format -> HexFormat.fromHexDigits(requireNonNull(format.datePattern())))
+                .reduce(0, (left, right) -> left | right);
+    }
+
+    /** Adds {@code flags} to those of {@code name}, returns the union, and assumes that no shard adds others. */
+    synchronized int mergeFlags(String name, int flags) {
+        int union = flags | getFlags(name);
+        // A superset is later in FieldFormat.ORDER, so a coordinator of any release can verify this assumption.
+        FieldFormat format = new FieldFormat(ValueType.STRING, HexFormat.of().toHexDigits(union), Locale.ROOT);
+        recordFormat(name, format);
+        assumeFormat(name, format);
+        return union;
+    }
+
+    private void addAssumption(Assumption assumption) {
+        if (assumptions.add(assumption)) {
+            unreservedBytes += ASSUMPTION_BYTES + 2L * assumption.field.length();
+        }
+    }
+
+    /** Reserves the heap of the assumptions that were merged since the last call, until {@code task} is closed. */
+    public synchronized void reserveMergedBytes(SearchTask task) {
+        if (unreservedBytes > 0) {
+            task.reserveBytes(unreservedBytes);
+            unreservedBytes = 0;
+        }
     }
 
     public boolean hasWrongAssumption() {
@@ -134,13 +177,16 @@ public final class FieldTypes {
                 });
     }
 
-    public void mergeFrom(WireReader reader) {
+    public synchronized void mergeFrom(WireReader reader) {
         for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
             String field = reader.readString();
             reader.readList(FieldFormat::readFrom).forEach(format -> recordFormat(field, format));
         }
         incompleteFields.addAll(reader.readList(WireReader::readString));
-        assumptions.addAll(reader.readList(input -> new Assumption(
-                input.readString(), input.readEnum(TYPES), input.readBoolean() ? FieldFormat.readFrom(input) : null)));
+        reader.readList(input -> new Assumption(
+                        input.readString(),
+                        input.readEnum(TYPES),
+                        input.readBoolean() ? FieldFormat.readFrom(input) : null))
+                .forEach(this::addAssumption);
     }
 }

@@ -34,13 +34,10 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
 
     /** Adds the kinds that the path has in other shards, so that every shard reads the query alike. Strings are last. */
     private static List<SearchField> listUntypedVariants(QueryContext context, List<SearchField> localFields) {
-        String path = localFields.getFirst().getName();
-        String prefix = "_untyped#" + context.getIndex().name() + "#" + path + "#";
-        localFields.forEach(field -> context.getFieldTypes().recordPresence(prefix + field.getKind()));
         return context
                 .getView()
                 .getFields()
-                .createUntypedVariants(path, kind -> context.getFieldTypes().isPresent(prefix + kind))
+                .createUntypedVariants(localFields.getFirst().getName(), context.resolveUntypedKinds(localFields))
                 .stream()
                 .sorted(Comparator.comparing(FieldQueries::isString))
                 .toList();

@@ -1,11 +1,11 @@
 package io.seqstore.search.query;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -56,25 +56,17 @@ final class NumericStringsQuery extends MultiTermQuery {
                 .filter(NumericStringsQuery::isNumber)
                 .map(NumericStringsQuery::parseNumber)
                 .collect(Collectors.toCollection(TreeSet::new));
-        return numbers.isEmpty() ? Queries.NONE : createQuery(context, field, numbers::contains);
+        return createQuery(context, field, numbers::contains);
     }
 
     /** Removes the matches of {@code query} that have its {@code tokens} only in numeric strings, as "-7" has 7. */
     static Query excludeNumericTokens(QueryContext context, SearchField field, List<BytesRef> tokens, Query query) {
-        FieldKind pathKind = field.getMapping().pathKind();
-        if (pathKind != null && pathKind.isInteger()) {
-            return query; // Such a variant indexes no misleading tokens.
-        }
-        SearchField keyword = requireNonNull(findKeyword(context, field));
-        Map<Term, Term> markersByToken = new HashMap<>();
+        Map<Term, @Nullable Term> markersByToken = new HashMap<>();
         for (BytesRef token : tokens) {
-            // No keyword is invalid UTF-8, so a word has no marker.
-            BytesRef negated = ValueFormat.isDecimal(token.utf8ToString())
-                    ? new BytesRef("-" + token.utf8ToString())
-                    : new BytesRef(new byte[] {(byte) 0xFF});
+            String text = token.utf8ToString();
             markersByToken.put(
                     new Term(field.getIndexedName(), field.toIndexedTerm(token)),
-                    field.isUntyped() ? field.createNumericMarker(token) : new Term(keyword.getIndexedName(), negated));
+                    NumericStrings.isPlainNumber(text) ? field.createNumericMarker(text) : null);
         }
         DocumentSetQuery excluded = new DocumentSetQuery(context);
         try {
@@ -82,7 +74,8 @@ final class NumericStringsQuery extends MultiTermQuery {
                 context.getTask().checkActive();
                 boolean hasMarker = false;
                 for (Term marker : markersByToken.values()) {
-                    PostingsEnum postings = segment.reader().postings(marker);
+                    PostingsEnum postings =
+                            marker == null ? null : segment.reader().postings(marker);
                     if (postings != null) {
                         excluded.getDocuments(segment).or(postings);
                         hasMarker = true;
@@ -105,10 +98,11 @@ final class NumericStringsQuery extends MultiTermQuery {
 
     /** A token that is more frequent than its marker also occurs in another string of the document. */
     private static void clearUnmarkedOccurrences(
-            LeafReader reader, Map<Term, Term> markersByToken, FixedBitSet documents) throws IOException {
+            LeafReader reader, Map<Term, @Nullable Term> markersByToken, FixedBitSet documents) throws IOException {
         for (Map.Entry<Term, Term> entry : markersByToken.entrySet()) {
             PostingsEnum token = reader.postings(entry.getKey(), PostingsEnum.FREQS);
-            PostingsEnum marker = reader.postings(entry.getValue(), PostingsEnum.FREQS);
+            PostingsEnum marker =
+                    entry.getValue() == null ? null : reader.postings(entry.getValue(), PostingsEnum.FREQS);
             while (token != null && token.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
                 if (marker != null && marker.docID() < token.docID()) {
                     marker.advance(token.docID());
@@ -138,7 +132,7 @@ final class NumericStringsQuery extends MultiTermQuery {
         return allowsEqual ? first.compareTo(second) <= 0 : first.compareTo(second) < 0;
     }
 
-    private static boolean isNumber(JsonNode value) {
+    static boolean isNumber(JsonNode value) {
         return ValueFormat.isDecimal(value.asText());
     }
 

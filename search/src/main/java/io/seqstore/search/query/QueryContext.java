@@ -5,6 +5,7 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -24,7 +25,6 @@ import org.jspecify.annotations.Nullable;
 public final class QueryContext implements AutoCloseable {
     private static final long RESERVATION_STEP_BYTES = 64 * 1024;
     private static final long CLAUSE_BYTES = 2048;
-    private static final long ASSUMPTION_BYTES = 160;
     private static final long TERM_STATE_BYTES = 64;
 
     static {
@@ -38,6 +38,7 @@ public final class QueryContext implements AutoCloseable {
     private final SearchTask task;
     private final FieldErrors fieldErrors = new FieldErrors();
     private FieldTypes fieldTypes = new FieldTypes();
+    private FieldTypes nodeTypes = fieldTypes;
     private int clauseCount;
 
     /** Whether creating a scorer enumerates terms, which can cost far more than using it. */
@@ -93,16 +94,14 @@ public final class QueryContext implements AutoCloseable {
                         + TERM_STATE_BYTES * getSearcher().getLeafContexts().size()));
     }
 
-    /** Runs {@code action}, whose queries end with it, and then counts only the types that they have assumed. */
+    /** Runs {@code action}, whose queries end with it, so that their clauses and heap no longer count. */
     void runTemporaryQueries(Runnable action) {
         int previousClauseCount = clauseCount;
         long previousBytes = usedBytes;
-        int previousAssumptionCount = fieldTypes.getAssumptionCount();
         clauseCount = 0;
         action.run();
         clauseCount = previousClauseCount;
         usedBytes = previousBytes;
-        reserveBytes(ASSUMPTION_BYTES * (fieldTypes.getAssumptionCount() - previousAssumptionCount));
     }
 
     public SearchView getView() {
@@ -139,9 +138,26 @@ public final class QueryContext implements AutoCloseable {
         return fieldTypes;
     }
 
-    /** Call before resolving any field. */
-    public void setKnownTypes(FieldTypes knownTypes) {
+    /**
+     * Call before resolving any field.
+     *
+     * @param nodeTypes those of the node's result, which its shards share
+     */
+    public void setKnownTypes(FieldTypes knownTypes, FieldTypes nodeTypes) {
         fieldTypes = knownTypes.copyFormats();
+        this.nodeTypes = nodeTypes;
+    }
+
+    /** Returns a test of whether any shard of the index has a kind at the untyped path of {@code localFields}. */
+    Predicate<FieldKind> resolveUntypedKinds(List<SearchField> localFields) {
+        String name = "_untyped#" + index.name() + "#" + localFields.getFirst().getName();
+        int localKinds = fieldTypes.getFlags(name);
+        for (SearchField field : localFields) {
+            localKinds |= field.getKind().toFlag();
+        }
+        int kinds = nodeTypes.mergeFlags(name, localKinds);
+        nodeTypes.reserveMergedBytes(task);
+        return kind -> (kinds & kind.toFlag()) != 0;
     }
 
     DocumentBatch getScratchBatch() {

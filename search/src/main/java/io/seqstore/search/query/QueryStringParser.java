@@ -27,15 +27,28 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
     private static final Pattern COMPARISON = Pattern.compile("([<>])(=?)(.+)", Pattern.DOTALL);
     private static final float AUTOMATIC_FUZZINESS = 3;
 
+    /** What selects the fields of a term that names none. */
+    private enum FieldSource {
+        FIELDS,
+        DEFAULT_FIELD,
+        INDEX_SETTING
+    }
+
     private final QueryContext context;
+    private final FieldSource fieldSource;
     private final QueryStringOptions options;
     private final boolean allowsLeadingWildcard;
 
     private QueryStringParser(
-            QueryContext context, QueryStringOptions options, int slop, boolean allowsLeadingWildcard) {
+            QueryContext context,
+            QueryStringOptions options,
+            FieldSource fieldSource,
+            int slop,
+            boolean allowsLeadingWildcard) {
         super(null, Analyzers.getAnalyzer(Analyzers.STANDARD));
         this.context = context;
         this.options = options;
+        this.fieldSource = fieldSource;
         this.allowsLeadingWildcard = allowsLeadingWildcard;
         setDefaultOperator(options.operator() == BooleanClause.Occur.MUST ? AND_OPERATOR : OR_OPERATOR);
         setPhraseSlop(slop);
@@ -43,7 +56,11 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
     }
 
     static QueryDefinition parseDefinition(JsonFields fields) {
-        List<String> patterns = fields.getStrings(fields.getStrings("fields").isEmpty() ? "default_field" : "fields");
+        boolean hasFieldList = !fields.getStrings("fields").isEmpty();
+        List<String> patterns = fields.getStrings(hasFieldList ? "fields" : "default_field");
+        FieldSource fieldSource = hasFieldList
+                ? FieldSource.FIELDS
+                : patterns.isEmpty() ? FieldSource.INDEX_SETTING : FieldSource.DEFAULT_FIELD;
         boolean sumsFields =
                 fields.getChoice("type", "best_fields", "most_fields").equals("most_fields");
         QueryStringOptions options =
@@ -57,7 +74,8 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
                 return options.completeQuery(
                         text.isBlank()
                                 ? null
-                                : new QueryStringParser(context, options, slop, allowsLeadingWildcard).parse(text));
+                                : new QueryStringParser(context, options, fieldSource, slop, allowsLeadingWildcard)
+                                        .parse(text));
             } catch (ParseException e) {
                 throw e.getCause() instanceof IndexSearcher.TooManyClauses
                         ? QueryParser.createClauseLimitError(e)
@@ -84,18 +102,23 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             return FieldQueries.createExistsQuery(context, text);
         }
         Matcher comparison = COMPARISON.matcher(text);
-        // On all fields, a word such as <nil> is text: as a range it would match nearly every document.
-        if (!quoted
-                && comparison.matches()
-                && (!selectFields(name).selectsAllFields(context)
-                        || (RangeBounds.isNumberOrDate(comparison.group(3))
-                                && !comparison.group(3).contains(">")))) {
+        if (!quoted && comparison.matches() && isComparison(name, comparison.group(3))) {
             boolean inclusive = !comparison.group(2).isEmpty();
             return comparison.group(1).equals(">")
                     ? getRangeQuery(name, comparison.group(3), null, inclusive, true)
                     : getRangeQuery(name, null, comparison.group(3), true, inclusive);
         }
         return options.createTextQuery(context, selectFields(name), text, quoted, getPhraseSlop());
+    }
+
+    /** As in Elasticsearch, a list of fields has no comparisons. On all fields, a word as a bound would match nearly everything. */
+    private boolean isComparison(@Nullable String name, String bound) {
+        if (name == null && fieldSource == FieldSource.FIELDS) {
+            return false;
+        }
+        return selectFields(name).selectsAllFields(context)
+                ? RangeBounds.isNumberOrDate(bound) && !bound.contains(">")
+                : name != null || fieldSource == FieldSource.DEFAULT_FIELD;
     }
 
     @Override

@@ -3,6 +3,7 @@ package io.seqstore.search.query;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -13,8 +14,11 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
@@ -135,6 +139,11 @@ final class TextQueries {
 
                             @Override
                             public @Nullable Query createSecondaryQuery(SearchField field, boolean isTypedOperand) {
+                                if (field.hasNumericMarkers()
+                                        && options.fuzziness().isExact()
+                                        && NumericStrings.isDecimal(text)) {
+                                    return matchNumber(context, field, text);
+                                }
                                 return isTypedOperand ? matchWholeValue(context, field, text) : createQuery(field);
                             }
                         });
@@ -144,11 +153,7 @@ final class TextQueries {
     private static Query matchWholeValue(QueryContext context, SearchField field, String text) {
         List<Token> tokens = analyzeQueryText(context, field, text);
         Query query = tokens.size() > 1
-                ? field.newPhraseQuery(
-                        tokens.stream().map(Token::term).toList(),
-                        tokens.stream().mapToInt(Token::position).toArray(),
-                        0,
-                        context::reserveBytes)
+                ? matchPhrase(context, field, tokens, 0)
                 : field.newTermQuery(new BytesRef(QueryStringOptions.normalizeText(
                         field, field.getKind() == FieldKind.TEXT ? text.trim() : text)));
         return FieldQueries.addNumericStrings(
@@ -157,6 +162,33 @@ final class TextQueries {
                 List.of(TextNode.valueOf(text)),
                 tokens.stream().map(Token::term).toList(),
                 query);
+    }
+
+    /** Matches the numeric strings that equal {@code number}, and the other texts that spell it out. */
+    private static Query matchNumber(QueryContext context, SearchField field, String number) {
+        String spelling = NumericStrings.normalizeSpelling(number);
+        List<Token> tokens = analyzeQueryText(context, field, spelling);
+        Query query = switch (tokens.size()) {
+            case 0 -> Queries.NONE;
+            case 1 -> field.newTermQuery(tokens.getFirst().term());
+            default -> matchPhrase(context, field, tokens, 0);
+        };
+        if (!NumericStrings.isPlainNumber(spelling)) {
+            query = new BooleanQuery.Builder()
+                    .add(query, BooleanClause.Occur.MUST)
+                    .add(new TermQuery(field.createNumericMarker(spelling)), BooleanClause.Occur.FILTER)
+                    .build();
+        }
+        return FieldQueries.addNumericStrings(
+                context, field, List.of(TextNode.valueOf(number)), List.of(new BytesRef(spelling)), query);
+    }
+
+    private static Query matchPhrase(QueryContext context, SearchField field, List<Token> tokens, int slop) {
+        return field.newPhraseQuery(
+                tokens.stream().map(Token::term).toList(),
+                tokens.stream().mapToInt(Token::position).toArray(),
+                slop,
+                context::reserveBytes);
     }
 
     static List<Token> analyzeQueryText(QueryContext context, SearchField field, String text) {
@@ -170,13 +202,12 @@ final class TextQueries {
         List<Token> tokens = analyzeQueryText(context, field, text);
         List<BytesRef> terms = tokens.stream().map(Token::term).toList();
         if (options.isPhrase() && terms.size() > 1) {
-            int[] positions = tokens.stream().mapToInt(Token::position).toArray();
             if (options.slop() > 0 && terms.size() > MAX_SLOPPY_TERM_COUNT) {
                 // Not a StoreException, which a lenient query would suppress.
                 throw new IllegalArgumentException("a phrase with [slop] has [" + terms.size()
                         + "] terms, which exceeds the limit of [" + MAX_SLOPPY_TERM_COUNT + "]");
             }
-            return field.newPhraseQuery(terms, positions, options.slop(), context::reserveBytes);
+            return matchPhrase(context, field, tokens, options.slop());
         }
         List<Query> clauses = terms.stream()
                 .map(term -> options.fuzziness().isExact()

@@ -146,7 +146,7 @@ class KeyedFieldsTest extends LocalSearchTestBase {
     @ParameterizedTest
     @ValueSource(strings = {"'query':'[500 TO 599]'", "'query':'>500 AND <600'", "'query':'word','fields':['*^2']"})
     void queriesAllFieldsOfAWideIndex(String members) throws IOException {
-        String strings = IntStream.range(0, 2100)
+        String strings = IntStream.range(0, 8000)
                 .mapToObj(number -> "'k" + number + "':'word'")
                 .collect(Collectors.joining(","));
         addShard("{'first':1}", "{'code':503," + strings + "}").getHistory().setFieldLimit(1);
@@ -164,10 +164,22 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits("{'match':{'code':7}}")).isOne();
     }
 
-    @Test
-    void readsAWordInAngleBracketsAsText() throws IOException {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            *               | 'query':'<nil>' | 1
+            message         | 'query':'<nil>' | 1
+            message,error.* | 'query':'<nil>' | 1
+            message,error.* | 'query':'>3' | 0
+            *               | 'query':'<nil>','fields':['message'] | 1
+            *               | 'query':'<nil>','fields':['mess*','other'] | 1
+            *               | 'query':'<nil>','default_field':'*' | 1
+            *               | 'query':'<nil','default_field':'message' | 2
+            *               | 'query':'message:<nil','fields':['other'] | 2
+            """)
+    void readsAWordInAngleBracketsAsText(String defaultFields, String members, long expectedCount) throws IOException {
+        indexMetadata = createIndexMetadata(Map.of("index.query.default_field", defaultFields));
         addShard("{'message':'error is <nil>'}", "{'message':'all good'}");
-        assertThat(countHits("{'query_string':{'query':'<nil>'}}")).isOne();
+        assertThat(countHits("{'query_string':{" + members + "}}")).isEqualTo(expectedCount);
     }
 
     @Test
@@ -179,10 +191,23 @@ class KeyedFieldsTest extends LocalSearchTestBase {
     @Test
     void matchesTheNumericStringsOfAVariantExactly() throws IOException {
         addShard("{'flag':true,'size':1}", "{'flag':'.7','size':'-1e30'}");
-        long flagCount = countHits("{'term':{'flag':7}}");
-        long sizeCount = countHits("{'match':{'size':'-1e30 hello'}}");
-        expectFailure("variant-2", () -> assertThat(flagCount).isZero());
-        expectFailure("variant-2", () -> assertThat(sizeCount).isOne());
+        assertThat(countHits("{'term':{'flag':7}}")).isZero();
+        assertThat(countHits("{'match':{'size':'-1e30 hello'}}")).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"standard,0", "standard,1", "whitespace,0", "whitespace,1"})
+    void matchesANegativeNumberInTextWithoutAKeyword(String analyzer, int fieldLimit) throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse("""
+                {"dynamic_templates":[{"strings":{"match_mapping_type":"string",
+                  "mapping":{"type":"text","analyzer":"%s"}}}]}""".formatted(analyzer)));
+        shard.getHistory().setFieldLimit(fieldLimit);
+        for (String value : List.of("true", "\"-7\"", "\"exit -7\"", "\"7\"")) {
+            shard.index(value, "{\"v\":" + value + "}");
+        }
+        assertThat(countHits("{'match':{'v':-7}}")).isEqualTo(2);
+        assertThat(countHits("{'match':{'v':7}}")).isEqualTo(analyzer.equals("standard") ? 2 : 1);
     }
 
     private static void expectFailure(String bugId, Executable mainAssertion) {

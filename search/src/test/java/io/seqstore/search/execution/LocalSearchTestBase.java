@@ -10,6 +10,7 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MappingVersion;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.RenderContext;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.fetch.StoredDocument;
@@ -27,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -40,6 +42,7 @@ abstract class LocalSearchTestBase {
     final List<TestIndex> shards = new ArrayList<>();
     final SearchTask.Budget budget = new SearchTask.Budget(BUDGET_BYTES);
 
+    int nodeCount = 1;
     IndexMetadata indexMetadata = createIndexMetadata(Map.of());
 
     static IndexMetadata createIndexMetadata(Map<String, String> settings) {
@@ -74,25 +77,33 @@ abstract class LocalSearchTestBase {
     }
 
     private QueryResult runSearch(String body, FieldTypes knownTypes, SearchTask task) throws IOException {
-        QueryPhase phase = new QueryPhase(
-                SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0),
-                new SearchState(knownTypes, null, Integer.MAX_VALUE),
-                task);
+        SearchSource source = SearchSource.parse(Json.MAPPER.readTree(body.replace('\'', '"')), 0);
+        List<QueryPhase> phases = Stream.generate(
+                        () -> new QueryPhase(source, new SearchState(knownTypes, null, Integer.MAX_VALUE), task))
+                .limit(nodeCount)
+                .toList();
         for (int index = 0; index < shards.size(); index++) {
             try (SearchView view = shards.get(index).acquireView()) {
-                phase.searchShard(
-                        index,
-                        view,
-                        indexMetadata,
-                        () -> List.of(indexMetadata.name()),
-                        LocalSearchTestBase::createDocuments);
+                phases.get(index % nodeCount)
+                        .searchShard(
+                                index,
+                                view,
+                                indexMetadata,
+                                () -> List.of(indexMetadata.name()),
+                                LocalSearchTestBase::createDocuments);
             }
         }
-        if (phase.getResult().getFieldTypes().hasWrongAssumption()) {
-            return runSearch(body, phase.getResult().getFieldTypes().copyFormats(), task);
+        QueryResult result = phases.getFirst().getResult();
+        for (QueryPhase phase : phases.subList(1, nodeCount)) {
+            WireWriter response = new WireWriter();
+            phase.getResult().writeTo(response);
+            result.mergeFrom(response.toReader(), task);
         }
-        phase.getResult().getFieldErrors().throwFirstError();
-        return phase.getResult();
+        if (result.getFieldTypes().hasWrongAssumption()) {
+            return runSearch(body, result.getFieldTypes().copyFormats(), task);
+        }
+        result.getFieldErrors().throwFirstError();
+        return result;
     }
 
     JsonNode runAggregation(String query, String aggregation) throws IOException {

@@ -2,11 +2,13 @@ package io.seqstore.search.execution;
 
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -19,6 +21,9 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -180,6 +185,28 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void untypedMatchesDoNotDependOnShardsOrNodes(int seed) throws IOException {
+        setSeed(seed);
+        List<String> values = Stream.generate(this::pickValue).limit(4).toList();
+        List<TestIndex> parts = new ArrayList<>();
+        for (String value : values) {
+            parts.add(createIndex(List.of(value)));
+        }
+        TestIndex whole = createIndex(values);
+        shards.forEach(shard -> shard.getHistory().setFieldLimit(0));
+        for (int count = 0; count < QUERY_COUNT; count++) {
+            nodeCount = 1 + random.nextInt(4);
+            String query = count % 4 == 0
+                    ? "{'query_string':{'query':'" + pickElement(List.of(">100", "<500", "[2001-01-01 TO now]")) + "'}}"
+                    : pickQuery();
+            assertThat(findMatches(query, parts.toArray(TestIndex[]::new)))
+                    .as("%s on %s", query, values)
+                    .isEqualTo(findMatches(query, whole));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void integersMatchExactly(int seed) throws IOException {
         setSeed(seed);
         List<String> integers = shuffleValues(
@@ -230,6 +257,70 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
                 assertThat(findMatches(query, untyped)).as(query).isNotNull().isEqualTo(findMatches(query, typed));
             }
         }
+    }
+
+    /** The oracle reads the elements of each document, and knows nothing of the index. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void numberMatchesEqualNumericStringsAndTextsThatContainIt(int seed) throws IOException {
+        setSeed(seed);
+        // Each type gets only strings that it cannot coerce.
+        List<String> numbers = new ArrayList<>(
+                List.of("1e300", "-1e300", "+1e300", " -1e300", "-1E300", "10e299", "1e+300", "-1e+300", ".7e300"));
+        String firstValue = List.of("true", "1", "0.5", "'2001-01-08'").get(seed % 4);
+        boolean isUntyped = seed % 8 >= 4;
+        if (isUntyped || firstValue.equals("true")) {
+            numbers.addAll(List.of("7", "-7", "+7", ".7", "0.7", "-0.7", "7.", "1e-7", "-1e-7", "300"));
+        }
+        Map<String, List<String>> numbersByText = new TreeMap<>(Map.of(
+                "hello", List.of(),
+                "7 ms", List.of("7", "7."),
+                "exit -7.", List.of("7", "7.", "-7"),
+                "p=.7", List.of("7", "7.", ".7"),
+                "got -1e-7", List.of("7", "7.", "1e-7", "-1e-7"),
+                "(-1E300)", List.of("1e300", "-1e300", " -1e300", "-1E300")));
+        List<String> elements =
+                Stream.concat(numbers.stream(), numbersByText.keySet().stream()).toList();
+        List<List<String>> documents = Stream.generate(() -> Stream.generate(() -> pickElement(elements))
+                        .limit(1 + random.nextInt(3))
+                        .toList())
+                .limit(90)
+                .toList();
+        TestIndex index = createIndex(Stream.concat(
+                        Stream.of(firstValue),
+                        documents.stream().map(values -> "['" + String.join("', '", values) + "']"))
+                .toList());
+        index.getHistory().setFieldLimit(isUntyped ? 0 : 1);
+
+        for (String number : numbers) {
+            Predicate<String> isEqual = value -> numbers.contains(value)
+                    && new BigDecimal(value.trim()).compareTo(new BigDecimal(number.trim())) == 0;
+            Predicate<String> containsNumber =
+                    value -> numbersByText.getOrDefault(value, List.of()).contains(number);
+            Predicate<String> matchesTerm = isEqual.or(containsNumber.and(_ -> number.matches("\\w+")));
+            Map.of(
+                            formatTerm("'" + number + "'"),
+                            matchesTerm,
+                            "{'terms':{'v':['hello','" + number + "']}}",
+                            matchesTerm.or("hello"::equals),
+                            "{'match':{'v':'" + number + "'}}",
+                            isEqual.or(containsNumber),
+                            "{'match_phrase':{'v':'" + number + "'}}",
+                            isEqual.or(containsNumber))
+                    .forEach((query, oracle) -> assertThat(assertDoesNotThrow(() -> findMatches(query, index)))
+                            .as(query)
+                            .containsExactlyInAnyOrderElementsOf(selectLabels(documents, oracle)));
+            assertThat(findMatches("{'match':{'v':'" + number + " hello'}}", index))
+                    .as(number)
+                    .containsAll(selectLabels(documents, containsNumber.or(Set.of(number, "hello")::contains)));
+        }
+    }
+
+    private static Set<String> selectLabels(List<List<String>> documents, Predicate<String> elementFilter) {
+        return documents.stream()
+                .filter(values -> values.stream().anyMatch(elementFilter))
+                .map(List::toString)
+                .collect(Collectors.toSet());
     }
 
     @ParameterizedTest

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
@@ -73,8 +72,7 @@ class SearchMemoryIT {
                             Map.of("query", Map.of("query_string", Map.of("query", "[2027-01-01 TO 2027-02-01]"))))
                     .status();
 
-            assertThat(status).isIn(200, 429);
-            KnownBug.expectFailure("variant-3", () -> assertThat(status).isEqualTo(200));
+            assertThat(status).isEqualTo(200);
         }
     }
 

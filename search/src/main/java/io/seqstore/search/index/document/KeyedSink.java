@@ -11,6 +11,7 @@ import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
@@ -49,13 +50,28 @@ final class KeyedSink implements DocumentSink {
         BytesConsumer textStarts = addPrefix(marker, KeyedFields.TEXT_STARTS);
         BytesConsumer markers = addPrefix(marker, KeyedFields.TOKENS);
         BytesConsumer tokens = addPrefix(KeyedFields.computePrefix(field), KeyedFields.TOKENS);
+        Consumer<String> numericMarkers = createMarkerConsumer(field);
         return (bytes, offset, length) -> {
             textStarts.accept(bytes, offset, 0);
             String text = new String(bytes, offset, length, UTF_8);
             passTokens(analyzer, text, tokens, markers);
+            numericMarkers.accept(text);
+        };
+    }
+
+    /** Returns a consumer of the texts of {@code field} that indexes only their {@link NumericStrings} markers. */
+    Consumer<String> createMarkerConsumer(FieldMapping field) {
+        Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
+        BytesConsumer markers = addPrefix(KeyedFields.computePresencePrefix(field), KeyedFields.TOKENS);
+        return text -> {
+            NumericStrings.forEachSpelling(text, number -> markers.accept(number.getBytes(UTF_8), 0, number.length()));
             if (NumericStrings.hasMisleadingTokens(text)) {
-                // See SearchField.createNumericMarker.
-                passTokens(analyzer, text, markers, markers);
+                BytesConsumer tokens = (bytes, offset, length) -> {
+                    if (NumericStrings.isMisleadingToken(new String(bytes, offset, length, UTF_8), text)) {
+                        markers.accept(bytes, offset, length);
+                    }
+                };
+                passTokens(analyzer, text, tokens, (_, _, _) -> {});
             }
         };
     }

@@ -6,15 +6,14 @@ import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IpAddresses;
-import io.seqstore.search.mapping.NumericStrings;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.NumericUtils;
@@ -36,6 +35,7 @@ public final class ValueEncoder {
     private final FieldKind kind;
     private final LongConsumer longs;
     private final BytesConsumer strings;
+    private final @Nullable Consumer<String> variantMarkers;
     private final boolean coercing;
     private final boolean acceptsJavaLiterals;
     private final boolean lowercased;
@@ -63,6 +63,9 @@ public final class ValueEncoder {
         strings = sink == null || kind.isNumeric() || kind == FieldKind.UNINDEXED
                 ? (_, _, _) -> {}
                 : sink.getBytesConsumer(field);
+        variantMarkers = sink != null && kind == FieldKind.TEXT && field.pathKind() != null
+                ? new KeyedSink(sink).createMarkerConsumer(field)
+                : null;
         String nullText = field.getNullValue();
         nullValue = nullText == null ? null : JsonScalar.ofString(nullText);
         constantValue = field.getConstantValue();
@@ -103,7 +106,10 @@ public final class ValueEncoder {
         }
         return switch (kind) {
             case TEXT -> {
-                strings.accept(value.bytes, value.offset, isKeywordOnlyNumber(value) ? 0 : value.length);
+                strings.accept(value.bytes, value.offset, value.length);
+                if (variantMarkers != null) {
+                    variantMarkers.accept(value.getText());
+                }
                 yield true;
             }
             case KEYWORD -> encodeKeyword(value);
@@ -118,15 +124,6 @@ public final class ValueEncoder {
             case BOOLEAN -> encodeBoolean(value);
             case UNINDEXED -> true;
         };
-    }
-
-    /** Queries on an integer path compare the numbers of its text variant through their keywords. */
-    private boolean isKeywordOnlyNumber(JsonScalar value) {
-        return field.pathKind() != null
-                && field.pathKind().isInteger()
-                && NumericStrings.hasMisleadingTokens(value.getText())
-                && Stream.of(multiFields)
-                        .anyMatch(keyword -> keyword.kind == FieldKind.KEYWORD && value.length <= keyword.ignoreAbove);
     }
 
     private boolean encodeKeyword(JsonScalar value) {

@@ -1,6 +1,6 @@
 # 460: A second reading of changed and waived checks
 
-The reader wrote none of these changes. Another reader checked the replacements; see the last section.
+The reader wrote none of these changes. Other readers checked the replacements; see the later sections.
 
 ## Changes before release 0.2.0
 
@@ -49,7 +49,7 @@ passed, 4,847 of them through the loss of every candidate.
 
 ## Reading of the replacements and of later changes
 
-This reader wrote none of them. Its own replacements have had no further reader. None exposed a product bug.
+This reader wrote none of them. The next section reviews its own replacements. None exposed a product bug.
 
 | Change | Verdict |
 |---|---|
@@ -66,3 +66,36 @@ This reader wrote none of them. Its own replacements have had no further reader.
 | The other replacements, mutation texts and seeds | As strict or stricter. `RollingUpgradeIT` excuses the pinned gets of a removed node for the whole run. |
 
 Seeds 0 to 5,999 passed with the stricter checker, 274 of them through the loss of every candidate. No run is known to have restarted its final reads.
+
+## Reading of b656f84b, and of each changed line since 0.2.0
+
+This reader wrote none of them. Each check in b656f84b is right, and at least as strict as before. One gap remains: a node that
+fails during the final reads, and returns between the two listings of `hasCopyMoved`, still counts as a move.
+
+| File | Verdict |
+|---|---|
+| `RollingUpgradeIT` | Stricter: every pinned get was excused. The load is the same, the levels moved up by one, and the real 0.2.0 covers level 1. |
+| `mutation-seeds.properties` | As strict: no entry was removed, and each seed is within the unchanged search of 10,000. |
+| `Mutation` | Weaker once: `COUNT_FAILED_DISK_AS_REPORTED` moved to failed copies of known content, and left the other guard unmutated. `COUNT_UNREADABLE_COPY_AS_REPORTED` now mutates it. The scenario with a read error did not catch that, so `recentImageWaitsForACopyWhoseDiskFailed` got a second phase. |
+| `ClusterChecker` | Stricter. Its new exemptions apply only to a new rule, to runs that used to end early, or to a disk that was already lost. |
+| `EveryCandidateLost`, `Simulation` | Stricter: those runs continue. |
+| `LivenessCheck` | Stricter: fewer waits are excused. The other retention floor applies only to runs that used to end early. |
+| `MetadataChangeIT` | Stricter: the partial search must also name its failure. |
+| `FieldTypeFaultIT` | Stricter: a second workload under the same faults. |
+| `TestCluster` | As strict: `path.runtime` is the same directory, and the new JVM option only omits a statistics file. |
+| `AbsentCopyScenarioTest` | As strict: the replacement after 120 s instead of 60 s is the fix of leads-16, and the state at 60 s is asserted. |
+| `DetachedCopyScenarioTest`, `EligibleCopyScenarioTest`, `RetryScenarioTest`, `SecuredClients` | As strict: the lines moved unchanged into helpers. |
+
+## Tests with their fixes undone
+
+The tests that these entries name ran with the decisive lines of the fix disabled: storage-7, shard-1, shard-2, quorum-2, procedure-7, request-7,
+tenant-8, flow-9, catalog-2, clients-2, known-7, known-47 and leads-3. Each failed at the request or assertion that shows its bug, except as below.
+Each addition fails without that part of the fix. The additions have had no further reader, and exposed no product bug.
+
+| Id | Gap | Addition |
+|---|---|---|
+| shard-1 | `copyWhoseFilesCanBeReplacedAgainIsAdmitted` passed without the fix. | It asserts that the copy is marked as failed, and that its admission clears the mark. |
+| shard-1 | `drainEndsAlthoughItsFirstTargetCannotCreateTheCopy` passed if the failed target was unassigned at once. | It asserts the assignment. |
+| shard-2 | `CatchUpSharesTest` passed if no host activated its share. | `HostContextTest` |
+| clients-2 | pino-elasticsearch passed the case with status 503, which failed only whole requests. | A case with items of status 503, where it loses 42 of 2,500 lines. |
+| request-7 | No test ran the documented script between two seqstore clusters. | `ExternalClientsIT.documentedMigrationKeepsDynamicFieldsDynamic` |

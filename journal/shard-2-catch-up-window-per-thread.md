@@ -9,4 +9,4 @@
 
 **Cost and limits.** None. The copies of one node still catch up only while their ingest per fsync is, in total, below the budget, which protects the heap.
 
-**Test.** `CatchUpSharesTest`.
+**Test.** `CatchUpSharesTest`, `HostContextTest`.

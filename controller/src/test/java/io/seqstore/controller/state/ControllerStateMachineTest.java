@@ -364,6 +364,8 @@ class ControllerStateMachineTest {
                 CopyReport.Condition.FAILED,
                 0,
                 CopyContent.EMPTY)));
+        // The assignment keeps the next move off that node.
+        assertThat(getShard().findAssignedCopy("spare")).isNotNull().matches(AssignedCopy::failed);
 
         cluster.rebalanceShards(Map.of());
 

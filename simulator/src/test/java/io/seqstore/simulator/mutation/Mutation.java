@@ -311,6 +311,11 @@ enum Mutation {
             "report.content().covers(failed.content())",
             "true",
             "EvidenceScenarioTest#recentImageWaitsForACopyWhoseDiskFailed"),
+    COUNT_UNREADABLE_COPY_AS_REPORTED(
+            "state/PrimarySelector",
+            "report.condition() != CopyReport.Condition.FAILED",
+            "!report.isFailedWithKnownContent()",
+            "EvidenceScenarioTest#recentImageWaitsForACopyWhoseDiskFailed"),
     PROMOTE_WITHOUT_MERGE(
             "state/PrimarySelector",
             "report.content().covers(other.content())",

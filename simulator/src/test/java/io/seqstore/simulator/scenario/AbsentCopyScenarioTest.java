@@ -69,9 +69,13 @@ class AbsentCopyScenarioTest extends Scenario {
     void copyWhoseFilesCanBeReplacedAgainIsAdmitted() {
         List<Long> originalCopyIds = listCopyIds();
 
-        failDirectoryOfReplica().repairDisk();
+        SimulatedNode victim = failDirectoryOfReplica();
+        assertThat(getShard().findAssignedCopy(victim.getName()).failed()).isTrue();
+
+        victim.repairDisk();
 
         cluster.runUntilConverged();
+        assertThat(getShard().assignedCopies()).noneMatch(AssignedCopy::failed);
         assertThat(listCopyIds()).isEqualTo(originalCopyIds);
     }
 

@@ -3,6 +3,8 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.metadata.CopyContent;
+import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -156,6 +158,17 @@ class EvidenceScenarioTest extends Scenario {
         network.blockLink(replicaB.getName(), replicaA.getName()); // The image cannot fetch what it lacks.
         primary.eraseDisk();
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+        // A copy that cannot be opened reports no content, which is no evidence either.
+        controller.commitCommand(new Command.ReportCopy(new CopyReport(
+                shardId,
+                replicaB.getName(),
+                controller.getIncarnation(replicaB.getName()),
+                getShard().inSyncVersion(),
+                1_000_000,
+                CopyReport.Condition.FAILED,
+                0,
+                CopyContent.EMPTY)));
         assertNoPromotion();
         network.unblockAllLinks();
 

@@ -8,6 +8,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.search.OpenSearchServer;
@@ -18,6 +19,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -155,6 +157,29 @@ class ExternalClientsIT extends SharedCluster {
     }
 
     @Test
+    void documentedMigrationKeepsDynamicFieldsDynamic() throws Exception {
+        Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
+        try (TestCluster source = TestCluster.start(1)) {
+            RestChecker node = new RestChecker(source.getClient());
+            node.sendRequest("PUT /variants {'settings':{'number_of_replicas':0,'mapping.total_fields.limit':1234}}");
+            node.sendRequest("PUT /variants/_doc/1?refresh {'status':200}");
+            node.sendRequest("PUT /variants/_doc/2?refresh {'status':'timeout'}");
+
+            runProgram(
+                    TOOLS + "/python-8/bin/python",
+                    script.toString(),
+                    node.client().getBaseUrl(),
+                    first.client().getBaseUrl(),
+                    "variants");
+        }
+
+        second.sendRequest("POST /variants/_refresh");
+        second.checkResponse("GET /variants/_count?q=status:timeout", 200, "{'count':1}");
+        assertThat(second.sendRequest("GET /variants/_settings").findValuesAsText("limit"))
+                .containsExactly("1234");
+    }
+
+    @Test
     void documentedMigrationKeepsEverySource() throws Exception {
         Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
         String source =
@@ -230,10 +255,10 @@ class ExternalClientsIT extends SharedCluster {
 
     /** The proxy fails more bulks than pino-elasticsearch resends. Status 0 stands for a lost response. */
     @ParameterizedTest
-    @ValueSource(ints = {429, 503, 0})
-    void documentedPinoConfigurationStoresEachLineOnce(int status) throws Exception {
-        String index = "logs-pino" + status + "-default";
-        HttpServer proxy = startFailingProxy(status, true);
+    @CsvSource({"429,false", "503,false", "503,true", "0,false"})
+    void documentedPinoConfigurationStoresEachLineOnce(int status, boolean isItemStatus) throws Exception {
+        String index = "logs-pino" + status + "-" + isItemStatus;
+        HttpServer proxy = startFailingProxy(status, isItemStatus, true);
         try {
             Path script = Files.writeString(
                     directory.resolve("pino.cjs"),
@@ -257,7 +282,7 @@ class ExternalClientsIT extends SharedCluster {
     @ValueSource(booleans = {true, false})
     void documentedWinstonConfigurationStartsDuringAnOutage(boolean isHealthy) throws Exception {
         String index = "logs-winston" + isHealthy + "-default";
-        HttpServer proxy = startFailingProxy(500, isHealthy);
+        HttpServer proxy = startFailingProxy(500, false, isHealthy);
         try {
             Path script = Files.writeString(
                     directory.resolve("winston.cjs"),
@@ -278,8 +303,8 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.countDocuments(index + "*")).isEqualTo(20);
     }
 
-    /** Fails the first six requests with {@code status}, and forwards later ones as bulks. */
-    private HttpServer startFailingProxy(int status, boolean isHealthy) throws IOException {
+    /** Fails the first six requests, or their items, with {@code status}, and forwards later ones as bulks. */
+    private HttpServer startFailingProxy(int status, boolean isItemStatus, boolean isHealthy) throws IOException {
         AtomicInteger requestCount = new AtomicInteger();
         HttpServer proxy =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
@@ -290,6 +315,14 @@ class ExternalClientsIT extends SharedCluster {
                         exchange.getResponseHeaders().add("Content-Type", "application/json");
                         if (exchange.getRequestURI().getPath().equals("/_cluster/health")) {
                             exchange.sendResponseHeaders(isHealthy ? 200 : 500, -1);
+                            return;
+                        }
+                        if (isFailing && isItemStatus) {
+                            List<String> items = Collections.nCopies(
+                                    (int) body.lines().count() / 2, "{\"create\":{\"status\":" + status + "}}");
+                            exchange.sendResponseHeaders(200, 0);
+                            exchange.getResponseBody()
+                                    .write(("{\"errors\":true,\"items\":" + items + "}").getBytes(UTF_8));
                             return;
                         }
                         if (isFailing && status != 0) {

@@ -253,7 +253,7 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.countDocuments("logs-rejected-*")).isEqualTo(21);
     }
 
-    /** The proxy fails more bulks than pino-elasticsearch resends. Status 0 stands for a lost response. */
+    /** The proxy fails more bulks than pino-elasticsearch resends. Status 0 stands for a lost response and a rollover. */
     @ParameterizedTest
     @CsvSource({"429,false", "503,false", "503,true", "0,false"})
     void documentedPinoConfigurationStoresEachLineOnce(int status, boolean isItemStatus) throws Exception {
@@ -329,8 +329,13 @@ class ExternalClientsIT extends SharedCluster {
                             exchange.sendResponseHeaders(status, -1);
                             return;
                         }
-                        JsonResponse response = first.client().post("/_bulk", body);
-                        if (!isFailing) {
+                        JsonResponse response =
+                                first.client().post(exchange.getRequestURI().toString(), body);
+                        JsonNode firstItem = response.getJson().at("/items/0/create");
+                        if (isFailing && firstItem.path("status").asInt() != 412) {
+                            String stream = firstItem.path("_index").asText().replaceAll("^\\.ds-|(?<=-default).*", "");
+                            first.client().post("/" + stream + "/_rollover").requireSuccess();
+                        } else {
                             exchange.sendResponseHeaders(response.status(), 0);
                             exchange.getResponseBody().write(response.text().getBytes(UTF_8));
                         }

@@ -8,6 +8,9 @@ The merged assumptions of a node and of the coordinator were not charged at all.
 
 **Fix.** The kinds of a path are one set of flags, which the shards of a node merge into its result directly. It travels as the format of a field, which a coordinator of 0.2.0 verifies too. Merged assumptions are charged.
 
+**Wrong guess.** That fixed the reported case, but the test with 8 shards and 256 MB still failed: the 2,000 typed string fields of each shard compiled an automaton each, charged at 20 KB.
+`TermIntervalQuery` now compares terms with the bounds instead.
+
 **Rejected.** One digest per index needs a second query phase whenever shards have different paths, and may never converge while new paths are written.
 
 **Cost.** About 1 KB per path and index remains.

@@ -10,7 +10,6 @@ import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.search.MultiTermQuery;
-import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
@@ -59,7 +58,7 @@ final class KeyedTerms {
     /** A null bound is open. */
     MultiTermQuery newRangeQuery(
             @Nullable BytesRef lower, @Nullable BytesRef upper, boolean includeLower, boolean includeUpper) {
-        return new TermRangeQuery(
+        return new TermIntervalQuery(
                 indexedName,
                 lower == null ? prefix : addPrefix(lower),
                 upper == null ? nextPrefix : addPrefix(upper),

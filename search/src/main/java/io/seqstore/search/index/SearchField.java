@@ -36,7 +36,6 @@ import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermInSetQuery;
 import org.apache.lucene.search.TermQuery;
-import org.apache.lucene.search.TermRangeQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
 import org.jspecify.annotations.Nullable;
@@ -157,7 +156,7 @@ public final class SearchField {
             @Nullable BytesRef lower, @Nullable BytesRef upper, boolean includeLower, boolean includeUpper) {
         String name = getSearchableName();
         return keyedTerms == null
-                ? new TermRangeQuery(name, lower, upper, includeLower, includeUpper)
+                ? new TermIntervalQuery(name, lower, upper, includeLower, includeUpper)
                 : keyedTerms.newRangeQuery(lower, upper, includeLower, includeUpper);
     }
 

@@ -1,6 +1,7 @@
 package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.TermIntervalQuery;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
@@ -79,9 +80,11 @@ public final class HighlightTerms {
         @Override
         public void consumeTermsMatching(Query query, String field, Supplier<ByteRunAutomaton> automaton) {
             // The automaton of a long list of terms is far larger than the list.
-            Predicate<BytesRef> matcher = query instanceof TermInSetQuery set
-                    ? readTerms(set.getBytesRefIterator())::contains
-                    : term -> automaton.get().run(term.bytes, term.offset, term.length);
+            Predicate<BytesRef> matcher = switch (query) {
+                case TermInSetQuery set -> readTerms(set.getBytesRefIterator())::contains;
+                case TermIntervalQuery interval -> interval::containsTerm;
+                default -> term -> automaton.get().run(term.bytes, term.offset, term.length);
+            };
             clauses.add(new Clause(field, List.of(matcher), new int[1], 0));
         }
     }

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
 /** A range on one variant. Strings beside numbers or dates are not compared as text, which would add false matches. */
 record RangeQuery(QueryContext context, Function<SearchField, RangeBounds> boundsByField, boolean lenient)
         implements VariantQuery {
+    /** Up to three bytes of UTF-8, in two copies. */
+    private static final long BYTES_PER_BOUND_CHARACTER = 6;
+
     @Override
     public Query createQuery(SearchField field) {
         RangeBounds bounds = boundsByField.apply(field);
@@ -47,7 +50,7 @@ record RangeQuery(QueryContext context, Function<SearchField, RangeBounds> bound
         if (bound == null) {
             return null;
         }
-        context.reserveBytes(FieldQueries.AUTOMATON_STATE_BYTES * bound.asText().length());
+        context.reserveBytes(BYTES_PER_BOUND_CHARACTER * bound.asText().length());
         return field.getKind() == FieldKind.IP
                 ? ValueFormat.ofField(field, null, ZoneOffset.UTC).parseAddress(bound.asText())
                 : field.normalizeTerm(bound.asText());

@@ -6,6 +6,8 @@
 
 **Fix.** A copy is also reported before the first term. It stays assigned and marked, and the shard gets another copy after 5 s.
 
-**Cost.** It needs feature level 2, because a leader of 0.2.0 would assign the same node again in a tight loop.
+**Cost.** Every controller must run 0.3.0, because a leader of 0.2.0 would assign the same node again in a tight loop.
 
-**Test.** `ControllerStateMachineTest.newShardStartsAlthoughItsOnlyNodeFailedToCreateIt`.
+**Wrong guess.** The first fix waited for feature level 2, although it writes nothing that 0.2.0 cannot read.
+
+**Test.** `ControllerStateMachineTest.newShardStartsAlthoughItsOnlyNodeFailedToCreateIt`, `UnfinalizedAllocationIT`.

@@ -372,7 +372,7 @@ final class LocalShard implements CopyExecutor {
         // A controller of 0.2.0 would assign the copy of a new shard to this node again at once.
         boolean replaceable = current.primaryNode() != null
                 || (current.primaryTerm() == 0
-                        && FeatureLevels.getClusterLevel(host.getMetadata()) >= Release.FEATURE_LEVEL_0_3_0);
+                        && FeatureLevels.isSupportedByControllers(host.getMetadata(), Release.FEATURE_LEVEL_0_3_0));
         if (fileOperationFailed && replaceable && !markedFailed && current.findInSyncCopy(config.nodeName()) == null) {
             // The controller would otherwise wait for its catch-up for ever.
             reporter.reportUnusableCopy(current, true, 0);

@@ -12,7 +12,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Derives the number of replicas from {@code index.auto_expand_replicas} and the data nodes. An absent node counts until it is drained or removed. */
-final class ReplicaExpansion {
+public final class ReplicaExpansion {
     static final String SETTING_KEY = "index.auto_expand_replicas";
 
     private static final Pattern RANGE = Pattern.compile("(\\d{1,4})-(\\d{1,4}|all)");
@@ -30,12 +30,16 @@ final class ReplicaExpansion {
                 : definition;
     }
 
+    /** Returns the {@code number_of_replicas} of {@code index} after the next lifecycle check. */
+    public static int computeNextReplicaCount(IndexMetadata index, ClusterMetadata metadata) {
+        int currentCount = index.settings().getReplicaCount();
+        return computeReplicaCount(index.settings().getValues(), currentCount, metadata).orElse(currentCount);
+    }
+
     /** Returns the change that adapts {@code index} to the data nodes, if it needs one. */
     static List<MetadataChange> planChanges(IndexMetadata index, ClusterMetadata metadata) {
-        int currentCount = index.settings().getReplicaCount();
-        int replicaCount = computeReplicaCount(index.settings().getValues(), currentCount, metadata)
-                .orElse(currentCount);
-        return replicaCount == currentCount
+        int replicaCount = computeNextReplicaCount(index, metadata);
+        return replicaCount == index.settings().getReplicaCount()
                 ? List.of()
                 : List.of(new MetadataChange.UpdateSettings(
                         index.indexId(),

@@ -1,5 +1,7 @@
 package io.seqstore.rest.allocation;
 
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.catalog.ReplicaExpansion;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -175,11 +177,12 @@ public final class AllocationEndpoints {
 
     /** The replacement of a copy that is not started is no relocation. */
     private static boolean hasReplacement(ClusterMetadata metadata, ShardMetadata shard, NodeMetadata node) {
+        IndexMetadata index = metadata.getIndex(shard.shardId().indexId());
         return shard.assignedCopies().stream()
                         .map(copy -> metadata.getNode(copy.nodeName()))
                         .filter(holder -> !holder.equals(node) && holder.isLive() && !holder.draining())
                         .count()
-                > metadata.getIndex(shard.shardId().indexId()).settings().getReplicaCount();
+                > ReplicaExpansion.computeNextReplicaCount(index, metadata);
     }
 
     private static ObjectNode renderStopSafety(

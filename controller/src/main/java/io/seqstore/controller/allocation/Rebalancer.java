@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -55,11 +56,17 @@ public final class Rebalancer {
     private final Map<ShardId, Double> writeRates;
     private final double referenceWriteRate;
     private final Predicate<NodeMetadata> isStable;
+    private final BiPredicate<ShardId, String> isExcludedTarget;
     private final Map<String, NodeLoad> loads = new HashMap<>();
     private final Set<ShardId> busyShards = new HashSet<>();
     private final List<Move> moves = new ArrayList<>();
 
-    private Rebalancer(ClusterMetadata metadata, Map<ShardId, Double> writeRates, Predicate<NodeMetadata> isStable) {
+    private Rebalancer(
+            ClusterMetadata metadata,
+            Map<ShardId, Double> writeRates,
+            Predicate<NodeMetadata> isStable,
+            BiPredicate<ShardId, String> isExcludedTarget) {
+        this.isExcludedTarget = isExcludedTarget;
         this.metadata = metadata;
         this.writeRates = writeRates;
         this.isStable = isStable;
@@ -79,7 +86,16 @@ public final class Rebalancer {
      */
     public static List<Move> planMoves(
             ClusterMetadata metadata, Map<ShardId, Double> writeRates, Predicate<NodeMetadata> isStable) {
-        return new Rebalancer(metadata, writeRates, isStable).planRound();
+        return planMoves(metadata, writeRates, isStable, (_, _) -> false);
+    }
+
+    /** As above, but moves no shard to a node for which {@code isExcludedTarget} holds. */
+    public static List<Move> planMoves(
+            ClusterMetadata metadata,
+            Map<ShardId, Double> writeRates,
+            Predicate<NodeMetadata> isStable,
+            BiPredicate<ShardId, String> isExcludedTarget) {
+        return new Rebalancer(metadata, writeRates, isStable, isExcludedTarget).planRound();
     }
 
     private List<Move> planRound() {
@@ -206,7 +222,9 @@ public final class Rebalancer {
         }
     }
 
-    private void moveCopy(ShardMetadata shard, NodeMetadata source, Predicate<NodeMetadata> targetFilter) {
+    private void moveCopy(ShardMetadata shard, NodeMetadata source, Predicate<NodeMetadata> isSuitable) {
+        Predicate<NodeMetadata> targetFilter =
+                isSuitable.and(node -> !isExcludedTarget.test(shard.shardId(), node.name()));
         NodeLoad sourceLoad = getLoad(source.name());
         if (sourceLoad.relocatingCount >= MAX_RELOCATIONS_PER_SOURCE) {
             return;

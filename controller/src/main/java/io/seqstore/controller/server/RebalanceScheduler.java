@@ -31,12 +31,18 @@ public final class RebalanceScheduler {
 
     private static final int ROUNDS_PER_IDLE_PLAN = 10;
 
+    /** A disk that a move has filled is free again once the partial copy is deleted, but probably still too small. */
+    private static final long FILLED_TARGET_RETRY_MILLIS = 600_000;
+
+    private record MoveTarget(ShardId shardId, String nodeName) {}
+
     private final double lowWatermark;
     private final double highWatermark;
     private final Duration rebalanceDelay;
     private final Map<String, NodeUsage> usageByNode = new HashMap<>();
     private final Map<ShardId, Double> writeRates = new HashMap<>();
     private final Map<String, Long> lastFaultMillisByNode = new HashMap<>();
+    private final Map<MoveTarget, Long> floodStageMillisByTarget = new HashMap<>();
     private final ImpairedLinks impairedLinks = new ImpairedLinks();
     private long leaderSinceMillis;
     private long plannedVersion;
@@ -55,6 +61,7 @@ public final class RebalanceScheduler {
         impairedLinks.clearReports();
         writeRates.clear();
         lastFaultMillisByNode.clear();
+        floodStageMillisByTarget.clear();
     }
 
     public void recordUsage(String nodeName, NodeUsage usage) {
@@ -94,6 +101,9 @@ public final class RebalanceScheduler {
         writeRates.keySet().removeIf(shardId -> metadata.findIndex(shardId.indexId()) == null);
         usageByNode.keySet().removeIf(nodeName -> metadata.findNode(nodeName) == null);
         lastFaultMillisByNode.keySet().removeIf(nodeName -> metadata.findNode(nodeName) == null);
+        floodStageMillisByTarget
+                .values()
+                .removeIf(millis -> Math.abs(nowMillis - millis) >= FILLED_TARGET_RETRY_MILLIS);
         writeRates.replaceAll((shardId, rate) -> rate * (1 - smoothing));
         Set<String> impairedNodes = impairedLinks.findResponsibleNodes(metadata);
         boolean publishesFailure = FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
@@ -110,14 +120,30 @@ public final class RebalanceScheduler {
                 DiskState diskState = classifyDisk(usage, publishesFailure);
                 if (diskState != node.diskState()) {
                     commands.add(new Command.SetDiskState(node.name(), diskState));
+                    if (diskState == DiskState.AT_FLOOD_STAGE) {
+                        recordFilledTarget(metadata, node.name(), nowMillis);
+                    }
                 }
             }
         }
         if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
             plannedVersion = metadata.getVersion();
-            commands.addAll(toCommands(Rebalancer.planMoves(metadata, writeRates, node -> isStable(node, nowMillis))));
+            commands.addAll(toCommands(Rebalancer.planMoves(
+                    metadata,
+                    writeRates,
+                    node -> isStable(node, nowMillis),
+                    (shardId, nodeName) -> floodStageMillisByTarget.containsKey(new MoveTarget(shardId, nodeName)))));
         }
         return commands;
+    }
+
+    private void recordFilledTarget(ClusterMetadata metadata, String nodeName, long nowMillis) {
+        for (ShardMetadata shard : metadata.getShards()) {
+            AssignedCopy copy = shard.findAssignedCopy(nodeName);
+            if (copy != null && copy.replacedCopyId() != 0) {
+                floodStageMillisByTarget.put(new MoveTarget(shard.shardId(), nodeName), nowMillis);
+            }
+        }
     }
 
     public static List<Command> toCommands(List<Move> moves) {

@@ -64,6 +64,7 @@ final class CopyPlanner {
                     || isStarted(shard, target)
                     || target.failed()
                     || getNode(target).isImpaired()
+                    || getNode(target).isAtFloodStage()
                     || !getNode(target).isLive()) {
                 updated = updated.withAssignedCopy(target.withReplacedCopyId(0));
             }

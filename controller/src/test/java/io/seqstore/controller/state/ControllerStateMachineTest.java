@@ -21,7 +21,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -347,6 +349,34 @@ class ControllerStateMachineTest {
         ShardMetadata started = cluster.getMetadata().getShard(shard.shardId());
         assertThat(cluster.getMetadata().hasStartedPrimary(started)).isTrue();
         assertThat(name.equals(started.primaryNode())).isEqualTo(repaired);
+    }
+
+    @Test
+    void drainLeavesATargetThatItsCopyHasFilled() {
+        String drained = replicas.getFirst();
+        cluster.getMetadata().getNodes().stream()
+                .filter(node -> getShard().findAssignedCopy(node.name()) == null)
+                .forEach(node -> cluster.applyCommand(new Command.SetDraining(node.name(), true)));
+        cluster.applyCommand(cluster.createRegistration("small", "small", "disk", 0));
+        cluster.applyCommand(new Command.SetDraining(drained, true));
+        var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        LongConsumer runRound = nowMillis ->
+                scheduler.planRound(cluster.getMetadata(), nowMillis).forEach(cluster::applyCommand);
+        runRound.accept(0);
+        assertThat(getShard().findAssignedCopy("small")).isNotNull();
+
+        scheduler.recordUsage("small", new NodeUsage(0.99, true, Map.of(), Set.of()));
+        runRound.accept(1_000);
+        assertThat(getShard().findAssignedCopy("small")).isNull();
+
+        // The deletion of the partial copy frees the disk.
+        scheduler.recordUsage("small", new NodeUsage(0.1, false, Map.of(), Set.of()));
+        LongStream.range(2, 20).forEach(second -> runRound.accept(second * 1_000));
+        assertThat(getShard().findAssignedCopy("small")).isNull();
+
+        LongStream.range(601, 620).forEach(second -> runRound.accept(second * 1_000));
+        cluster.settleShards();
+        assertThat(getShard().findAssignedCopy(drained)).isNull();
     }
 
     @Test

@@ -33,7 +33,8 @@ public final class ReplicaExpansion {
     /** Returns the {@code number_of_replicas} of {@code index} after the next lifecycle check. */
     public static int computeNextReplicaCount(IndexMetadata index, ClusterMetadata metadata) {
         int currentCount = index.settings().getReplicaCount();
-        return computeReplicaCount(index.settings().getValues(), currentCount, metadata).orElse(currentCount);
+        return computeReplicaCount(index.settings().getValues(), currentCount, metadata)
+                .orElse(currentCount);
     }
 
     /** Returns the change that adapts {@code index} to the data nodes, if it needs one. */

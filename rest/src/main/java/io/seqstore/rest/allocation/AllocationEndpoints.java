@@ -1,7 +1,5 @@
 package io.seqstore.rest.allocation;
 
-import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.node.catalog.ReplicaExpansion;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -10,6 +8,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.ControllerClient;
@@ -18,6 +17,7 @@ import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
+import io.seqstore.node.catalog.ReplicaExpansion;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;

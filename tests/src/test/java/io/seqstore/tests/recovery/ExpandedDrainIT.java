@@ -12,10 +12,15 @@ class ExpandedDrainIT {
     void copyThatTheNextLifecycleCheckDropsNeedsNoTarget() throws Exception {
         try (TestCluster cluster = TestCluster.builder(3).withHeap("256m").start()) {
             JsonClient client = cluster.getClient();
-            client.put("/expanded", Map.of("settings", Map.of("auto_expand_replicas", "0-all"))).requireSuccess();
+            client.put("/expanded", Map.of("settings", Map.of("auto_expand_replicas", "0-all")))
+                    .requireSuccess();
             cluster.waitForGreen();
 
-            assertThat(client.put("/_cluster/drain/node-3", null).requireSuccess().required("copies_without_target").asInt()).isZero();
+            assertThat(client.put("/_cluster/drain/node-3", null)
+                            .requireSuccess()
+                            .required("copies_without_target")
+                            .asInt())
+                    .isZero();
         }
     }
 }

@@ -2,8 +2,8 @@ package io.seqstore.tests.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonClient;
 import java.io.File;
 import java.nio.file.Files;
@@ -17,8 +17,10 @@ class UnfinalizedAllocationIT {
 
     @Test
     void newShardLeavesANodeThatCannotCreateIt() throws Exception {
-        Path testClasses = Path.of(getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
-        String previousRelease = TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+        Path testClasses = Path.of(
+                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
+        String previousRelease =
+                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
         try (TestCluster cluster = TestCluster.builder(3).withHeap("256m").create()) {
             Stream.of(NAMES).forEach(name -> cluster.setClassPath(name, previousRelease));
             cluster.startAllNodes();
@@ -31,7 +33,9 @@ class UnfinalizedAllocationIT {
             Files.createFile(copiesDirectory);
             JsonClient client = cluster.getClient("node-1");
 
-            assertThat(client.put("/logs?timeout=25s", Map.of("settings", Map.of("number_of_shards", 3, "number_of_replicas", 0)))
+            assertThat(client.put(
+                                    "/logs?timeout=25s",
+                                    Map.of("settings", Map.of("number_of_shards", 3, "number_of_replicas", 0)))
                             .requireSuccess()
                             .path("shards_acknowledged")
                             .asBoolean())

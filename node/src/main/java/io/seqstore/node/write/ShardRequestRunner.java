@@ -20,9 +20,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives the retries of the shard requests that this node coordinates on one loop. Owned by that loop. */
 final class ShardRequestRunner {
-    /** A request gets this long for its first attempt, even if its client has a shorter timeout or has disconnected. */
-    static final long MIN_TIMEOUT_MILLIS = 1000;
-
     private final ShardLoop loop;
     private final Peers peers;
     private final PrimaryClient primaries;
@@ -94,7 +91,7 @@ final class ShardRequestRunner {
 
         void advanceRetry() {
             if (!retry.isDone()) {
-                boolean endsEarly = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= MIN_TIMEOUT_MILLIS
+                boolean endsEarly = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
                         && isAbandoned.getAsBoolean();
                 retry.advance(
                         peers.getMetadata().findShard(shardId),

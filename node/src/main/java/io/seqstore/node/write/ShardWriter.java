@@ -57,7 +57,7 @@ final class ShardWriter {
         CompletableFuture<Boolean> timer = new CompletableFuture<>();
         timer.completeOnTimeout(
                         true,
-                        Math.max(timeoutMillis, ShardRequestRunner.MIN_TIMEOUT_MILLIS) + STALL_MARGIN_MILLIS,
+                        Math.max(timeoutMillis, WriteService.MIN_TIMEOUT_MILLIS) + STALL_MARGIN_MILLIS,
                         TimeUnit.MILLISECONDS)
                 .thenAccept(isExpired -> {
                     if (isExpired
@@ -155,7 +155,7 @@ final class ShardWriter {
     }
 
     private static long computeDeadline(long timeoutMillis) {
-        return ShardLoop.getMonotonicMillis() + Math.max(timeoutMillis, ShardRequestRunner.MIN_TIMEOUT_MILLIS);
+        return ShardLoop.getMonotonicMillis() + Math.max(timeoutMillis, WriteService.MIN_TIMEOUT_MILLIS);
     }
 
     private static RequestId generateRequestId(ShardId shardId, IndexMetadata index) {

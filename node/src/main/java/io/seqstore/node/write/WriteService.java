@@ -19,6 +19,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 
 /** Coordinates document writes. Thread-safe. */
 public final class WriteService {
+    /** A request gets this long for its first attempt, even if its client has a shorter timeout or has disconnected. */
+    public static final long MIN_TIMEOUT_MILLIS = 1000;
+
     private final Peers peers;
     private final ShardLoops loops;
     private final WriteMetrics metrics;

@@ -1,5 +1,6 @@
 package io.seqstore.rest.document;
 
+import java.util.HashSet;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -29,6 +30,13 @@ final class RequestWriter {
     private final RestRequest request;
     private final boolean isBulk;
     private final Duration timeout;
+
+    /** Null without the parameter {@code timeout}, since a bulk that creates many indices can need more than the default. */
+    private final @Nullable Duration resolutionTimeout;
+
+    /** Later slices do not wait for these again. */
+    private final Set<WriteTarget.Name> timedOutNames = new HashSet<>();
+
     private final String refresh;
     private final int minimumCopies;
     private final @Nullable PinnedIndex pinnedIndex;
@@ -49,6 +57,7 @@ final class RequestWriter {
         this.request = request;
         this.isBulk = isBulk;
         timeout = request.getRemainingTimeout(DEFAULT_TIMEOUT);
+        resolutionTimeout = request.getParameter("timeout") == null ? null : Duration.ofMillis(Math.max(timeout.toMillis(), WriteService.MIN_TIMEOUT_MILLIS));
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         pinnedIndex = PinnedIndex.parseParameters(request);
@@ -109,13 +118,18 @@ final class RequestWriter {
     }
 
     private CompletableFuture<BulkResults> resolveAndWrite(WriteItems items, ClusterMetadata metadata) {
+        long startNanos = System.nanoTime();
         List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
         for (WriteTarget target : items.getTargets()) {
+            if (timedOutNames.contains(target.getName())) {
+                target.markTimedOut();
+                continue;
+            }
             CompletableFuture<?> resolution =
-                    target.resolveIndex(services.catalog, metadata, request.getAuthorizer(), pinnedIndex);
+                    target.resolveIndex(services.catalog, metadata, request.getAuthorizer(), pinnedIndex, resolutionTimeout);
             if (minimumCopies > 1) {
                 resolution = resolution.thenRunAsync(
-                        () -> target.waitForActiveShards(services.catalog, request, minimumCopies, timeout),
+                        () -> target.waitForActiveShards(services.catalog, request, minimumCopies, getRemainingTimeout(startNanos)),
                         Thread::startVirtualThread);
             }
             if (!resolution.isDone()) {
@@ -123,15 +137,23 @@ final class RequestWriter {
             }
         }
         if (pendingTargets.isEmpty()) {
-            return executeBulk(items);
+            return executeBulk(items, timeout);
         }
         return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
-                .thenComposeAsync(_ -> executeBulk(items), services.workers);
+                .thenComposeAsync(_ -> {
+    items.getTargets().stream().filter(WriteTarget::hasTimedOut).map(WriteTarget::getName).forEach(timedOutNames::add);
+    return executeBulk(items, getRemainingTimeout(startNanos));
+}, services.workers);
     }
 
-    private CompletableFuture<BulkResults> executeBulk(WriteItems items) {
+    private Duration getRemainingTimeout(long resolutionStartNanos) {
+        Duration remaining = timeout.minusNanos(resolutionTimeout == null ? 0 : System.nanoTime() - resolutionStartNanos);
+        return remaining.isNegative() ? Duration.ZERO : remaining;
+    }
+
+    private CompletableFuture<BulkResults> executeBulk(WriteItems items, Duration shardTimeout) {
         BulkWrite bulk = items.toBulkWrite(failedShards, request::isDisconnected, isBulk);
-        CompletableFuture<BulkResults> results = services.writeService.executeBulk(bulk, timeout);
+        CompletableFuture<BulkResults> results = services.writeService.executeBulk(bulk, shardTimeout);
         request.getBody().reserveOverhead(Math.min(0, bulk.getShardRequestBytes() - estimatedBytes));
         estimatedBytes = 0;
         return results;

@@ -1,5 +1,7 @@
 package io.seqstore.rest.document;
 
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.StoreException;
@@ -35,6 +37,7 @@ final class WriteTarget {
     private boolean isDataStream;
     private boolean isCreationAllowed;
     private boolean isChangeAllowed;
+    private boolean hasTimedOut;
 
     /** A target as the client named it, with date math resolved. */
     record Name(String text, boolean requireAlias, boolean requireDataStream) {}
@@ -48,14 +51,21 @@ final class WriteTarget {
         isCreationAllowed = true;
     }
 
-    /** Resolves the name, creating its index or data stream if necessary. The result never fails. */
+    /**
+     * Resolves the name, creating its index or data stream if necessary. The result never fails.
+     *
+     * @param timeout after which the target fails, although a creation continues
+     */
     CompletableFuture<?> resolveIndex(
-            Catalog catalog, ClusterMetadata localMetadata, Authorizer authorizer, @Nullable PinnedIndex pinnedIndex) {
+            Catalog catalog, ClusterMetadata localMetadata, Authorizer authorizer, @Nullable PinnedIndex pinnedIndex, @Nullable Duration timeout) {
         Predicate<String> isAllowed = indexName -> authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
-        return CompletableFuture.completedFuture(localMetadata)
+        CompletableFuture<ClusterMetadata> resolution = CompletableFuture.completedFuture(localMetadata)
                 .thenCompose(local -> fetchMetadata(catalog, local, isAllowed, authorizer, pinnedIndex))
-                .thenCompose(metadata -> catalog.confirmAliasMove(metadata, name.text))
-                .thenAccept(metadata -> {
+                .thenCompose(metadata -> catalog.confirmAliasMove(metadata, name.text));
+        if (timeout != null) {
+            resolution = resolution.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        }
+        return resolution.thenAccept(metadata -> {
                     bindIndex(metadata, isAllowed, pinnedIndex);
                     isChangeAllowed = authorizer.isAllowed(
                             Privilege.WRITE,
@@ -67,9 +77,23 @@ final class WriteTarget {
                                 .requireWritable(catalog.getMetadataAccess())
                                 .thenApply(_ -> true))
                 .exceptionally(error -> {
-                    failure = StoreException.from(error);
+                    if (error.getCause() instanceof TimeoutException) {
+                        markTimedOut();
+                    } else {
+                        failure = StoreException.from(error);
+                    }
                     return null;
                 });
+    }
+
+    void markTimedOut() {
+        hasTimedOut = true;
+        failure = StoreException.ofUnavailableShard(
+                "write to [" + name.text + "] timed out, not applied: its index was not yet created or resolved");
+    }
+
+    boolean hasTimedOut() {
+        return hasTimedOut;
     }
 
     private CompletableFuture<ClusterMetadata> fetchMetadata(

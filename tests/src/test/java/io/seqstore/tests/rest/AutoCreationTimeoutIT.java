@@ -3,7 +3,6 @@ package io.seqstore.tests.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import java.time.Duration;
 import java.util.Map;
@@ -25,7 +24,8 @@ class AutoCreationTimeoutIT {
             Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
 
             assertThat(status).isEqualTo(503);
-            KnownBug.expectFailure("tenant-1", () -> assertThat(duration).isLessThan(Duration.ofSeconds(2)));
+            // The creation itself fails after 5 s.
+            assertThat(duration).isLessThan(Duration.ofMillis(4_500));
         }
     }
 }

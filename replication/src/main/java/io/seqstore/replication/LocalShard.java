@@ -1,5 +1,6 @@
 package io.seqstore.replication;
 
+import io.seqstore.replication.port.InsufficientSpaceException;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
@@ -222,7 +223,12 @@ final class LocalShard implements CopyExecutor {
                 .execute(
                         task,
                         result -> finishBackgroundTask(() -> onSuccess.accept(result)),
-                        failure -> finishBackgroundTask(() -> onFailure.accept(failure)));
+                        failure -> finishBackgroundTask(() -> {
+    if (failure instanceof InsufficientSpaceException) {
+        reportInsufficientSpace();
+    }
+    onFailure.accept(failure);
+}));
     }
 
     @Override
@@ -363,6 +369,13 @@ final class LocalShard implements CopyExecutor {
 
     private boolean mayCreateFiles(ShardMetadata current) {
         return CopyFilePolicy.mayCreateEmptyCopy(current, host.getConfig(), knownHistoryId);
+    }
+
+    /** Lets the controller build the copy on another node. The primary keeps offering the file copy. */
+    private void reportInsufficientSpace() {
+        if (shard != null && shard.primaryNode() != null && shard.findCandidate(host.getConfig().nodeName()) == null) {
+            reporter.reportUnusableCopy(shard, true, 0);
+        }
     }
 
     private void reportToController(ShardMetadata current) {

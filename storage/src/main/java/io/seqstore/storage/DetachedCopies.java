@@ -156,6 +156,10 @@ final class DetachedCopies {
         return entries.values().stream().map(Entry::copy).toList();
     }
 
+    long getSizeBytes() {
+        return listCopies().stream().mapToLong(DetachedCopy::sizeBytes).sum();
+    }
+
     List<RecordRange> listUnflushedRanges() {
         return entries.values().stream().map(Entry::unflushedRange).toList();
     }

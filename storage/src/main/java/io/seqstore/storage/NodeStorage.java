@@ -82,6 +82,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.partialCompactionPermitted = permitted;
     }
 
+    /** Sets the free space that a completed file copy must leave. */
+    public void setFloodStageFreeBytes(long freeBytes) {
+        context.floodStageFreeBytes = freeBytes;
+    }
+
     @Override
     public Map<ShardId, StoredCopy> getRecoveredCopies() {
         return recoveredCopies;
@@ -239,7 +244,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
                 context.compactionCount.sum(),
                 context.scrubbedBytes.sum(),
                 detachedCopies.size(),
-                detachedCopies.stream().mapToLong(DetachedCopy::sizeBytes).sum());
+                context.detachedCopies.getSizeBytes());
     }
 
     /** Runs every flush, merge and compaction that is due. It throws only for a failure of the log. */

@@ -1,5 +1,7 @@
 package io.seqstore.storage;
 
+import java.util.function.LongSupplier;
+import io.seqstore.replication.port.InsufficientSpaceException;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.replication.port.SnapshotInstaller;
@@ -38,19 +40,23 @@ final class SnapshotTarget implements SnapshotInstaller {
     private final SnapshotDescriptor descriptor;
     private final Deque<SnapshotDescriptor.Extent> missingExtents;
     private final AtomicLong verifiedBytes = new AtomicLong();
+    private final LongSupplier extraBytes;
     private long nextOffset;
 
+    /** @param extraBytes what the flood stage would release, minus the free space that it requires */
     SnapshotTarget(
             CopyDirectory directory,
             CopyGuard guard,
             CopyWriter writer,
             CopyCompactor compactor,
+            LongSupplier extraBytes,
             byte[] encodedDescriptor)
             throws IOException {
         this.directory = directory;
         this.guard = guard;
         this.writer = writer;
         this.compactor = compactor;
+        this.extraBytes = extraBytes;
         disk = directory.disk();
         descriptor = SnapshotDescriptor.decodeDescriptor(encodedDescriptor, directory);
         missingExtents = new ArrayDeque<>(descriptor.listExtents());
@@ -159,8 +165,19 @@ final class SnapshotTarget implements SnapshotInstaller {
                         + Math.min(file.getSize(), extent.part().length());
             }
             if (nextOffset < extent.getEndOffset()) {
+                requireSpace();
                 return;
             }
+        }
+    }
+
+    /** Repeated for each chunk, so that of two file copies that do not fit together, one leaves its space to the other. */
+    private void requireSpace() throws IOException {
+        long missingBytes = missingExtents.getLast().getEndOffset() - nextOffset;
+        long usableBytes = disk.getUsableBytes(directory.path());
+        if (missingBytes - extraBytes.getAsLong() > usableBytes) {
+            deleteStagedFiles(directory, Set.of());
+            throw new InsufficientSpaceException(missingBytes, usableBytes + extraBytes.getAsLong());
         }
     }
 

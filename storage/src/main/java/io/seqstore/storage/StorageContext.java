@@ -44,6 +44,9 @@ final class StorageContext {
     /** Whether a compaction may proceed in steps, whose intermediate state release 0.2.0 misreads. */
     volatile BooleanSupplier partialCompactionPermitted = () -> false;
 
+    /** The free space that a completed file copy must leave. */
+    volatile long floodStageFreeBytes;
+
     /** Set at shutdown, to cancel merges and compactions. */
     volatile boolean stopping;
 

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredCopy implements CopyStore {
     private final CopyDirectory directory;
     private final History historyReader;
+    private final StorageContext context;
     private final OperationCache operationCache;
     final CopyGuard guard;
     final StableHistory stableHistory;
@@ -41,6 +42,7 @@ public final class StoredCopy implements CopyStore {
 
     StoredCopy(ShardId shardId, CopyDirectory directory, StorageContext context, Manifest manifest) {
         this.directory = directory;
+        this.context = context;
         operationCache = context.operationCache;
         guard = new CopyGuard(shardId, directory, context);
         stableHistory = new StableHistory(manifest.files(), manifest.liveDocumentCount(), context.heapBytes);
@@ -200,7 +202,12 @@ public final class StoredCopy implements CopyStore {
     public SnapshotInstaller beginInstall(byte[] descriptor) throws IOException {
         guard.checkUsable();
         retainStagedFiles();
-        return new SnapshotTarget(directory, guard, writer, compactor, descriptor);
+        return new SnapshotTarget(directory, guard, writer, compactor, () -> countReleasableBytes() - context.floodStageFreeBytes, descriptor);
+    }
+
+    /** Returns the most that the node deletes when a file copy reaches the flood stage. */
+    private long countReleasableBytes() {
+        return stableHistory.getSizeBytes() + context.detachedCopies.getSizeBytes();
     }
 
     /** Keeps the files of an unfinished file copy until the checkpoint advances. */

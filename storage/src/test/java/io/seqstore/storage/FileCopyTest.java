@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.replication.port.InsufficientSpaceException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -69,6 +70,21 @@ class FileCopyTest {
         source.model.writeStableBatches(target.storage, target.copy, 10, source.random);
         target.restartAfterPowerLoss();
         source.model.verifyHistory(target.copy);
+    }
+
+    @Test
+    void fileCopyReleasesItsFilesOnceTheRemainderNoLongerFits() throws IOException {
+        source.writeStableBatches(100);
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            SnapshotInstaller installer = transferBytes(snapshot, 1000);
+            byte[] chunk = snapshot.readChunk(installer.getNextOffset(), 100);
+            target.disk.setUsableBytes(0);
+
+            assertThatThrownBy(() -> installer.writeChunk(chunk)).isInstanceOf(InsufficientSpaceException.class);
+
+            target.disk.setUsableBytes(snapshot.getTotalBytes() - target.copy.getStatistics().sizeBytes());
+            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset()).isZero();
+        }
     }
 
     @Test

@@ -33,7 +33,7 @@ public final class AllocationExplainer {
         } else if (shard.assignedCopies().stream()
                 .anyMatch(copy ->
                         copy.failed() || metadata.getNode(copy.nodeName()).diskState() == DiskState.FAILED)) {
-            return "a copy's disk has failed: repair it, or the copy is rebuilt on another node after index.unassigned.node_left.delayed_timeout";
+            return "a copy's disk has failed or is too small: repair it or free space, or the copy is rebuilt on another node after index.unassigned.node_left.delayed_timeout";
         } else if (health.unassignedShards() == 0) {
             return "the missing copies are assigned, and catch up or wait for their turn";
         } else if (metadata.getNodes().stream().allMatch(node -> NodeSelector.findObstacle(node, shard) != null)) {
@@ -57,7 +57,7 @@ public final class AllocationExplainer {
         if (copy.nodeName().equals(shard.conflictNode())) {
             return "has stable operations that every candidate lacks" + nodeState;
         } else if (copy.failed()) {
-            return "the copy is missing, corrupt or on a failed disk" + nodeState;
+            return "the copy is missing, corrupt, on a failed disk or too large for its disk" + nodeState;
         } else if (metadata.isCopyPromotable(shard, copy)) {
             return (shard.findEligibleCopy(copy.nodeName()) == null ? "" : "eligible: ")
                     + "holds every acknowledged write"

@@ -34,6 +34,7 @@ final class FloodStageMonitor {
         minFreeBytes = configuredBytes >= 0
                 ? configuredBytes
                 : Math.min(fileStore.getTotalSpace() / 100 * 3, MAX_DEFAULT_FREE_BYTES);
+        storage.setFloodStageFreeBytes(minFreeBytes);
     }
 
     void checkDisk() {

@@ -157,6 +157,10 @@ public final class SimulatedNode {
         replaceDisk(new MemoryDisk());
     }
 
+    public void setUsableBytes(long usableBytes) {
+        disk.setUsableBytes(usableBytes);
+    }
+
     public void saveDiskImage() {
         if (!mediaDamaged) {
             diskImages.add(disk.copyAfterPowerLoss(scheduler.getRandom()));

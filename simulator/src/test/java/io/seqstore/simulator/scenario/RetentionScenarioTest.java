@@ -340,6 +340,27 @@ class RetentionScenarioTest extends Scenario {
     }
 
     @Test
+    void fileCopyThatCannotFitIsReportedAndWaitsForSpace() {
+        overwriteWithoutReplicaA();
+        for (int number = 0; number < 50; number++) {
+            indexDocument("new-" + number);
+        }
+        compactAfter(2 * RETENTION_MILLIS);
+        replicaA.startProcess();
+        replicaA.getProcess().expectFailures();
+        replicaA.setUsableBytes(100);
+        scheduler.runFor(10_000);
+
+        assertThat(getStatus(replicaA).globalCheckpoint()).isZero();
+        assertThat(getShard().findAssignedCopy(replicaA.getName()).failed()).isTrue();
+
+        replicaA.setUsableBytes(Long.MAX_VALUE);
+        cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
+        assertSeqNoOnAllCopies("a", MISSED_COUNT);
+        assertThat(getShard().findAssignedCopy(replicaA.getName()).failed()).isFalse();
+    }
+
+    @Test
     void windowOfACatchUpSurvivesTheFailureOfBothCopies() {
         overwriteWithoutReplicaA();
         scheduler.runFor(RETENTION_MILLIS * 2 / 3);

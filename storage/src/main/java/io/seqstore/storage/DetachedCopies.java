@@ -49,12 +49,19 @@ final class DetachedCopies {
     DetachedCopies(Disk disk, Path root) throws IOException {
         this.disk = disk;
         this.root = root;
-        disk.createDirectories(root);
+        List<String> names;
+        try {
+            disk.createDirectories(root);
+            names = disk.listNames(root);
+        } catch (IOException e) {
+            LOGGER.warn("cannot read {}, so its files are kept without their log records: {}", root, e.toString());
+            return;
+        }
         for (Entry entry : readEntries(disk, root)) {
             entries.put(entry.copy().number(), entry);
             lastNumber.accumulateAndGet(entry.copy().number(), Math::max);
         }
-        for (String name : disk.listNames(root)) {
+        for (String name : names) {
             Matcher matcher = DIRECTORY_NAME.matcher(name);
             if (matcher.matches() && !mayExist(disk, root.resolve(name).resolve(DESCRIPTOR_NAME))) {
                 try {
@@ -108,8 +115,12 @@ final class DetachedCopies {
     /** Durably keeps the files {@code fileNames} of {@code source}, which the caller may then delete. */
     void addCopy(CopyDirectory source, List<String> fileNames, long historyId, RecordRange unflushedRange)
             throws IOException {
-        long number = lastNumber.incrementAndGet();
-        Path path = root.resolve(formatName(unflushedRange.shardId(), number));
+        long number;
+        Path path;
+        do { // A start that could not read the root does not know its directories.
+            number = lastNumber.incrementAndGet();
+            path = root.resolve(formatName(unflushedRange.shardId(), number));
+        } while (disk.exists(path));
         long sizeBytes = 0;
         try {
             disk.createDirectories(path);

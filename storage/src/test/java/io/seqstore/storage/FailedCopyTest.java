@@ -12,6 +12,7 @@ import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.storage.io.MemoryDisk;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Proxy;
 import java.nio.file.Files;
@@ -383,6 +384,28 @@ class FailedCopyTest {
 
         test.model.verifyHistory(storage.getRecoveredCopies().get(TestStorage.SHARD_ID));
         assertThat(storage.listDetachedCopies()).hasSize(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"exists", "listNames"})
+    void unreadableDetachedRootDoesNotPreventAStart(String methodName) throws IOException {
+        TestStorage test = createStorageWithFailedCopy();
+        test.storage.detachCopy(FAILED_SHARD_ID);
+        Path root = TestStorage.ROOT.resolve(NodeStorage.DETACHED_DIRECTORY);
+        Disk disk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (proxy, method, arguments) -> {
+                    if (method.getName().equals(methodName) && arguments[0].equals(root)) {
+                        throw new IOException("Structure needs cleaning");
+                    }
+                    return method.isDefault()
+                            ? InvocationHandler.invokeDefault(proxy, method, arguments)
+                            : method.invoke(test.disk, arguments);
+                });
+
+        NodeStorage storage = TestStorage.openStorage(disk);
+
+        test.model.verifyHistory(storage.getRecoveredCopies().get(TestStorage.SHARD_ID));
+        assertThat(test.disk.listNames(root)).hasSize(1);
     }
 
     private TestStorage createStorageWithUnreadableCopy(String methodName, String suffix) throws IOException {

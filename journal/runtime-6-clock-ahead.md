@@ -9,11 +9,15 @@ Found by the independent test of the runtime. After a node's clock had been 30 d
 A copy that already stores such a timestamp keeps it. But an id is also kept for 2^20 sequence numbers, so each attempt now names the last operation that its
 coordinator had seen acknowledged. If that operation, or the start of the attempt's term, is recent enough, the primary ignores the timestamp.
 
-**What remains.** On such a copy, the retry of a coordinator that has not written to the shard for 2^20 sequence numbers is still refused.
+The stored timestamp also says nothing about a request of a later term than the one in which the copy loaded its files. For such a request only the compactions
+of the running process count. That covers every retry to the same primary.
+
+**What remains.** A retry is refused if it crosses a failover to such a copy, that copy has restarted or taken a file copy since the attempt's term began, and the coordinator has not
+written to the shard for 2^20 sequence numbers of that term.
 
 **Rejected.** Lowering a stored timestamp that lies in the future: the node cannot tell whether its clock was wrong then or is now, and the mistake would apply a write twice. Storing ranges of timestamps changes three formats.
 
 **Cost.** Ids with future timestamps are kept until that time. An attempt is a few bytes longer.
 
-**Test.** `DiskSpaceTest.requestIdsExpireByTheEarliestClockOfTheCluster`, `RetryScenarioTest#retryWithAnExpiredTimestampExecutesIfItsCoordinatorHasWrittenRecently`.
-`#retryWithAnExpiredTimestampExecutesAlthoughItsCoordinatorWasIdle` is expected to fail.
+**Test.** `DiskSpaceTest.requestIdsExpireByTheEarliestClockOfTheCluster`, `RetryScenarioTest#retryWithAnExpiredTimestampExecutesIfItsCoordinatorHasWrittenRecently` and
+`#retryWithAnExpiredTimestampExecutesAlthoughItsCoordinatorWasIdle`. `#retryWithAnExpiredTimestampExecutesAlthoughItsTermPrecedesTheRestart` is expected to fail.

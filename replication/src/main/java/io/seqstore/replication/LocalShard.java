@@ -1,6 +1,5 @@
 package io.seqstore.replication;
 
-import io.seqstore.replication.port.InsufficientSpaceException;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
@@ -23,6 +22,7 @@ import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostConfig;
+import io.seqstore.replication.port.InsufficientSpaceException;
 import io.seqstore.replication.replica.MergeRole;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -224,11 +224,11 @@ final class LocalShard implements CopyExecutor {
                         task,
                         result -> finishBackgroundTask(() -> onSuccess.accept(result)),
                         failure -> finishBackgroundTask(() -> {
-    if (failure instanceof InsufficientSpaceException) {
-        reportInsufficientSpace();
-    }
-    onFailure.accept(failure);
-}));
+                            if (failure instanceof InsufficientSpaceException) {
+                                reportInsufficientSpace();
+                            }
+                            onFailure.accept(failure);
+                        }));
     }
 
     @Override
@@ -373,7 +373,9 @@ final class LocalShard implements CopyExecutor {
 
     /** Lets the controller build the copy on another node. The primary keeps offering the file copy. */
     private void reportInsufficientSpace() {
-        if (shard != null && shard.primaryNode() != null && shard.findCandidate(host.getConfig().nodeName()) == null) {
+        if (shard != null
+                && shard.primaryNode() != null
+                && shard.findCandidate(host.getConfig().nodeName()) == null) {
             reporter.reportUnusableCopy(shard, true, 0);
         }
     }

@@ -174,6 +174,16 @@ final class CopyDirectories {
         return disk.getUsableBytes(root);
     }
 
+    /** Returns false if the free space cannot be read. */
+    boolean hasLessSpaceThan(long freeBytes) {
+        try {
+            return getUsableBytes() < freeBytes;
+        } catch (IOException e) {
+            LOGGER.debug("cannot read the free space of {}", root, e);
+            return false;
+        }
+    }
+
     /** Returns whether the disk has {@code requiredBytes} of free space, and writes and syncs a new file. */
     boolean probeDisk(long requiredBytes) {
         Path path = root.resolve("probe");

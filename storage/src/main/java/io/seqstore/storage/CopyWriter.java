@@ -14,12 +14,14 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Moves a copy's stable history from the heap to its files, and commits manifests. The monitor serializes these steps. */
 final class CopyWriter implements Closeable {
     private final CopyDirectory directory;
     private final StorageContext context;
     private final CopyGuard guard;
+    private final AtomicLong forgottenRequestMillis = new AtomicLong(-1);
     private final LoggedState log;
     private final StableHistory history;
     private SegmentAppender appender;
@@ -81,7 +83,13 @@ final class CopyWriter implements Closeable {
     synchronized void publishCompaction(Compaction compaction, int segmentCount) {
         guard.checkUsable();
         appender.replacePrefix(segmentCount, compaction.getOutputSegments());
+        forgottenRequestMillis.accumulateAndGet(compaction.getForgottenRequestMillis(), Math::max);
         history.publishFiles(compaction.applyTo(history.getFiles()));
+    }
+
+    /** Returns the highest request timestamp that a compaction published here has dropped, or -1. */
+    long getForgottenRequestMillis() {
+        return forgottenRequestMillis.get();
     }
 
     /** Atomically replaces the content of the copy with {@code files}, which are synced. */

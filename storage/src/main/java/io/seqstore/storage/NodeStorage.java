@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.port.CopyState;
@@ -51,6 +52,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
     /** The {@link #releasedShards} for which an attempt has failed. */
     private final Set<ShardId> undeletableShards = ConcurrentHashMap.newKeySet();
 
+    /** The shards whose directories were found at the start or created since, until they are deleted. */
+    private final Set<ShardId> storedShards = ConcurrentHashMap.newKeySet();
+
     private NodeStorage(StorageContext context, CopyDirectories directories, Map<ShardId, StoredCopy> recoveredCopies)
             throws IOException {
         this.context = context;
@@ -58,6 +62,8 @@ public final class NodeStorage implements CopyStorage, Closeable {
         this.recoveredCopies = Collections.unmodifiableMap(recoveredCopies);
         copies = new ConcurrentSkipListMap<>(recoveredCopies);
         unrecoveredShards = listCorruptCopies();
+        storedShards.addAll(copies.keySet());
+        storedShards.addAll(unrecoveredShards);
         flushScheduler = new FlushScheduler(context);
     }
 
@@ -126,6 +132,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.wal.recordFlush(shardId, walPosition);
         StoredCopy copy = new StoredCopy(shardId, directory, context, manifest);
         copies.put(shardId, copy);
+        storedShards.add(shardId);
         context.wal.commitThrough(copy.log.appendBaseRecord());
         return copy;
     }
@@ -137,6 +144,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         if (copy != null) {
             copy.close();
         }
+        FaultPoints.hit("copy.before_deletion");
         // The copy pins the log until its deletion is durable.
         try {
             directories.deleteDirectory(directories.resolveDirectory(shardId));
@@ -150,6 +158,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.unreadableShards.remove(shardId);
         releasedShards.remove(shardId);
         undeletableShards.remove(shardId);
+        storedShards.remove(shardId);
     }
 
     @Override
@@ -268,6 +277,13 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.wal.deleteSpareFiles();
     }
 
+    /** Returns the shards that have files, except those whose release has failed, which {@link #eraseLog} reports. */
+    public List<ShardId> listStoredShards() {
+        return storedShards.stream()
+                .filter(shardId -> !undeletableShards.contains(shardId))
+                .toList();
+    }
+
     /** As {@link #flushAll}, after which the log holds no earlier record of a usable or deleted copy. */
     public void eraseLog() throws IOException {
         flushAll();
@@ -303,8 +319,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
         if (context.detachedCopies.forgetDeletedDirectories()) {
             eraseReleasedRecords();
         }
+        boolean isAtFloodStage = directories.hasLessSpaceThan(context.floodStageFreeBytes);
         forEachCopy(copy -> {
-            copy.deleteObsoleteStagedFiles();
+            copy.deleteObsoleteStagedFiles(isAtFloodStage);
             copy.compactor.compactIfDue(nowMillis);
         });
     }

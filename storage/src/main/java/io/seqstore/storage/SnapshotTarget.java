@@ -1,9 +1,8 @@
 package io.seqstore.storage;
 
-import java.util.function.LongSupplier;
-import io.seqstore.replication.port.InsufficientSpaceException;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.replication.port.InsufficientSpaceException;
 import io.seqstore.replication.port.SnapshotInstaller;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.idindex.IdRun;
@@ -20,6 +19,7 @@ import java.util.Deque;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 
 /**
@@ -40,23 +40,29 @@ final class SnapshotTarget implements SnapshotInstaller {
     private final SnapshotDescriptor descriptor;
     private final Deque<SnapshotDescriptor.Extent> missingExtents;
     private final AtomicLong verifiedBytes = new AtomicLong();
-    private final LongSupplier extraBytes;
+    private final LongSupplier releasableBytes;
+    private final LongSupplier floodStageFreeBytes;
+    private final Runnable onClose;
     private long nextOffset;
 
-    /** @param extraBytes what the flood stage would release, minus the free space that it requires */
+    /** @param releasableBytes the most that the node deletes when a file copy reaches the flood stage */
     SnapshotTarget(
             CopyDirectory directory,
             CopyGuard guard,
             CopyWriter writer,
             CopyCompactor compactor,
-            LongSupplier extraBytes,
+            LongSupplier releasableBytes,
+            LongSupplier floodStageFreeBytes,
+            Runnable onClose,
             byte[] encodedDescriptor)
             throws IOException {
         this.directory = directory;
         this.guard = guard;
         this.writer = writer;
         this.compactor = compactor;
-        this.extraBytes = extraBytes;
+        this.releasableBytes = releasableBytes;
+        this.floodStageFreeBytes = floodStageFreeBytes;
+        this.onClose = onClose;
         disk = directory.disk();
         descriptor = SnapshotDescriptor.decodeDescriptor(encodedDescriptor, directory);
         missingExtents = new ArrayDeque<>(descriptor.listExtents());
@@ -92,6 +98,9 @@ final class SnapshotTarget implements SnapshotInstaller {
         if (extent == null || endOffset > extent.getEndOffset()) {
             throw new IOException(
                     "chunk of " + bytes.length + " bytes at offset=" + nextOffset + " crosses the end of a file");
+        }
+        if (disk.getUsableBytes(directory.path()) < floodStageFreeBytes.getAsLong()) {
+            return; // The stale files are released only once the controller has recorded the flood stage.
         }
         try (DiskFile file = disk.openForWrite(getStagedPath(extent))) {
             file.write(nextOffset - extent.startOffset(), ByteBuffer.wrap(bytes));
@@ -175,9 +184,10 @@ final class SnapshotTarget implements SnapshotInstaller {
     private void requireSpace() throws IOException {
         long missingBytes = missingExtents.getLast().getEndOffset() - nextOffset;
         long usableBytes = disk.getUsableBytes(directory.path());
-        if (missingBytes - extraBytes.getAsLong() > usableBytes) {
+        long extraBytes = releasableBytes.getAsLong() - floodStageFreeBytes.getAsLong();
+        if (missingBytes - extraBytes > usableBytes) {
             deleteStagedFiles(directory, Set.of());
-            throw new InsufficientSpaceException(missingBytes, usableBytes + extraBytes.getAsLong());
+            throw new InsufficientSpaceException(missingBytes, usableBytes + extraBytes);
         }
     }
 
@@ -190,5 +200,7 @@ final class SnapshotTarget implements SnapshotInstaller {
 
     /** No file stays open between calls. */
     @Override
-    public void close() {}
+    public void close() {
+        onClose.run();
+    }
 }

@@ -22,6 +22,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,7 @@ public final class StoredCopy implements CopyStore {
     private final CopyDirectory directory;
     private final History historyReader;
     private final StorageContext context;
+    private final AtomicInteger installerCount = new AtomicInteger();
     private final OperationCache operationCache;
     final CopyGuard guard;
     final StableHistory stableHistory;
@@ -179,6 +181,11 @@ public final class StoredCopy implements CopyStore {
     }
 
     @Override
+    public long getLocallyForgottenRequestMillis() {
+        return writer.getForgottenRequestMillis();
+    }
+
+    @Override
     public long getForgottenRequestMillis() {
         return stableHistory.getFiles().forgottenRequestMillis();
     }
@@ -201,13 +208,24 @@ public final class StoredCopy implements CopyStore {
     @Override
     public SnapshotInstaller beginInstall(byte[] descriptor) throws IOException {
         guard.checkUsable();
-        retainStagedFiles();
-        return new SnapshotTarget(directory, guard, writer, compactor, () -> countReleasableBytes() - context.floodStageFreeBytes, descriptor);
-    }
-
-    /** Returns the most that the node deletes when a file copy reaches the flood stage. */
-    private long countReleasableBytes() {
-        return stableHistory.getSizeBytes() + context.detachedCopies.getSizeBytes();
+        synchronized (this) {
+            retainStagedFiles();
+            installerCount.incrementAndGet();
+        }
+        try {
+            return new SnapshotTarget(
+                    directory,
+                    guard,
+                    writer,
+                    compactor,
+                    () -> stableHistory.getSizeBytes() + context.detachedCopies.getSizeBytes(),
+                    () -> context.floodStageFreeBytes,
+                    installerCount::decrementAndGet,
+                    descriptor);
+        } catch (IOException | RuntimeException e) {
+            installerCount.decrementAndGet();
+            throw e;
+        }
     }
 
     /** Keeps the files of an unfinished file copy until the checkpoint advances. */
@@ -215,8 +233,10 @@ public final class StoredCopy implements CopyStore {
         stagingCheckpoint = log.getGlobalCheckpoint();
     }
 
-    synchronized void deleteObsoleteStagedFiles() {
-        if (log.getGlobalCheckpoint() > stagingCheckpoint) {
+    /** No primary resumes a file copy onto a disk at the flood stage, so its files would keep the disk there. */
+    synchronized void deleteObsoleteStagedFiles(boolean isAtFloodStage) {
+        boolean isInterrupted = stagingCheckpoint != Long.MAX_VALUE && installerCount.get() == 0;
+        if (log.getGlobalCheckpoint() > stagingCheckpoint || (isAtFloodStage && isInterrupted)) {
             stagingCheckpoint = Long.MAX_VALUE;
             guard.runMutation(() -> SnapshotTarget.deleteStagedFiles(directory, Set.of()));
         }

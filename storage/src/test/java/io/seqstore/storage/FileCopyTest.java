@@ -1,12 +1,13 @@
 package io.seqstore.storage;
 
-import io.seqstore.replication.port.InsufficientSpaceException;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.InsufficientSpaceException;
 import io.seqstore.replication.port.SnapshotInstaller;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -82,8 +83,45 @@ class FileCopyTest {
 
             assertThatThrownBy(() -> installer.writeChunk(chunk)).isInstanceOf(InsufficientSpaceException.class);
 
-            target.disk.setUsableBytes(snapshot.getTotalBytes() - target.copy.getStatistics().sizeBytes());
-            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset()).isZero();
+            target.disk.setUsableBytes(
+                    snapshot.getTotalBytes() - target.copy.getStatistics().sizeBytes());
+            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+                    .isZero();
+        }
+    }
+
+    @Test
+    void fileCopyPausesAtTheFloodStage() throws IOException {
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            SnapshotInstaller installer = transferBytes(snapshot, 1000);
+            long offset = installer.getNextOffset();
+            target.storage.setFloodStageFreeBytes(1_000_000);
+            target.disk.setUsableBytes(999_999);
+
+            assertThatCode(() -> installer.writeChunk(snapshot.readChunk(offset, 100)))
+                    .doesNotThrowAnyException();
+            target.storage.runMaintenance(0);
+
+            assertThat(installer.getNextOffset()).isEqualTo(offset);
+            target.disk.setUsableBytes(Long.MAX_VALUE);
+            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+                    .isEqualTo(offset);
+        }
+    }
+
+    @Test
+    void interruptedFileCopyDoesNotKeepTheDiskAtTheFloodStage() throws IOException {
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            transferBytes(snapshot, 1000);
+            target.restartProcess();
+            target.storage.setFloodStageFreeBytes(1_000_000);
+            target.disk.setUsableBytes(999_999);
+
+            target.storage.runMaintenance(0);
+
+            target.disk.setUsableBytes(Long.MAX_VALUE);
+            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+                    .isZero();
         }
     }
 

@@ -3,6 +3,7 @@ package io.seqstore.node.admin;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.DerivedIndices;
@@ -17,11 +18,14 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +34,8 @@ final class CopyMaintenance {
     private static final Logger LOG = LoggerFactory.getLogger(CopyMaintenance.class);
     private static final Duration TIMEOUT = Duration.ofHours(1);
     private static final long BARRIER_TIMEOUT_MILLIS = 2000;
+    private static final Duration RELEASE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration RELEASE_POLL_INTERVAL = Duration.ofMillis(20);
 
     /** What to do with each copy. */
     enum Action {
@@ -119,10 +125,33 @@ final class CopyMaintenance {
     /** The log files, also the recycled ones, still hold the versions that compaction dropped. */
     private void eraseLog() {
         try {
+            waitForFormerCopies();
             storage.eraseLog();
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Waits until the release of each unassigned copy has succeeded or failed. After a restart it may not have begun. */
+    private void waitForFormerCopies() throws IOException {
+        long deadlineNanos = System.nanoTime() + RELEASE_TIMEOUT.toNanos();
+        Set<ShardId> shardIds = new HashSet<>(storage.listStoredShards());
+        while (true) {
+            shardIds.removeIf(this::isAssigned);
+            if (shardIds.isEmpty()) {
+                return;
+            } else if (System.nanoTime() - deadlineNanos >= 0
+                    || Thread.currentThread().isInterrupted()) {
+                throw new IOException("the files of the former copies of shards " + shardIds + " are not deleted yet");
+            }
+            LockSupport.parkNanos(RELEASE_POLL_INTERVAL.toNanos());
+            shardIds.retainAll(Set.copyOf(storage.listStoredShards()));
+        }
+    }
+
+    private boolean isAssigned(ShardId shardId) {
+        ShardMetadata shard = peers.getMetadata().findShard(shardId);
+        return shard != null && shard.findAssignedCopy(peers.getLocalNodeName()) != null;
     }
 
     /** Must follow the flush of the search index, whose last commit limits compaction. */

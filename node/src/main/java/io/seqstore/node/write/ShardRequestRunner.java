@@ -91,8 +91,9 @@ final class ShardRequestRunner {
 
         void advanceRetry() {
             if (!retry.isDone()) {
-                boolean endsEarly = TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
-                        && isAbandoned.getAsBoolean();
+                boolean endsEarly =
+                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
+                                && isAbandoned.getAsBoolean();
                 retry.advance(
                         peers.getMetadata().findShard(shardId),
                         endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());

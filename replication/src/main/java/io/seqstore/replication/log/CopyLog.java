@@ -46,6 +46,7 @@ public final class CopyLog {
     private long maxSeqNo;
     private long globalCheckpoint;
     private long retentionFloor;
+    private long loadedTerm;
     private long persistedTerm;
     private long persistedReconciledTerm;
     private long persistedGlobalCheckpoint;
@@ -75,6 +76,7 @@ public final class CopyLog {
         CopyState state = store.getState();
         historyId = state.historyId();
         term = state.term();
+        loadedTerm = term;
         maxSeqNo = state.maxSeqNo();
         globalCheckpoint = state.globalCheckpoint();
         retentionFloor = state.retentionFloor();
@@ -89,6 +91,14 @@ public final class CopyLog {
         heldSlots = new RangeSet();
         store.getTailBatches().forEach(this::holdBatch);
         resetLocalCheckpoint();
+    }
+
+    /**
+     * Returns the highest timestamp that an expired request of {@code firstTerm} or later can have, or -1. The loaded files hold no
+     * later term than {@code loadedTerm}, and their timestamp may come from a clock that was ahead.
+     */
+    public long getForgottenRequestMillis(long firstTerm) {
+        return firstTerm > loadedTerm ? store.getLocallyForgottenRequestMillis() : store.getForgottenRequestMillis();
     }
 
     /** Adopts a higher term. Nothing is discarded, but slots above the global checkpoint need a new confirmation. */

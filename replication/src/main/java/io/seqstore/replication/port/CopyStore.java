@@ -66,6 +66,9 @@ public interface CopyStore {
     /** Returns the highest timestamp of a request whose entry has expired, or -1. Read it after {@link #findRequest}. */
     long getForgottenRequestMillis();
 
+    /** As {@link #getForgottenRequestMillis}, but counts only the compactions of this process on this copy. */
+    long getLocallyForgottenRequestMillis();
+
     /** Returns the highest sequence number that compaction dropped, or -1. Thread-safe; raised before the drop is visible. */
     long getUnreplayableSeqNo();
 

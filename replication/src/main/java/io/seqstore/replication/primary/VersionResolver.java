@@ -106,7 +106,8 @@ final class VersionResolver {
         if (heldSeqNo >= 0) {
             resolver.recoverResults(heldSeqNo);
         } else if (attempt.followsUncertainAttempt()
-                && request.getRequestId().getTimestampMillis() <= log.getStore().getForgottenRequestMillis()
+                && request.getRequestId().getTimestampMillis()
+                        <= log.getForgottenRequestMillis(attempt.firstUncertainTerm())
                 && !retryGuard.isTooRecentToExpire(attempt)) {
             resolver.failUnansweredItems();
         }

@@ -1,6 +1,5 @@
 package io.seqstore.rest.document;
 
-import java.util.HashSet;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -13,6 +12,7 @@ import io.seqstore.rest.indices.IndexParameters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -57,7 +57,9 @@ final class RequestWriter {
         this.request = request;
         this.isBulk = isBulk;
         timeout = request.getRemainingTimeout(DEFAULT_TIMEOUT);
-        resolutionTimeout = request.getParameter("timeout") == null ? null : Duration.ofMillis(Math.max(timeout.toMillis(), WriteService.MIN_TIMEOUT_MILLIS));
+        resolutionTimeout = request.getParameter("timeout") == null
+                ? null
+                : Duration.ofMillis(Math.max(timeout.toMillis(), WriteService.MIN_TIMEOUT_MILLIS));
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         pinnedIndex = PinnedIndex.parseParameters(request);
@@ -125,11 +127,12 @@ final class RequestWriter {
                 target.markTimedOut();
                 continue;
             }
-            CompletableFuture<?> resolution =
-                    target.resolveIndex(services.catalog, metadata, request.getAuthorizer(), pinnedIndex, resolutionTimeout);
+            CompletableFuture<?> resolution = target.resolveIndex(
+                    services.catalog, metadata, request.getAuthorizer(), pinnedIndex, resolutionTimeout);
             if (minimumCopies > 1) {
                 resolution = resolution.thenRunAsync(
-                        () -> target.waitForActiveShards(services.catalog, request, minimumCopies, getRemainingTimeout(startNanos)),
+                        () -> target.waitForActiveShards(
+                                services.catalog, request, minimumCopies, getRemainingTimeout(startNanos)),
                         Thread::startVirtualThread);
             }
             if (!resolution.isDone()) {
@@ -140,14 +143,20 @@ final class RequestWriter {
             return executeBulk(items, timeout);
         }
         return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
-                .thenComposeAsync(_ -> {
-    items.getTargets().stream().filter(WriteTarget::hasTimedOut).map(WriteTarget::getName).forEach(timedOutNames::add);
-    return executeBulk(items, getRemainingTimeout(startNanos));
-}, services.workers);
+                .thenComposeAsync(
+                        _ -> {
+                            items.getTargets().stream()
+                                    .filter(WriteTarget::hasTimedOut)
+                                    .map(WriteTarget::getName)
+                                    .forEach(timedOutNames::add);
+                            return executeBulk(items, getRemainingTimeout(startNanos));
+                        },
+                        services.workers);
     }
 
     private Duration getRemainingTimeout(long resolutionStartNanos) {
-        Duration remaining = timeout.minusNanos(resolutionTimeout == null ? 0 : System.nanoTime() - resolutionStartNanos);
+        Duration remaining =
+                timeout.minusNanos(resolutionTimeout == null ? 0 : System.nanoTime() - resolutionStartNanos);
         return remaining.isNegative() ? Duration.ZERO : remaining;
     }
 

@@ -1,7 +1,5 @@
 package io.seqstore.rest.document;
 
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.StoreException;
@@ -25,6 +23,8 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -57,7 +57,11 @@ final class WriteTarget {
      * @param timeout after which the target fails, although a creation continues
      */
     CompletableFuture<?> resolveIndex(
-            Catalog catalog, ClusterMetadata localMetadata, Authorizer authorizer, @Nullable PinnedIndex pinnedIndex, @Nullable Duration timeout) {
+            Catalog catalog,
+            ClusterMetadata localMetadata,
+            Authorizer authorizer,
+            @Nullable PinnedIndex pinnedIndex,
+            @Nullable Duration timeout) {
         Predicate<String> isAllowed = indexName -> authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
         CompletableFuture<ClusterMetadata> resolution = CompletableFuture.completedFuture(localMetadata)
                 .thenCompose(local -> fetchMetadata(catalog, local, isAllowed, authorizer, pinnedIndex))
@@ -65,7 +69,8 @@ final class WriteTarget {
         if (timeout != null) {
             resolution = resolution.orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
         }
-        return resolution.thenAccept(metadata -> {
+        return resolution
+                .thenAccept(metadata -> {
                     bindIndex(metadata, isAllowed, pinnedIndex);
                     isChangeAllowed = authorizer.isAllowed(
                             Privilege.WRITE,

@@ -210,6 +210,11 @@ public final class CheckedStore implements CopyStore {
     }
 
     @Override
+    public long getLocallyForgottenRequestMillis() {
+        return store.getLocallyForgottenRequestMillis();
+    }
+
+    @Override
     public long getForgottenRequestMillis() {
         return store.getForgottenRequestMillis();
     }

@@ -191,7 +191,7 @@ enum Mutation {
             "RetryScenarioTest#delayedAttemptIsRejectedAfterTheRecordOfItsRetryIsEvicted"),
     EXECUTE_EXPIRED_REQUEST(
             "primary/VersionResolver",
-            "<= log.getStore().getForgottenRequestMillis()",
+            "<= log.getForgottenRequestMillis(attempt.firstUncertainTerm())",
             "< 0",
             "RetryScenarioTest#retryDoesNotExecuteAgainAfterItsRequestIdHasExpired"),
     RECOVER_OUTCOME_FROM_PREDECESSOR(

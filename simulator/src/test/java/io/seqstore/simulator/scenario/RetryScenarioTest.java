@@ -181,8 +181,23 @@ class RetryScenarioTest extends Scenario {
     @Test
     void retryWithAnExpiredTimestampExecutesAlthoughItsCoordinatorWasIdle() {
         expireRequestId();
+        restartReplicaAAsAReplica();
+        promoteCopy(replicaA);
+        scheduler.runFor(1_000);
 
-        WriteResults results = retryWithExpiredTimestamp();
+        assertThat(retryWithExpiredTimestamp().getOutcome(0)).isEqualTo(WriteOutcome.UPDATED);
+    }
+
+    @Test
+    void retryWithAnExpiredTimestampExecutesAlthoughItsTermPrecedesTheRestart() {
+        expireRequestId();
+        restartReplicaAAsAReplica();
+        network.holdNextMessage(SimulatedClient.ADDRESS, replicaB.getName());
+        Reply<WriteResults> reply = cluster.getClient().sendWrite(shardId, createRequestWithTimestampZero());
+        scheduler.runFor(10);
+        promoteCopy(replicaA);
+
+        WriteResults results = awaitResult(reply);
 
         expectFailure("runtime-6", () -> assertThat(results.hasFailures()).isFalse());
     }
@@ -196,6 +211,16 @@ class RetryScenarioTest extends Scenario {
             scheduler.runFor(1_000);
         }
         replicaA.getProcess().compactCopy(shardId);
+        assertThat(replicaA.getProcess().findStore(shardId).getForgottenRequestMillis())
+                .isZero();
+    }
+
+    private void restartReplicaAAsAReplica() {
+        promoteCopy(replicaB);
+        scheduler.runFor(1_000);
+        stopAndAwaitRemoval(replicaA);
+        replicaA.startProcess();
+        cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
         assertThat(replicaA.getProcess().findStore(shardId).getForgottenRequestMillis())
                 .isZero();
     }

@@ -120,6 +120,11 @@ public final class Compaction {
         return outputSegments;
     }
 
+    /** Returns the highest timestamp of a request whose entry this compaction dropped, or -1. */
+    public long getForgottenRequestMillis() {
+        return forgottenRequestMillis;
+    }
+
     public List<DataFile> getCreatedFiles() {
         return createdFiles;
     }

@@ -13,6 +13,28 @@ import org.junit.jupiter.api.Test;
 /** Requests through a node whose threads block, as on a blocked disk. */
 class StalledThreadIT {
     @Test
+    void forceMergeFailsWhileTheDeletionOfAFormerCopyIsUnfinished() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start(
+                TestCluster.builder(3).withSetting("node.processors", "4"), new WorkloadOptions())) {
+            scenario.stopWorkload();
+            String nodeName = scenario.getDataNodesExcept()[0];
+            JsonClient client = scenario.cluster.getClient(nodeName).withTimeout(Duration.ofSeconds(60));
+            client.put("/erased/_doc/1", "{}").requireSuccess();
+            client.put("/other/_doc/1", "{}").requireSuccess();
+            scenario.cluster.waitForGreen();
+
+            scenario.injectFault(new Fault.StallAtStage("copy.before_deletion"), nodeName);
+            client.delete("/erased").requireSuccess();
+
+            assertThat(client.post("/other/_forcemerge")
+                            .requireSuccess()
+                            .at("/_shards/failed")
+                            .asInt())
+                    .isPositive();
+        }
+    }
+
+    @Test
     void getTriesAnotherCopyAndWritesTimeOut() throws Exception {
         try (FaultScenario scenario = FaultScenario.start(
                 TestCluster.builder(3).withSetting("node.processors", "4"), new WorkloadOptions())) {

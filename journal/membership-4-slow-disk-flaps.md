@@ -6,4 +6,7 @@
 
 **Fix.** A change of only the observed states of nodes is synced within a second instead. Losing it affects no copy.
 
+**Limit.** An independent audit showed that a node with copies still alternates (audit-7). Their removal and admission must be durable before it acts on them,
+and a node that waits so long for its disk counts as absent by design.
+
 **Test.** `ControllerClusterTest.nodeOfASoleControllerFollowsItsAbsenceWithoutWaitingForItsDisk`.

@@ -179,7 +179,23 @@ final class CopyPlanner {
     private boolean isReachable(ShardMetadata shard, AssignedCopy copy) {
         NodeMetadata node = getNode(copy);
         boolean admissible = !node.isImpaired() && !node.isAtFloodStage() && !copy.failed();
-        return node.isReachable() && (admissible || shard.findInSyncCopy(node.name()) != null);
+        return node.isReachable()
+                && (shard.findInSyncCopy(node.name()) != null || (admissible && !mayBeCutOffFromPrimary(shard, copy)));
+    }
+
+    /**
+     * A bad link is attributed to one end. If that is the primary's node, a copy that is out of sync may be at the other. Of the new
+     * copies only the first is suspected, or each extra copy would cause another.
+     */
+    private boolean mayBeCutOffFromPrimary(ShardMetadata shard, AssignedCopy copy) {
+        String primaryNode = shard.primaryNode();
+        return primaryNode != null
+                && editor.getMetadata().getNode(primaryNode).linksImpaired()
+                && (!copy.mayBeEmpty()
+                        || shard.assignedCopies().stream()
+                                .noneMatch(other -> other.copyId() < copy.copyId()
+                                        && getNode(other).isReachable()
+                                        && shard.findInSyncCopy(other.nodeName()) == null));
     }
 
     private static long getOutOfSyncSinceMillis(AssignedCopy copy, long nowMillis) {

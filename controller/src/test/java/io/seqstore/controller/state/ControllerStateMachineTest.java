@@ -351,6 +351,24 @@ class ControllerStateMachineTest {
         assertThat(name.equals(started.primaryNode())).isEqualTo(repaired);
     }
 
+    /** The link is attributed to the primary's node. Its other end holds a former replica, or the copy that replaces one. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void copyBehindABrokenLinkOfThePrimaryGetsOneExtraCopy(boolean isNewCopy) {
+        requestInSyncSet(1, getShard().inSyncVersion(), List.of(getShard().findPrimary()));
+        cluster.setNodeState(NodeState.ABSENT, isNewCopy ? replicas : List.of(replicas.getLast()));
+        cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        int copyCount = getAssignedNodes().size();
+        assertThat(copyCount).isEqualTo(isNewCopy ? 4 : 3);
+
+        cluster.applyCommand(new Command.SetLinksImpaired(primary, true));
+        for (int round = 0; round < 4; round++) {
+            cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        }
+
+        assertThat(getAssignedNodes()).hasSize(copyCount + 1).containsAll(holders);
+    }
+
     @Test
     void drainLeavesATargetThatItsCopyHasFilled() {
         String drained = replicas.getFirst();

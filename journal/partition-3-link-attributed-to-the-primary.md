@@ -1,0 +1,13 @@
+# partition-3: A broken link that was attributed to the primary's node left a shard red
+
+**Found by** the independent test of partitions and disks. With one replica cut off and the other stopped, no extra copy was built on the free nodes.
+
+**Cause.** A bad link is attributed to one of its ends, and only that node's out-of-sync copies counted as unavailable.
+
+**Fix.** The out-of-sync replicas of that node's primaries count as unavailable too. Of the new copies only the first does, so extra copies cause no further ones.
+
+**Rejected.** A handoff away from that node needs another in-sync copy, which such a shard lacks.
+
+**Cost.** A replica that is only catching up from such a primary can get an extra copy that is then dropped.
+
+**Test.** `ControllerStateMachineTest.copyBehindABrokenLinkOfThePrimaryGetsOneExtraCopy`.

@@ -57,7 +57,7 @@ public final class FieldCatalogs {
                 FieldEntries.isFull(metadata) ? 0 : index.mappings().getLast().fieldLimit();
         if (cached == null || cached.entry != entry || cached.fieldLimit != fieldLimit) {
             DynamicFields fields = entry == null || entry.omitted() == null
-                    ? readRestoredFields(index, getMapping(index, 0))
+                    ? readRestoredFields(getMapping(index, index.getMappingVersion()), getMapping(index, 0))
                     : FieldEntries.readFields(metadata, entry);
             cached = new CachedCatalog(entry, fieldLimit, createCatalog(index, fields, fieldLimit));
             CATALOGS.put(index, cached);
@@ -107,17 +107,28 @@ public final class FieldCatalogs {
         return entry != null && entry.upgrading();
     }
 
-    /** Returns a transaction that stores the dynamic fields of a snapshot's mapping, or none if the index has them. */
+    /**
+     * Returns a transaction that stores the dynamic fields of a snapshot's mapping, or none if the index has stored them.
+     *
+     * @param firstMappingJson the first mapping version in the snapshot, because later ones can redefine those fields
+     */
     public static List<MetadataChange> planRestore(
-            ClusterMetadata metadata, IndexMetadata index, String restorableJson) {
-        return getCatalog(metadata, index).getDynamicFields().getFields().isEmpty()
+            ClusterMetadata metadata, IndexMetadata index, String restorableJson, String firstMappingJson) {
+        return FieldEntries.findEntry(metadata, index.indexId()) == null
+                        || getCatalog(metadata, index)
+                                .getDynamicFields()
+                                .getFields()
+                                .isEmpty()
                 ? FieldEntries.planUpdate(
-                        metadata, index.indexId(), readRestoredFields(index, Mapping.parse(restorableJson)))
+                        metadata,
+                        index.indexId(),
+                        readRestoredFields(Mapping.parse(firstMappingJson), Mapping.parse(restorableJson)))
                 : List.of();
     }
 
-    private static DynamicFields readRestoredFields(IndexMetadata index, Mapping restoredMapping) {
-        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(createCatalog(index, DynamicFields.EMPTY, 0));
+    private static DynamicFields readRestoredFields(Mapping explicitMapping, Mapping restoredMapping) {
+        DynamicFieldsBuilder fields =
+                new DynamicFieldsBuilder(new FieldCatalog(explicitMapping, DynamicFields.EMPTY, 0));
         restoredMapping.getRestoredFields().forEach(fields::addRecordedField);
         return fields.build();
     }

@@ -65,11 +65,17 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         if (RestorePlan.defersDynamicFields(source)) {
             catalog.getMetadataAccess()
                     .commitChanges(metadata -> FieldCatalogs.planRestore(
-                            metadata, metadata.getIndex(target.indexId()), source.mappingJson()));
+                            metadata,
+                            metadata.getIndex(target.indexId()),
+                            source.mappingJson(),
+                            source.earlierMappings().stream().findFirst().orElse(target.getMappingJson())));
         }
         // After the dynamic fields, because a later mapping can redefine one.
-        List<Integer> mappingVersions =
-                source.earlierMappings().isEmpty() ? List.of() : restoreMappingVersions(source, target);
+        List<Integer> mappingVersions = source.earlierMappings().isEmpty()
+                        || !MappingHistory.isSupported(
+                                catalog.getMetadataAccess().getMetadata())
+                ? List.of()
+                : restoreMappingVersions(source, target);
         catalog.waitForActiveShards(target.name(), target.settings().getMinInSyncCopies(), Duration.ofMinutes(1));
         Futures.collectResults(
                         target.getShardIds(),
@@ -84,14 +90,13 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
 
     /** Returns the result of {@link MappingHistory#translateVersions}. */
     private synchronized List<Integer> restoreMappingVersions(Snapshot.Index source, IndexMetadata target) {
-        IndexMetadata current = target;
+        ClusterMetadata current;
         try {
-            while (!MappingHistory.planNextVersions(source, current).isEmpty()) {
+            do {
                 current = catalog.getMetadataAccess()
-                        .commitChanges(metadata ->
-                                MappingHistory.planNextVersions(source, metadata.getIndex(target.indexId())))
-                        .getIndex(target.indexId());
-            }
+                        .commitChanges(metadata -> MappingHistory.planNextVersions(source, metadata, target.indexId()));
+            } while (!MappingHistory.planNextVersions(source, current, target.indexId())
+                    .isEmpty());
         } catch (RuntimeException failure) {
             // Status 400 would mean that the restore left no index.
             StoreException cause = StoreException.from(failure);
@@ -103,7 +108,7 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
                             cause)
                     : failure;
         }
-        return MappingHistory.translateVersions(source, current);
+        return MappingHistory.translateVersions(source, current.getIndex(target.indexId()));
     }
 
     /** One at a time, because concurrent catalog transactions conflict. */

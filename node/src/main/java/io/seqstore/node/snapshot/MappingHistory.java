@@ -11,7 +11,9 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -22,7 +24,7 @@ final class MappingHistory {
     /** Returns the value of {@link Snapshot.Index#earlierMappings} for an index whose snapshot has {@code latest}. */
     static List<String> listEarlierMappings(ClusterMetadata metadata, long indexId, Mapping latest) {
         IndexMetadata index = metadata.getIndex(indexId);
-        if (!isSupported(metadata) || index.getMappingVersion() == 0) {
+        if (index.getMappingVersion() == 0) {
             return List.of();
         }
         List<String> mappings = IntStream.rangeClosed(0, index.getMappingVersion())
@@ -37,29 +39,49 @@ final class MappingHistory {
         return mappings.subList(0, earlierCount);
     }
 
-    static boolean isSupported(ClusterMetadata metadata) {
-        return FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
+    /** Returns whether a node of release 0.2.0, which knows only the latest mapping, can still resume a restore. */
+    static boolean allowsRollback(ClusterMetadata metadata) {
+        return FeatureLevels.getClusterLevel(metadata) < Release.FEATURE_LEVEL_0_3_0;
     }
 
-    /** Returns a transaction that adds the next mapping versions of {@code source}, or none if {@code target} has all. */
-    static List<MetadataChange> planNextVersions(Snapshot.Index source, IndexMetadata target) {
-        List<String> mappings = removeRepetitions(listMappings(source));
-        List<MetadataChange> changes = new ArrayList<>();
-        long plannedBytes = 0;
-        for (int index = removeRepetitions(listMappings(target)).size(); index < mappings.size(); index++) {
-            plannedBytes += mappings.get(index).getBytes(UTF_8).length;
-            if (!changes.isEmpty() && plannedBytes > RestorePlan.MAX_TRANSACTION_BYTES) {
+    /** Returns whether every node can write documents under an earlier mapping version. */
+    static boolean isSupported(ClusterMetadata metadata) {
+        return FeatureLevels.getFinalizableLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
+    }
+
+    /**
+     * Returns a transaction that adds the next mapping versions of {@code source}, or none if the target has all. The last
+     * transaction ends with the latest mapping, and so does each one while a rollback is allowed.
+     */
+    static List<MetadataChange> planNextVersions(Snapshot.Index source, ClusterMetadata metadata, long targetId) {
+        IndexMetadata target = metadata.getIndex(targetId);
+        String latest = listMappings(source).getLast();
+        Set<String> missingMappings = new LinkedHashSet<>(source.earlierMappings());
+        listMappings(target).forEach(missingMappings::remove);
+        missingMappings.remove(latest);
+        List<String> planned = new ArrayList<>();
+        long plannedBytes = latest.getBytes(UTF_8).length;
+        for (String mapping : missingMappings) {
+            plannedBytes += mapping.getBytes(UTF_8).length;
+            if (!planned.isEmpty() && plannedBytes > RestorePlan.MAX_TRANSACTION_BYTES) {
                 break;
             }
-            changes.add(new MetadataChange.PutMapping(
-                    target.indexId(), target.getMappingVersion() + changes.size(), mappings.get(index)));
+            planned.add(mapping);
         }
-        return changes;
+        if (planned.isEmpty() ? !target.getMappingJson().equals(latest) : allowsRollback(metadata)) {
+            planned.add(latest);
+        }
+        return IntStream.range(0, planned.size())
+                .<MetadataChange>mapToObj(index ->
+                        new MetadataChange.PutMapping(targetId, target.getMappingVersion() + index, planned.get(index)))
+                .toList();
     }
 
     /** Returns the version in {@code target} of each mapping version of {@code source}, or none if that has no history. */
     static List<Integer> translateVersions(Snapshot.Index source, IndexMetadata target) {
-        return listMappings(source).stream().map(listMappings(target)::indexOf).toList();
+        return listMappings(source).stream()
+                .map(listMappings(target)::lastIndexOf)
+                .toList();
     }
 
     private static List<String> listMappings(Snapshot.Index index) {
@@ -75,13 +97,5 @@ final class MappingHistory {
 
     private static List<String> listMappings(IndexMetadata index) {
         return index.mappings().stream().map(MappingVersion::mappingJson).toList();
-    }
-
-    /** A change of the field limit adds a version with the JSON of its predecessor. */
-    private static List<String> removeRepetitions(List<String> mappings) {
-        return IntStream.range(0, mappings.size())
-                .filter(index -> index == 0 || !mappings.get(index).equals(mappings.get(index - 1)))
-                .mapToObj(mappings::get)
-                .toList();
     }
 }

@@ -355,25 +355,43 @@ public final class Repository {
     private Snapshot readSnapshotFile(String name) throws IOException {
         WireReader reader = callBlocking(() -> FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name)));
         byte[] uncompressedJson = reader.readByteArray();
-        try (InputStream json = reader.hasRemaining()
-                ? new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(reader.readByteArray()))
-                : new ByteArrayInputStream(uncompressedJson)) {
-            return Json.MAPPER.readValue(json, Snapshot.class);
+        Snapshot snapshot = reader.hasRemaining()
+                ? decompressJson(reader.readByteArray(), Snapshot.class)
+                : Json.MAPPER.readValue(uncompressedJson, Snapshot.class);
+        return reader.hasRemaining()
+                ? snapshot.withEarlierMappings(decompressJson(reader.readByteArray(), Snapshot.EarlierMappings[].class))
+                : snapshot;
+    }
+
+    private static <T> T decompressJson(byte[] compressed, Class<T> type) throws IOException {
+        try (InputStream json = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(compressed))) {
+            return Json.MAPPER.readValue(json, type);
         }
     }
 
-    /** The JSON repeats the mapping of every index, so it exists only in compressed form. Version 1 had it in the first field. */
-    void writeSnapshot(Snapshot snapshot) throws IOException {
+    private static byte[] compressJson(Object value) throws IOException {
         ByteArrayOutputStream compressed = new ByteArrayOutputStream();
         try (OutputStream json = new ZstdOutputStreamNoFinalizer(compressed)) {
-            Json.MAPPER.writeValue(json, snapshot);
+            Json.MAPPER.writeValue(json, value);
         }
+        return compressed.toByteArray();
+    }
+
+    /**
+     * The JSON repeats the mapping of every index, so it exists only in compressed form. Version 1 had it in the first field.
+     * The earlier mappings are a third field, because release 0.2.0 skips that but refuses unknown JSON keys.
+     */
+    void writeSnapshot(Snapshot snapshot) throws IOException {
+        byte[] description = compressJson(snapshot.withEarlierMappings());
+        byte[] earlierMappings = compressJson(snapshot.listEarlierMappings());
         callBlocking(() -> {
             createSnapshotLock(snapshot.name());
             FileFormat.SNAPSHOT.writeFile(
                     DISK,
                     resolveSnapshot(snapshot.name()),
-                    writer -> writer.writeByteArray(new byte[0]).writeByteArray(compressed.toByteArray()));
+                    writer -> writer.writeByteArray(new byte[0])
+                            .writeByteArray(description)
+                            .writeByteArray(earlierMappings));
             return snapshot;
         });
     }

@@ -105,8 +105,8 @@ public record RestorePlan(
         long plannedBytes = 0;
         for (Map.Entry<String, Snapshot.Index> entry : missingIndices.entrySet()) {
             Snapshot.Index index = entry.getValue();
-            long indexBytes =
-                    INDEX_OVERHEAD_BYTES + (long) getInitialMapping(index).getBytes(UTF_8).length;
+            long indexBytes = INDEX_OVERHEAD_BYTES
+                    + (long) getInitialMapping(metadata, index).getBytes(UTF_8).length;
             Map<String, IndexGroup.Member> membersByAlias = new TreeMap<>();
             for (String alias : entry.getKey().equals(index.name()) ? aliases : List.<String>of()) {
                 IndexGroup group = requireNonNull(snapshot.groups().get(alias));
@@ -214,9 +214,13 @@ public record RestorePlan(
         return source != null && parseSnapshotUuid(source).equals(snapshot.uuid());
     }
 
-    /** Such an index is created without its dynamic fields, which follow in compressed form. */
+    /** The dynamic fields of such an index are stored after its creation, in compressed form. */
     static boolean defersDynamicFields(Snapshot.Index index) {
-        return !index.earlierMappings().isEmpty() || index.mappingJson().getBytes(UTF_8).length > MAX_TRANSACTION_BYTES;
+        return !index.earlierMappings().isEmpty() || exceedsTransaction(index);
+    }
+
+    private static boolean exceedsTransaction(Snapshot.Index index) {
+        return index.mappingJson().getBytes(UTF_8).length > MAX_TRANSACTION_BYTES;
     }
 
     private void requireHeapForFields(Snapshot.Index index) {
@@ -231,11 +235,11 @@ public record RestorePlan(
         }
     }
 
-    private static String getInitialMapping(Snapshot.Index index) {
-        if (!index.earlierMappings().isEmpty()) {
+    private static String getInitialMapping(ClusterMetadata metadata, Snapshot.Index index) {
+        if (!index.earlierMappings().isEmpty() && !MappingHistory.allowsRollback(metadata)) {
             return index.earlierMappings().getFirst();
         }
-        return defersDynamicFields(index)
+        return exceedsTransaction(index)
                 ? Mapping.parse(index.mappingJson()).toJson().toString()
                 : index.mappingJson();
     }
@@ -263,10 +267,6 @@ public record RestorePlan(
 
     private void addIndex(IndexPlanner planner, String targetName, Snapshot.Index index) {
         requireHeapForFields(index);
-        if (!index.earlierMappings().isEmpty() && !MappingHistory.isSupported(planner.getMetadata())) {
-            throw createError("the mapping versions of index [" + index.name() + "] need feature level "
-                    + Release.FEATURE_LEVEL_0_3_0 + "; finalize the upgrade first");
-        }
         Map<String, String> settings = new TreeMap<>(index.settings());
         settings.put(IndexSettings.RESTORE_SOURCE_KEY, getSource(index));
         // The index id in this setting can belong to an unrelated index of this cluster.
@@ -286,7 +286,8 @@ public record RestorePlan(
         }
         planner.addChange(
                 new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), targetName, MetadataEntry.ABSENT));
-        planner.addChange(new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(index)));
+        planner.addChange(
+                new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(planner.getMetadata(), index)));
     }
 
     private static boolean precedesWriteIndex(ClusterMetadata metadata, String indexName) {

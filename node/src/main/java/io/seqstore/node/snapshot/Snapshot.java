@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +51,7 @@ public record Snapshot(
             @Nullable String reason) {}
 
     /**
-     * @param earlierMappings the JSON of the mapping versions before {@code mappingJson}, by version; empty below feature level 2
+     * @param earlierMappings the JSON of the mapping versions before {@code mappingJson}, by version; empty if a release before 0.3.0 took the snapshot
      * @param shards in shard order, and empty unless the snapshot succeeded
      */
     public record Index(
@@ -67,6 +68,10 @@ public record Snapshot(
         public Index {
             mappingJson = mappingJson.intern();
             earlierMappings = earlierMappings.stream().map(String::intern).toList();
+        }
+
+        Index withEarlierMappings(List<String> mappings) {
+            return new Index(name, indexId, settings, mappingJson, mappings, shards);
         }
 
         public int parseShardCount() {
@@ -151,6 +156,30 @@ public record Snapshot(
         Set<String> omittedNames = indices.stream().map(Index::name).collect(Collectors.toCollection(TreeSet::new));
         storedIndices.forEach(index -> omittedNames.remove(index.name));
         return omittedNames;
+    }
+
+    record EarlierMappings(String indexName, List<String> mappings) {
+        /** Most indices share their mappings. */
+        EarlierMappings {
+            mappings = mappings.stream().map(String::intern).toList();
+        }
+    }
+
+    List<EarlierMappings> listEarlierMappings() {
+        return indices.stream()
+                .map(index -> new EarlierMappings(index.name, index.earlierMappings))
+                .toList();
+    }
+
+    /** Returns the snapshot with no earlier mappings but {@code entries}. */
+    Snapshot withEarlierMappings(EarlierMappings... entries) {
+        Map<String, List<String>> mappingsByName =
+                Stream.of(entries).collect(Collectors.toMap(EarlierMappings::indexName, EarlierMappings::mappings));
+        return withOutcome(
+                outcome,
+                indices.stream()
+                        .map(index -> index.withEarlierMappings(mappingsByName.getOrDefault(index.name, List.of())))
+                        .toList());
     }
 
     private Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {

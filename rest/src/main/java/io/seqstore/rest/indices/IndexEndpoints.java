@@ -5,10 +5,12 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -147,8 +149,11 @@ public final class IndexEndpoints {
                 : IndexParameters.resolveIndices(catalog, request);
         Map<String, FieldCatalog> fieldCatalogs =
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
-        MappingRenderer renderer =
-                MappingRenderer.ofWholeMapping(request, request.getBooleanParameter("list_dynamic_fields", false));
+        boolean listsDynamicFields = request.getBooleanParameter("list_dynamic_fields", false);
+        MappingRenderer renderer = MappingRenderer.ofWholeMapping(request, listsDynamicFields);
+        // Release 0.2.0 cannot select the documents of a version.
+        boolean listsVersions = listsDynamicFields
+                && FeatureLevels.getFinalizableLevel(resolved.metadata()) >= Release.FEATURE_LEVEL_0_3_0;
         IndexAliases aliases =
                 new IndexAliases(resolved.metadata(), sections.contains("aliases") ? List.of("*") : List.of(), request);
         return LargeResponses.generateJson(request, generator -> {
@@ -159,7 +164,11 @@ public final class IndexEndpoints {
                     generator.writeObjectField("aliases", aliases.renderAliases(index.name()));
                 }
                 if (sections.contains("mappings")) {
-                    renderer.writeMappings(generator, requireNonNull(fieldCatalogs.get(index.name())));
+                    FieldCatalog fields = requireNonNull(fieldCatalogs.get(index.name()));
+                    renderer.writeMappings(generator, fields);
+                    if (listsVersions) {
+                        renderer.writeEarlierVersions(generator, index, fields);
+                    }
                 }
                 if (sections.contains("settings")) {
                     writeSettings(request, index, generator);

@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -59,6 +61,19 @@ final class MappingRenderer {
             }
             return mappings;
         });
+    }
+
+    /** Writes each mapping version of {@code index} before the latest, with the dynamic fields of {@code catalog}. */
+    void writeEarlierVersions(JsonGenerator generator, IndexMetadata index, FieldCatalog catalog) throws IOException {
+        generator.writeArrayFieldStart("earlier_versions");
+        for (int version = 0; version < index.getMappingVersion(); version++) {
+            generator.writeStartObject();
+            writeMappings(
+                    generator,
+                    new FieldCatalog(FieldCatalogs.getMapping(index, version), catalog.getDynamicFields(), 0));
+            generator.writeEndObject();
+        }
+        generator.writeEndArray();
     }
 
     void writeMappings(JsonGenerator generator, FieldCatalog catalog) throws IOException {

@@ -22,6 +22,9 @@ public final class FieldCatalog {
     public static final FieldMapping ROUTING = createField("_routing", "keyword");
     public static final FieldMapping SEQ_NO = createField("_seq_no", "long");
 
+    /** The mapping version of a document, unless it is 0. No query can use this name, which is merely a reserved one. */
+    public static final FieldMapping MAPPING_VERSION = createField("_version", "long");
+
     /** Keeps the dynamic fields of an index within one metadata transaction, whatever its field limit. */
     static final long MAX_PATH_BYTES = 2 << 20;
 

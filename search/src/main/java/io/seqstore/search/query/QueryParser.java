@@ -3,6 +3,8 @@ package io.seqstore.search.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldCatalog;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -66,6 +68,7 @@ public final class QueryParser {
             case "constant_score" -> parseOptions(type, body, this::parseConstantScore);
             case "dis_max" -> parseOptions(type, body, this::parseDisjunctionMax);
             case "exists" -> parseOptions(type, body, QueryParser::parseExists);
+            case "mapping_version" -> parseOptions(type, body, QueryParser::parseMappingVersion);
             case "ids" -> parseOptions(type, body, fields -> parseValueList("_id", fields.getNode("values")));
             case "terms" -> parseOptions(type, body, QueryParser::parseTerms);
             case "multi_match" -> parseOptions(type, body, TextQueries::parseMultiMatch);
@@ -99,6 +102,17 @@ public final class QueryParser {
                 ? entry.getValue()
                 : Json.MAPPER.createObjectNode().set(valueKey, entry.getValue());
         return parseOptions(type, options, fields -> parser.apply(entry.getKey(), fields));
+    }
+
+    private static QueryDefinition parseMappingVersion(JsonFields fields) {
+        int first = fields.getInt("gte", 0, 0);
+        int last = fields.getInt("lte", Integer.MAX_VALUE, 0);
+        SearchField versions = new SearchField(FieldCatalog.MAPPING_VERSION);
+        return _ -> first > last
+                ? Queries.NONE
+                : first == 0
+                        ? new ConstantScoreQuery(Queries.negate(versions.newLongRangeQuery(last + 1L, Long.MAX_VALUE)))
+                        : versions.newLongRangeQuery(first, last);
     }
 
     private List<QueryDefinition> parseClauses(JsonFields fields, String key) {

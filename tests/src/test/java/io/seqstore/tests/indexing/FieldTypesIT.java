@@ -104,25 +104,6 @@ class FieldTypesIT {
     }
 
     @Test
-    void findsInACopyWhatTheLatestMappingExcludes() {
-        String query = "{'query_string':{'query':'status:timeout'}}";
-        createIndex("static", "{}");
-        client.put("/static/_doc/first?refresh=true", "{\"status\":200}").requireSuccess();
-        writeDocuments("static", List.of("{'status':'timeout'}"));
-        client.put("/static/_mapping", Map.of("dynamic", false)).requireSuccess();
-        assertThat(countHits("static", query)).isOne();
-
-        createIndex("static-copy", "{}");
-        JsonNode original = client.get("/static?list_dynamic_fields=true").requireSuccess();
-        client.put("/static-copy/_mapping", original.at("/static/mappings").toString())
-                .requireSuccess();
-        writeDocuments("static-copy", List.of("{'status':'timeout'}"));
-
-        int hitCount = countHits("static-copy", query);
-        KnownBug.expectFailure("field-7", () -> assertThat(hitCount).isOne());
-    }
-
-    @Test
     void keepsTheTypeAfterItsFirstValueIsDeletedAndEveryCopyIsRebuiltOrRestored() throws Exception {
         createIndex("kept", "{}");
         client.put("/kept/_doc/first?refresh=true", "{\"status\":200}").requireSuccess();

@@ -225,6 +225,53 @@ class ExternalClientsIT extends SharedCluster {
     }
 
     @Test
+    void documentedMigrationKeepsTheMappingOfEachDocument() throws Exception {
+        Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
+        try (TestCluster oldCluster = TestCluster.builder(1).start()) {
+            JsonClient oldClient = oldCluster.getClient();
+            oldClient
+                    .put("/changed", Map.of("settings", Map.of("number_of_shards", 2, "mapping.total_fields.limit", 2)))
+                    .requireSuccess();
+            oldClient
+                    .put("/changed/_doc/first?refresh", Map.of("status", 200, "message", "first"))
+                    .requireSuccess();
+            for (String update : List.of(
+                    "{}",
+                    "{'properties':{'message':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}",
+                    "{'properties':{'site':{'type':'constant_keyword','value':'east'}}}",
+                    "{'dynamic':false}",
+                    "{'properties':{'later':{'type':'long'}}}")) {
+                oldClient.put("/changed/_mapping", update.replace('\'', '"')).requireSuccess();
+                oldClient
+                        .post("/changed/_doc?refresh", Map.of("status", "timeout", "message", "ok", "user", "alice"))
+                        .requireSuccess();
+            }
+
+            // The second pass stands for a copy that is repeated after an interruption.
+            for (int pass = 0; pass < 2; pass++) {
+                runProgram(
+                        TOOLS + "/python-8/bin/python",
+                        script.toString(),
+                        oldClient.getBaseUrl(),
+                        first.client().getBaseUrl(),
+                        "changed");
+
+                assertThat(second.countDocuments("changed")).isEqualTo(6);
+                for (JsonClient client : List.of(oldClient, second.client())) {
+                    assertThat(Stream.of("status:timeout", "user:alice", "message.raw:ok", "site:east")
+                                    .map(query -> client.get("/changed/_count?lenient=true&q=" + query)
+                                            .requireSuccess()
+                                            .required("count")
+                                            .asInt()))
+                            .containsExactly(3, 3, 4, 3);
+                }
+                assertThat(second.client().get("/changed/_mapping").requireSuccess())
+                        .isEqualTo(oldClient.get("/changed/_mapping").requireSuccess());
+            }
+        }
+    }
+
+    @Test
     void documentedWinstonConfigurationStoresTheOtherLinesOnce() throws Exception {
         Path script = Files.writeString(
                 directory.resolve("winston.cjs"),

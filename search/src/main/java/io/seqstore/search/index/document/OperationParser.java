@@ -19,6 +19,7 @@ public final class OperationParser {
     private final TypeSelector types;
     private final DocumentSink sink;
     private final LongConsumer seqNos;
+    private final LongConsumer mappingVersions;
     private final LongConsumer deletions;
     private final ValueEncoder routings;
     private final SourceReader sourceReader = new SourceReader();
@@ -36,6 +37,7 @@ public final class OperationParser {
         this.sink = sink;
         this.types = types;
         seqNos = sink.getLongConsumer(FieldCatalog.SEQ_NO);
+        mappingVersions = sink.getLongConsumer(FieldCatalog.MAPPING_VERSION);
         routings = new ValueEncoder(FieldCatalog.ROUTING, sink);
     }
 
@@ -60,6 +62,9 @@ public final class OperationParser {
         String routing = batch.getRouting(index);
         if (routing != null) {
             routings.encodeValue(JsonScalar.ofString(routing));
+        }
+        if (mappingVersion > 0) {
+            mappingVersions.accept(mappingVersion);
         }
         seqNos.accept(batch.getSeqNo(index));
         sink.finishDocument();

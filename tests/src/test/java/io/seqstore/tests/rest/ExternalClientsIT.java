@@ -304,7 +304,7 @@ class ExternalClientsIT extends SharedCluster {
     @ParameterizedTest
     @CsvSource({"429,false", "503,false", "503,true", "0,false"})
     void documentedPinoConfigurationStoresEachLineOnce(int status, boolean isItemStatus) throws Exception {
-        String index = "logs-pino" + status + "-" + isItemStatus;
+        String index = "logs-pino" + status + isItemStatus + "-default";
         HttpServer proxy = startFailingProxy(status, isItemStatus, true);
         try {
             Path script = Files.writeString(
@@ -322,6 +322,9 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.sendRequest("GET /" + index + "/_search?size=5000").findValuesAsText("number"))
                 .hasSize(2500)
                 .doesNotHaveDuplicates();
+        assertThat(second.sendRequest("GET /" + index + "/_settings").size() > 1)
+                .as("rolled over")
+                .isEqualTo(status == 0);
     }
 
     /** With its own retries off, the transport alone would discard a failed bulk, and give up its health check. */

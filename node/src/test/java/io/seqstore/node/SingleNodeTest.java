@@ -19,7 +19,7 @@ class SingleNodeTest {
     @Test
     void newIndicesHaveNoReplicasAfterANodeWithoutTheDataRoleHasJoined() throws Exception {
         try (Node node = startNode("first", Map.of());
-                var _ = startNode(
+                Node joinedNode = startNode(
                         "second",
                         Map.of(
                                 "node.roles",
@@ -30,8 +30,11 @@ class SingleNodeTest {
                     .hasSize(2);
 
             var catalog = new Catalog(node.getSettings(), node.getController(), node.getTransport());
+            var joinedCatalog =
+                    new Catalog(joinedNode.getSettings(), joinedNode.getController(), joinedNode.getTransport());
 
             assertThat(catalog.getDefaultSettings()).containsEntry("index.number_of_replicas", "0");
+            assertThat(joinedCatalog.getDefaultSettings()).isEqualTo(catalog.getDefaultSettings());
         }
     }
 

@@ -29,7 +29,6 @@ public final class Catalog {
     private final MetadataAccess metadataAccess;
     private final AliasMoves aliasMoves;
     private final DeletionFence deletionFence;
-    private final boolean isUnconfigured;
     private final Map<Creation, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
 
     private record Creation(String name, CommitGuard guard) {}
@@ -43,24 +42,22 @@ public final class Catalog {
             ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {}
 
     public Catalog(Settings settings, ControllerClient controller, Transport transport) {
-        metadataAccess = new MetadataAccess(controller, transport);
+        metadataAccess = new MetadataAccess(settings.get(NodeSettings.CLUSTER_CONTROLLERS), controller, transport);
         aliasMoves = new AliasMoves(metadataAccess);
         deletionFence = new DeletionFence(metadataAccess);
-        isUnconfigured = settings.get(NodeSettings.CLUSTER_CONTROLLERS).isEmpty();
     }
 
-    /** Returns the index settings whose default in this cluster differs from that in {@link IndexSettings}. */
+    /** Returns the index settings whose default in this cluster differs from that in {@link IndexSettings}. Blocks. */
     public Map<String, String> getDefaultSettings() {
         return getDefaults(metadataAccess.getMetadata()).settings();
     }
 
     /** Other nodes can join a node that has no {@code cluster.controllers}. */
     private IndexDefinition getDefaults(ClusterMetadata metadata) {
-        return isUnconfigured
-                        && metadata.getNodes().stream()
-                                        .filter(node -> node.descriptor().hasDataRole())
-                                        .count()
-                                <= 1
+        long dataNodeCount = metadata.getNodes().stream()
+                .filter(node -> node.descriptor().hasDataRole())
+                .count();
+        return dataNodeCount <= 1 && metadataAccess.isClusterUnconfigured()
                 ? IndexDefinition.EMPTY.withSetting(IndexSettings.NUMBER_OF_REPLICAS.key(), 0)
                 : IndexDefinition.EMPTY;
     }

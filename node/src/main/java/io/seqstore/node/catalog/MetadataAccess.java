@@ -1,6 +1,7 @@
 package io.seqstore.node.catalog;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
@@ -37,6 +38,7 @@ public final class MetadataAccess {
     private static final Duration CONFIRMATION_RETRY_INTERVAL = Duration.ofMillis(200);
     private static final int SAMPLED_PEER_COUNT = 8;
 
+    private final List<NodeAddress> configuredControllers;
     private final ControllerClient controller;
     private final Transport transport;
     private final UUID processId = UUID.randomUUID();
@@ -44,9 +46,10 @@ public final class MetadataAccess {
     /** @param isConfirmed false if only the data nodes, and no controller quorum, have confirmed {@code metadata} */
     record Report(ClusterMetadata metadata, boolean isConfirmed) {}
 
-    private record PeerState(String nodeName, long metadataVersion, long wallClockMillis) {}
+    private record PeerState(String nodeName, long metadataVersion, long wallClockMillis, boolean isUnconfigured) {}
 
-    MetadataAccess(ControllerClient controller, Transport transport) {
+    MetadataAccess(List<NodeAddress> configuredControllers, ControllerClient controller, Transport transport) {
+        this.configuredControllers = configuredControllers;
         this.controller = controller;
         this.transport = transport;
         transport.registerHandler(WAIT_FOR_VERSION_MESSAGE, message -> {
@@ -55,7 +58,8 @@ public final class MetadataAccess {
                     .waitForMetadata(metadata -> metadata.getVersion() >= version, PEER_TIMEOUT)
                     .thenApply(_ -> new WireWriter()
                             .writeVarLong(controller.getWitnessedVersion())
-                            .writeLong(FaultPoints.getWallClockMillis())));
+                            .writeLong(FaultPoints.getWallClockMillis())
+                            .writeBoolean(configuredControllers.isEmpty())));
         });
     }
 
@@ -156,6 +160,24 @@ public final class MetadataAccess {
                 .join();
     }
 
+    /**
+     * Returns whether {@code cluster.controllers} is empty on this node, or on the only node that it lists. A node that does not
+     * answer counts as configured. Blocks.
+     */
+    boolean isClusterUnconfigured() {
+        if (configuredControllers.size() != 1) {
+            return configuredControllers.isEmpty();
+        }
+        String controllerName = configuredControllers.getFirst().name();
+        return queryPeers(
+                        listPeers(node -> node.isReachable() && node.name().equals(controllerName)),
+                        0,
+                        REQUIRED_NODE_TIMEOUT)
+                .join()
+                .stream()
+                .anyMatch(PeerState::isUnconfigured);
+    }
+
     /** Returns the earliest of several nodes' wall clocks, or 0 if no other node answers. Blocks. */
     public long sampleEarliestClockMillis() {
         ClockSample clocks = sampleClocks();
@@ -238,6 +260,10 @@ public final class MetadataAccess {
                                 WAIT_FOR_VERSION_MESSAGE,
                                 new WireWriter().writeVarLong(minimumVersion),
                                 timeout)
-                        .thenApply(reader -> new PeerState(peer.name(), reader.readVarLong(), reader.readLong())));
+                        .thenApply(reader -> new PeerState(
+                                peer.name(),
+                                reader.readVarLong(),
+                                reader.readLong(),
+                                reader.hasRemaining() && reader.readBoolean())));
     }
 }

@@ -49,15 +49,15 @@ public final class DateFormat {
 
     private final String pattern;
     private final Locale locale;
-    private final List<Alternative> alternatives;
+    private final CompiledPattern<List<Alternative>> alternatives;
     private final boolean hasEpoch;
     private final boolean hasOuterSpace;
 
-    private DateFormat(String pattern, Locale locale, List<Alternative> alternatives) {
+    private DateFormat(String pattern, Locale locale) {
         this.pattern = pattern;
         this.locale = locale;
-        this.alternatives = alternatives;
-        hasEpoch = alternatives.stream().anyMatch(Epoch.class::isInstance);
+        alternatives = new CompiledPattern<>(new Source(pattern, locale));
+        hasEpoch = alternatives.getValue().stream().anyMatch(Epoch.class::isInstance);
         hasOuterSpace = !pattern.equals(pattern.trim()) || pattern.contains(" ||") || pattern.contains("|| ");
     }
 
@@ -69,21 +69,7 @@ public final class DateFormat {
     /** @param locale selects the names of months and days in a java.time pattern, and the first day of its weeks */
     public static DateFormat forPattern(String pattern, Locale locale) {
         try {
-            // Elasticsearch 6 marked java.time patterns with the prefix "8".
-            return new DateFormat(
-                    pattern,
-                    locale,
-                    Arrays.stream(pattern.split("\\|\\|", -1))
-                            .map(text -> text.trim().replaceFirst("^8", ""))
-                            // Without a locale, OpenSearch reads abbreviations where a pattern asks for full names.
-                            .flatMap(text -> Stream.of(text, text.replaceAll("(M{3})M|(E{3})E", "$1$2"))
-                                    .distinct())
-                            // These also accept fields without padding.
-                            .flatMap(text -> text.equals("iso8601") || text.equals("rfc3339_lenient")
-                                    ? Stream.of(text, "date_optional_time")
-                                    : Stream.of(text))
-                            .map(text -> createAlternative(text, locale))
-                            .toList());
+            return new DateFormat(pattern, locale);
         } catch (IllegalArgumentException e) {
             throw new StoreException(
                     400, "illegal_argument_exception", "Invalid format: [" + pattern + "]: " + e.getMessage(), e);
@@ -114,7 +100,7 @@ public final class DateFormat {
 
     /** Returns whether the first alternative accepts every complete ISO 8601 timestamp. */
     public boolean prefersIsoTimestamps() {
-        return alternatives.getFirst() instanceof Calendar calendar && calendar.iso();
+        return alternatives.getValue().getFirst() instanceof Calendar calendar && calendar.iso();
     }
 
     /**
@@ -134,7 +120,7 @@ public final class DateFormat {
 
     /** As {@link #parse}, but returns null if no alternative accepts {@code text}. */
     public @Nullable Instant tryParse(String text, ZoneId zone, boolean roundUp) {
-        for (Alternative alternative : alternatives) {
+        for (Alternative alternative : alternatives.getValue()) {
             if (hasEpoch
                     && alternative instanceof Calendar calendar
                     && calendar.hasOptionalMonth()
@@ -156,7 +142,7 @@ public final class DateFormat {
     /** Formats with the first alternative. */
     public String format(Instant instant, ZoneId zone) {
         try {
-            return alternatives.getFirst().format(instant, zone);
+            return alternatives.getValue().getFirst().format(instant, zone);
         } catch (DateTimeException e) {
             throw new StoreException(
                     400,
@@ -174,6 +160,25 @@ public final class DateFormat {
     @Override
     public int hashCode() {
         return pattern.hashCode();
+    }
+
+    private record Source(String pattern, Locale locale) implements CompiledPattern.Source<List<Alternative>> {
+        @Override
+        public List<Alternative> compile() {
+            // Elasticsearch 6 marked java.time patterns with the prefix "8".
+            return Arrays.stream(pattern.split("\\|\\|", -1))
+                    .map(text -> text.trim().replaceFirst("^8", ""))
+                    // Without a locale, OpenSearch reads abbreviations where a pattern asks for full names.
+                    .flatMap(text -> Stream.of(text, text.replaceAll("(M{3})M|(E{3})E", "$1$2"))
+                            .distinct())
+                    // These also accept fields without padding.
+                    .flatMap(text -> text.equals("iso8601") || text.equals("rfc3339_lenient")
+                            ? Stream.of(text, "date_optional_time")
+                            : Stream.of(text))
+                    .distinct()
+                    .map(text -> createAlternative(text, locale))
+                    .toList();
+        }
     }
 
     private static Alternative createAlternative(String text, Locale locale) {

@@ -122,6 +122,7 @@ public final class Mapping {
     public static Mapping compose(List<JsonNode> mappings) {
         ObjectNode root = composeJson(mappings);
         PathLimit.checkGrowth(EMPTY.root, root);
+        PatternLimits.checkAddedPatterns(EMPTY.root, root);
         return new Mapping(root).validateAliases();
     }
 
@@ -141,6 +142,7 @@ public final class Mapping {
         ObjectNode merged = root.deepCopy();
         MappingMerger.UPDATE.mergeRoot(merged, update);
         PathLimit.checkGrowth(root, merged);
+        PatternLimits.checkAddedPatterns(root, merged);
         return new Mapping(merged);
     }
 

@@ -3,13 +3,12 @@ package io.seqstore.search.query;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.IpAddresses;
 import io.seqstore.search.mapping.NumericStrings;
+import io.seqstore.search.mapping.PatternLimits;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -33,8 +32,6 @@ public final class ValueFormat {
     private static final BigDecimal MIN_LONG = BigDecimal.valueOf(Long.MIN_VALUE);
 
     private static final BigDecimal MAX_LONG = BigDecimal.valueOf(Long.MAX_VALUE);
-    private static final Cache<FieldFormat, DateFormat> DATE_FORMATS =
-            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
 
     private final ValueType type;
     private final ZoneId zone;
@@ -46,15 +43,12 @@ public final class ValueFormat {
         this.type = field.type();
         this.zone = zone;
         String datePattern = pattern != null ? pattern : field.datePattern();
-        if (datePattern != null && datePattern.length() > TermPatterns.MAX_PATTERN_LENGTH) {
-            throw StoreException.ofIllegalArgument(
-                    "[format] exceeds the limit of [" + TermPatterns.MAX_PATTERN_LENGTH + "] characters");
+        if (type.isDate() && datePattern != null) {
+            PatternLimits.checkDateFormat(datePattern);
+            this.dateFormat = DateFormat.forPattern(datePattern, field.locale());
+        } else {
+            this.dateFormat = DateFormat.DEFAULT;
         }
-        this.dateFormat = type.isDate() && datePattern != null
-                ? DATE_FORMATS.get(
-                        new FieldFormat(ValueType.DATE, datePattern, field.locale()),
-                        key -> DateFormat.forPattern(datePattern, key.locale()))
-                : DateFormat.DEFAULT;
         this.numberFormat =
                 pattern != null && (type.isInteger() || type.isFloatingPoint()) ? compileNumberPattern(pattern) : null;
     }
@@ -64,6 +58,10 @@ public final class ValueFormat {
     }
 
     private static DecimalFormat compileNumberPattern(String pattern) {
+        if (pattern.length() > TermPatterns.MAX_PATTERN_LENGTH) {
+            throw StoreException.ofIllegalArgument(
+                    "[format] exceeds the limit of [" + TermPatterns.MAX_PATTERN_LENGTH + "] characters");
+        }
         try {
             return new DecimalFormat(pattern, DecimalFormatSymbols.getInstance(Locale.ROOT));
         } catch (IllegalArgumentException e) {

@@ -32,6 +32,15 @@ class DynamicRulesTest {
     }
 
     @Test
+    void aRegexThatOverflowsTheStackDoesNotMatch() {
+        DynamicRules rules = createRules("regex", "(" + "b*".repeat(500) + "a)*c");
+
+        assertThat(rules.createField("a".repeat(1000), DynamicRules.ValueType.STRING)
+                        .typeName())
+                .isEqualTo("text");
+    }
+
+    @Test
     void matchesALineBreakWithAWildcard() {
         assertThat(createRules("simple", "*_id")
                         .createField("a\nb_id", DynamicRules.ValueType.STRING)

@@ -109,6 +109,46 @@ class ExpensiveRequestsIT {
     }
 
     @Test
+    void indexesAndSearchesManyPathsWithALongDateFormat() {
+        node.sendRequest(
+                "PUT /dates {'mappings':{'dynamic_templates':[{'all':{'match':'f*','mapping':{'type':'date','format':'%s'}}}]}}"
+                        .formatted("iso8601||".repeat(2_000) + "epoch_millis"));
+        node.sendRequest("PUT /dates/_doc/1?refresh {" + joinElements("'f%d':'2027-01-01'", 900) + "}");
+
+        Polling.retryUntilSuccess(
+                "the document is indexed", () -> node.sendRequest("GET /dates/_count?q=f0:2027-01-01"));
+        node.checkResponse("GET /dates/_count?q=f0:2027-01-01", 200, "{'count':1}");
+        node.checkStatus("POST /dates/_search {'aggs':{'last':{'max':{'field':'f0'}}}}", 200);
+        node.sendRequest("DELETE /dates");
+    }
+
+    @Test
+    void storesMappingsWhosePatternsCompileToMoreThanTheHeap() {
+        String fields = joinElements(
+                "'f%1$d':{'type':'date','format':'iso8601||rfc3339_lenient||" + "zO".repeat(90) + "INDEX %1$d'}", 900);
+        for (int number = 0; number < 15; number++) {
+            node.sendRequest("PUT /formats-%d {'mappings':{'properties':{%s}}}"
+                    .formatted(number, fields.replace("INDEX", "" + number)));
+            node.sendRequest("PUT /formats-%d/_doc/1?refresh {'f0':'2027-01-01'}".formatted(number));
+        }
+
+        node.checkResponse("GET /formats-*/_count?q=f0:2027-01-01", 200, "{'count':15}");
+        node.sendRequest("DELETE /" + joinElements("formats-%d", 15));
+    }
+
+    @Test
+    void refusesPatternsThatExhaustTheHeapOrStack() {
+        for (String mapping : List.of(
+                "'properties':{'a':{'type':'date','format':'" + "[".repeat(20_000) + "uuuu'}}",
+                "'properties':{'a':{'type':'date','format':'" + "zO".repeat(500_000) + "'}}",
+                "'dynamic_date_formats':['" + "zO".repeat(500_000) + "']",
+                "'dynamic_templates':[{'a':{'match_pattern':'regex','mapping':{},'match':'" + "[a]|".repeat(250_000)
+                        + "'}}]")) {
+            node.checkError("PUT /patterns {'mappings':{" + mapping + "}}", 400, "above the limit");
+        }
+    }
+
+    @Test
     void searchesAFieldNameWithManyDots() {
         String name = "a" + ".a".repeat(100_000);
 

@@ -22,6 +22,7 @@ import io.seqstore.controller.client.MetadataSubscription;
 import io.seqstore.controller.client.ShardRequestBatcher;
 import io.seqstore.controller.client.UsageSampler;
 import io.seqstore.controller.client.VersionReader;
+import io.seqstore.controller.client.VoterLinks;
 import io.seqstore.controller.client.WitnessStore;
 import io.seqstore.controller.port.ControllerPorts;
 import io.seqstore.controller.port.EventLoop;
@@ -82,6 +83,7 @@ public final class ControllerClient implements AutoCloseable {
     private final ShardRequestBatcher shardRequests;
     private final UsageSampler usageSampler = new UsageSampler();
     private final VersionReader versionReader;
+    private final VoterLinks voterLinks;
     private volatile LongSupplier durableLogPosition = () -> 0;
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
@@ -114,6 +116,7 @@ public final class ControllerClient implements AutoCloseable {
         shardRequests =
                 new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), loop);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
+        voterLinks = new VoterLinks(network);
         subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
         network.registerHandler(
                 MessageTypes.PING,
@@ -280,6 +283,10 @@ public final class ControllerClient implements AutoCloseable {
         return leaderRequests
                 .sendRequest(MessageTypes.CHANGE_VOTERS, conditions.writeTo(payload), COMMAND_TIMEOUT)
                 .thenApply(ControllerMembership::readFrom);
+    }
+
+    public VoterLinks getVoterLinks() {
+        return voterLinks;
     }
 
     /** Reports the disk and the write rates before the next interval ends. */

@@ -13,6 +13,7 @@ public final class MessageTypes {
     public static final int APPROVE_RECOVERY = 9;
     public static final int RAFT_MESSAGE = 11;
     public static final int RAFT_MEMBER_STATUS = 12;
+    public static final int COUNT_REACHABLE_NODES = 18;
     public static final int KNOWN_LOG_POSITION = 19;
 
     private MessageTypes() {}

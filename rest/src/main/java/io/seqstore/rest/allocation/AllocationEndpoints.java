@@ -60,7 +60,7 @@ public final class AllocationEndpoints {
                 .handleAsync(request -> controller
                         .changeVoters(null, null)
                         .thenCompose(membership -> endpoints.renderLatest(
-                                request, metadata -> renderStopSafety(metadata, membership, request))));
+                                request, metadata -> endpoints.renderStopSafety(metadata, membership, request))));
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/drain/{node}")
                 .handleAsync(
                         request -> endpoints.renderLatest(request, metadata -> renderDrainStatus(metadata, request)));
@@ -84,7 +84,9 @@ public final class AllocationEndpoints {
             RestRequest request, Function<ClusterMetadata, ObjectNode> renderer) {
         return controller
                 .fetchLatestMetadata()
-                .thenApplyAsync(metadata -> LargeResponses.ofJson(request, 200, renderer.apply(metadata)));
+                .thenApplyAsync(
+                        metadata -> LargeResponses.ofJson(request, 200, renderer.apply(metadata)),
+                        Thread::startVirtualThread);
     }
 
     private CompletableFuture<RestResponse> rerouteShard(RestRequest request) {
@@ -185,7 +187,8 @@ public final class AllocationEndpoints {
                 > ReplicaExpansion.computeNextReplicaCount(index, metadata);
     }
 
-    private static ObjectNode renderStopSafety(
+    /** Blocks. */
+    private ObjectNode renderStopSafety(
             ClusterMetadata metadata, ControllerMembership membership, RestRequest request) {
         Set<String> nodeNames = new TreeSet<>();
         String rack = request.getParameter("rack");
@@ -202,9 +205,13 @@ public final class AllocationEndpoints {
         }
         List<ShardMetadata> blockingShards = AllocationExplainer.findShardsBlockingStop(metadata, nodeNames);
         List<NodeAddress> voters = membership.voters();
-        long remainingVoterCount = membership.listActiveVoters(metadata).stream()
-                .filter(name -> !nodeNames.contains(name))
-                .count();
+        List<String> activeNames = membership.listActiveVoters(metadata);
+        int remainingVoterCount = controller
+                .getVoterLinks()
+                .countMaxVotes(voters.stream()
+                        .filter(voter -> activeNames.contains(voter.name()) && !nodeNames.contains(voter.name()))
+                        .toList())
+                .join();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
         ObjectNode body = Json.MAPPER.createObjectNode().put("safe", keepsQuorum && blockingShards.isEmpty());
         nodeNames.forEach(body.putArray("nodes")::add);
@@ -212,7 +219,7 @@ public final class AllocationEndpoints {
                 .put("blocking_shard_count", blockingShards.size())
                 .putArray("reasons");
         if (!keepsQuorum) {
-            reasons.add("only " + remainingVoterCount + " of " + voters.size() + " controllers would remain");
+            reasons.add("only " + remainingVoterCount + " of " + voters.size() + " controllers would remain connected");
         }
         blockingShards.stream()
                 .limit(MAX_LISTED_SHARDS)

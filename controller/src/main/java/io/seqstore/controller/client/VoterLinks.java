@@ -1,0 +1,53 @@
+package io.seqstore.controller.client;
+
+import io.seqstore.common.NodeAddress;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.port.Messenger;
+import io.seqstore.controller.protocol.MessageTypes;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** Tests the links between voters, of which the leader knows only its own. Thread-safe. */
+public final class VoterLinks {
+    private static final Duration PING_TIMEOUT = Duration.ofSeconds(2);
+
+    private final Messenger messenger;
+
+    public VoterLinks(Messenger messenger) {
+        this.messenger = messenger;
+        messenger.registerHandler(
+                MessageTypes.COUNT_REACHABLE_NODES,
+                (_, payload) -> payload.readList(WireReader::readString).stream()
+                        .map(address -> messenger
+                                .request(NodeAddress.parse(address), MessageTypes.PING, new WireWriter(0), PING_TIMEOUT)
+                                .handle((_, failure) -> failure == null ? 1 : 0))
+                        .reduce(
+                                CompletableFuture.completedFuture(0),
+                                (left, right) -> left.thenCombine(right, Integer::sum))
+                        .thenApply(count -> new WireWriter().writeVarInt(count)));
+    }
+
+    /**
+     * Returns the most votes that one of {@code voters} could get from them. One that does not answer, like release 0.2.0, is
+     * assumed to reach all.
+     */
+    public CompletableFuture<Integer> countMaxVotes(List<NodeAddress> voters) {
+        return voters.stream()
+                .map(voter -> messenger
+                        .request(
+                                voter,
+                                MessageTypes.COUNT_REACHABLE_NODES,
+                                new WireWriter()
+                                        .writeCollection(
+                                                voters.stream()
+                                                        .filter(other -> !other.equals(voter))
+                                                        .toList(),
+                                                (other, writer) -> writer.writeString(other.toString())),
+                                PING_TIMEOUT.multipliedBy(2))
+                        .thenApply(response -> response.readVarInt() + 1)
+                        .exceptionally(_ -> voters.size()))
+                .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Math::max));
+    }
+}

@@ -1,0 +1,11 @@
+# partition-5: `safe_to_stop` counted two controllers that could not reach each other
+
+**Found by** the independent test of partitions and disks. It stopped the leader on that advice, and the quorum was lost.
+
+**Cause.** Only the leader's links were checked.
+
+**Fix.** Each remaining voter pings the others, and one must reach a majority.
+
+**Cost.** One request type, and up to 4 s while a link is silent. It needs no feature level: a controller of 0.2.0 refuses it, and is assumed to reach all others.
+
+**Test.** `ControllerLinkIT`.

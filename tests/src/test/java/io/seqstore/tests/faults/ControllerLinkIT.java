@@ -1,0 +1,34 @@
+package io.seqstore.tests.faults;
+
+import static io.seqstore.tests.Polling.waitUntil;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ControllerLinkIT {
+    @Test
+    void controllersThatCannotReachEachOtherKeepNoQuorum() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            scenario.stopWorkload();
+            String leader = scenario.findControllerLeader("node-1");
+            List<String> followers = Stream.of("controller-1", "controller-2", "controller-3")
+                    .filter(name -> !name.equals(leader))
+                    .toList();
+            Predicate<String> isSafeToStop = name -> scenario.cluster
+                    .getClient("node-1")
+                    .get("/_cluster/safe_to_stop?nodes=" + name)
+                    .requireSuccess()
+                    .required("safe")
+                    .asBoolean();
+            waitUntil("the leader can be stopped", () -> isSafeToStop.test(leader));
+
+            scenario.blockBothWays(followers.getFirst(), followers.getLast());
+
+            assertThat(isSafeToStop.test(leader)).isFalse();
+            waitUntil("a follower can be stopped", () -> followers.stream().anyMatch(isSafeToStop));
+        }
+    }
+}

@@ -12,7 +12,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -34,7 +33,11 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         Map<String, Map<String, IndexGroup.Member>> membersByIndexAndName = new TreeMap<>();
         visitNames(
                 expression,
-                name -> listMembers(name)
+                (name, skipsHidden) -> listMembers(name).stream()
+                        .filter(member -> !skipsHidden
+                                || !metadata.getIndex(member.indexName())
+                                        .settings()
+                                        .get(IndexSettings.HIDDEN))
                         .forEach(member -> membersByIndexAndName
                                 .computeIfAbsent(member.indexName(), _ -> new HashMap<>())
                                 .put(name, member)),
@@ -72,7 +75,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
     public Set<String> resolveNames(@Nullable String expression) {
         Set<String> names = new TreeSet<>();
-        visitNames(expression, names::add, (name, _) -> names.remove(name));
+        visitNames(expression, (name, _) -> names.add(name), (name, _) -> names.remove(name));
         return names;
     }
 
@@ -111,8 +114,9 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         }
     }
 
+    /** @param include also receives whether to skip the hidden indices of the name, as {@code *} does for an alias */
     private void visitNames(
-            @Nullable String expression, Consumer<String> include, BiConsumer<String, Boolean> exclude) {
+            @Nullable String expression, BiConsumer<String, Boolean> include, BiConsumer<String, Boolean> exclude) {
         for (String part : (expression == null || expression.isEmpty() ? "*" : expression).split(",")) {
             boolean isExclusion = part.startsWith("-");
             String name = part.equals("_all") ? "*" : IndexNames.resolveDateMath(part.substring(isExclusion ? 1 : 0));
@@ -125,11 +129,13 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                 if (matches.isEmpty() && !options.allowNoIndices()) {
                     throw StoreException.ofIndexNotFound(name);
                 }
-                matches.forEach(include);
+                boolean skipsHidden = name.equals("*") && !options.expandHidden();
+                matches.forEach(
+                        match -> include.accept(match, skipsHidden && !IndexGroup.isDataStream(metadata, match)));
             } else {
                 listIndexNames(name).forEach(indexName -> checkAuthorization(isAllowed, indexName, name));
                 if (IndexNames.isInUse(metadata, name)) {
-                    include.accept(name);
+                    include.accept(name, false);
                 } else if (!options.ignoreUnavailable()) {
                     throw StoreException.ofIndexNotFound(name);
                 }

@@ -313,7 +313,7 @@ public final class RestRequest {
         return parameters.keySet();
     }
 
-    void putParameter(String name, String value) {
+    public void putParameter(String name, String value) {
         parameters.put(name, value);
     }
 

@@ -123,6 +123,10 @@ public final class Router {
 
     /** Finds the route of {@code request}, validates its query parameters and binds its path variables. */
     Route matchRoute(RestRequest request) {
+        // An unset variable in "/$index/$name" must not delete the index $name.
+        if (request.getMethod().equals("DELETE") && request.getPath().startsWith("//")) {
+            throw createNoRouteError(request, null);
+        }
         List<String> segments = RestRequest.splitPath(request.getPath());
         PathNode node = findNode(root, segments, 0, request.getMethod());
         Binding binding = node == null ? null : node.findBinding(request.getMethod());

@@ -60,6 +60,7 @@ public record AliasEndpoints(Catalog catalog) {
     }
 
     private RestResponse getAliases(RestRequest request) {
+        request.putParameter("expand_wildcards", request.getParameter("expand_wildcards", "all"));
         Catalog.ResolvedIndices resolved = IndexParameters.resolveCurrentIndices(catalog, request);
         String names = request.getParameter("name", "*");
         ObjectNode response = Json.MAPPER.createObjectNode();

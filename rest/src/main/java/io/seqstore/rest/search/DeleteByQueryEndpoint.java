@@ -64,6 +64,11 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
     private RestResponse deleteByQuery(RestRequest request) throws IOException, InterruptedException {
         ObjectNode requestBody = request.parseJsonBody();
         SearchParameters.mergeQuery(request, requestBody);
+        String maxDocs = request.getParameter("max_docs");
+        if (maxDocs != null && !requestBody.path("max_docs").asText(maxDocs).equals(maxDocs)) {
+            throw StoreException.ofIllegalArgument("[max_docs] is [" + maxDocs + "] in the URL, but ["
+                    + requestBody.get("max_docs") + "] in the body");
+        }
         Stream.of("conflicts", "max_docs", "wait_for_completion")
                 .filter(name -> request.getParameter(name) != null)
                 .forEach(name -> requestBody.put(name, request.getParameter(name)));
@@ -76,7 +81,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                 .put("seq_no_primary_term", true)
                 .set("query", fields.requireNode("query"));
         Deletion deletion = new Deletion(
-                fields.getInt("max_docs", -1, 1),
+                requestBody.hasNonNull("max_docs") ? fields.getInt("max_docs", 1, 1) : Long.MAX_VALUE,
                 fields.getChoice("conflicts", "abort", "proceed").equals("abort"),
                 request.getDurationParameter("timeout", Duration.ofMinutes(1)));
         fields.getChoice("wait_for_completion", "true");
@@ -120,8 +125,8 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
         private long conflictCount;
         private int batchCount;
 
-        Deletion(int maxDeletedCount, boolean abortsOnConflict, Duration writeTimeout) {
-            this.maxDeletedCount = maxDeletedCount < 0 ? Long.MAX_VALUE : maxDeletedCount;
+        Deletion(long maxDeletedCount, boolean abortsOnConflict, Duration writeTimeout) {
+            this.maxDeletedCount = maxDeletedCount;
             this.abortsOnConflict = abortsOnConflict;
             this.writeTimeout = writeTimeout;
         }
@@ -201,9 +206,9 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
             }
         }
 
-        /** A 429 promises that the request had no effect. */
+        /** A 429 promises that the request had no effect, and a 404 that its target does not exist. */
         int correctStatus(int status) {
-            return status == 429 && deletedCount > 0 ? 503 : status;
+            return status == 404 || (status == 429 && deletedCount > 0) ? 503 : status;
         }
 
         RestResponse createResponse() {

@@ -1,6 +1,7 @@
 package io.seqstore.replication.primary;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.port.CopyStore;
@@ -28,6 +29,11 @@ final class RetryGuard {
     /** The sorted hash codes of the ids that the last term wrote above its hole. */
     private final int[] dependentIdHashes;
 
+    /** The ascending sequence numbers of those writes, and the predecessors that they named before {@code PredecessorRepair}. */
+    private final long[] dependentSeqNos;
+
+    private final long[] originalPreviousSeqNos;
+
     private final NavigableMap<RequestId, Integer> latestAttemptNumbers = new TreeMap<>();
 
     /** The highest request timestamp and the highest attempt number among the evicted entries. */
@@ -52,9 +58,20 @@ final class RetryGuard {
             previous = range;
         }
         Long holeSeqNo = holeSeqNosByTerm.get(log.getTerm() - 1);
-        List<Batch> batches = holeSeqNo == null ? List.of() : log.getTailBatches(holeSeqNo + 1);
+        List<Batch> batches = holeSeqNo == null
+                ? List.of()
+                : log.getTailBatches(holeSeqNo + 1).stream()
+                        .filter(batch -> !batch.hasOnlyGeneratedIds())
+                        .toList();
+        dependentSeqNos = batches.stream()
+                .flatMapToLong(
+                        batch -> IntStream.range(0, batch.getOperationCount()).mapToLong(batch::getSeqNo))
+                .toArray();
+        originalPreviousSeqNos = batches.stream()
+                .flatMapToLong(
+                        batch -> IntStream.range(0, batch.getOperationCount()).mapToLong(batch::getPreviousSeqNo))
+                .toArray();
         dependentIdHashes = batches.stream()
-                .filter(batch -> !batch.hasOnlyGeneratedIds())
                 .flatMapToInt(batch -> IntStream.range(0, batch.getOperationCount())
                         .map(index -> batch.getId(index).hashCode()))
                 .sorted()
@@ -119,5 +136,11 @@ final class RetryGuard {
     /** Returns whether the operation with {@code seqNo} and {@code term} may have been resolved against one that was rolled back. */
     boolean mayFollowRolledBackOperation(long seqNo, long term) {
         return seqNo > holeSeqNosByTerm.getOrDefault(term, Long.MAX_VALUE);
+    }
+
+    /** Returns whether a stable operation above the last term's hole still follows the version that it was resolved against. */
+    boolean hasOriginalPredecessor(Operation operation) {
+        int index = Arrays.binarySearch(dependentSeqNos, operation.seqNo());
+        return index >= 0 && originalPreviousSeqNos[index] == operation.previousSeqNo();
     }
 }

@@ -170,7 +170,8 @@ final class VersionResolver {
         } else if (item.ifSeqNo() != Operation.NO_SEQ_NO || (internal && item.action() == WriteAction.DELETE)) {
             setStoredResult(operation, term, true);
         } else if (item.action() == WriteAction.UPDATE
-                && retryGuard.mayFollowRolledBackOperation(operation.seqNo(), term)) {
+                && retryGuard.mayFollowRolledBackOperation(operation.seqNo(), term)
+                && !retryGuard.hasOriginalPredecessor(operation)) {
             failWithUnknownOutcome(operation.itemIndex(), "the update may have built on a write that was rolled back");
         } else {
             setStoredResult(operation, term, operation.previousSeqNo() != Operation.NO_SEQ_NO);

@@ -63,6 +63,21 @@ class RetryScenarioTest extends Scenario {
     }
 
     @Test
+    void retriedUpdateKeepsItsOutcomeAfterAWriteToAnotherDocumentIsRolledBack() {
+        indexDocument("a");
+        network.holdMessages(matchSlot(replicaA, 1));
+        network.blockLink(primary.getName(), SimulatedClient.ADDRESS);
+        startWrite(WriteAction.INDEX, "b");
+        Reply<WriteResults> update = startWrite(WriteAction.UPDATE, "a");
+        Reply<WriteResults> upsert = startWrite(WriteAction.UPDATE, "c");
+        promoteCopy(replicaA);
+
+        assertThat(awaitResult(update).getOutcome(0)).isEqualTo(WriteOutcome.UPDATED);
+        assertThat(awaitResult(update).getSeqNo(0)).isEqualTo(2);
+        assertThat(awaitResult(upsert).getOutcome(0)).isEqualTo(WriteOutcome.CREATED);
+    }
+
+    @Test
     void retryDoesNotExecuteAgainAfterItsRequestIdHasExpired() {
         WriteRequest request = createRequestWithTimestampZero();
         List<Runnable> repairs = cluster.getNodes().stream()

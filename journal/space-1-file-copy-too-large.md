@@ -2,6 +2,7 @@
 
 **Found by** a developer's test of a tester's lead: three nodes, a shard of 400 MB, and one disk with 250 MB above its flood stage. The node reached the
 flood stage every 5 s, which removed its other copies from their in-sync sets each time. After 1.7 GB of transfers one attempt completed, and left the node at the flood stage.
+The independent test of partitions also found it (partition-4): a drain never ended, and one attempt failed the log of its target.
 
 **Cause.** Nothing compared the size of a file copy with the free space. The fix of replication-6 deletes the files at the flood stage and starts again.
 

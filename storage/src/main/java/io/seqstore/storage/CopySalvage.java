@@ -91,7 +91,8 @@ public final class CopySalvage {
     /** Returns the part of the log in which the records of the copy's shard belong to this copy. */
     private static RecordRange findLogRange(Disk disk, Path copyPath) throws IOException {
         Path detachedRoot = getDataDirectory(copyPath).resolve(NodeStorage.DETACHED_DIRECTORY);
-        List<DetachedCopies.Entry> detachedEntries = DetachedCopies.readEntries(disk, detachedRoot);
+        List<DetachedCopies.Entry> detachedEntries =
+                detachedRoot.equals(copyPath.getParent()) ? DetachedCopies.readEntries(disk, detachedRoot) : List.of();
         for (DetachedCopies.Entry entry : detachedEntries) {
             if (copyPath.equals(detachedRoot.resolve(entry.getDirectoryName()))) {
                 return entry.unflushedRange();

@@ -406,6 +406,8 @@ class FailedCopyTest {
 
         test.model.verifyHistory(storage.getRecoveredCopies().get(TestStorage.SHARD_ID));
         assertThat(test.disk.listNames(root)).hasSize(1);
+        assertThat(CopySalvage.readsLog(disk, TestStorage.ROOT.resolve("copies/1-0")))
+                .isTrue();
     }
 
     private TestStorage createStorageWithUnreadableCopy(String methodName, String suffix) throws IOException {

@@ -4,7 +4,7 @@ Found by the independent check of histories. Each page after a drain got 503.
 
 **Cause.** The view outlives its copy, but the sources were read from the closed history.
 
-**Fix.** A view whose copy has closed reads the same sequence numbers from another copy of that `historyId`, from feature level 2.
+**Fix.** A view whose copy has closed reads the same sequence numbers from another copy of that `historyId`.
 It gets 404 if compaction has dropped one there. A file copy still ends the view with 404. The first fix
 missed queries on `_id`, and turned the 404 of a fetch phase into 503 (api-2, found by the independent check of the fix).
 

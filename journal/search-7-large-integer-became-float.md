@@ -4,6 +4,10 @@ The independent test of search found it. An integer from 2^63 was detected as a 
 
 Such a value is now an `unsigned_long`. One beyond 64 bits is a string of a `long` field, which `NumericStringsQuery` compares exactly; sorts and aggregations omit it with a warning.
 A `double` was rejected because it still merges ids. The segment and commit formats have new versions, so the upgrade and a rollback rebuild each search index, and the
-two releases exchange no segments. A path whose type 0.2.0 already decided as `float` keeps it, because the metadata does not say which value decided it.
+two releases exchange no segments.
+
+**Open.** A path that an earlier release has made a `float` stays one, also through a snapshot, and also if a primary on 0.2.0 decides it in a mixed cluster.
+No fix is possible: an index whose first value was 0.5, since deleted, has the same type and live documents, and there the rounding is right. Copy the documents into a new index.
+`SearchUpgradeIT.matchesLargeIntegersThatThePreviousReleaseIndexed` is expected to fail.
 
 `MixedTypePropertyTest.integersMatchExactly` shows it.

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param reusesViews whether the context exists already, as it does after the first page of a scroll
  * @param viewTimeout how long a shard may wait for a view that is recent enough
  * @param lender the point in time whose views the new context reads
+ * @param awaitsReindexing whether a view is recent enough only after its untyped values have been indexed again
  */
 record NodeRequest(
         long contextId,
@@ -20,7 +21,8 @@ record NodeRequest(
         List<ShardTarget> targets,
         Duration timeout,
         Duration viewTimeout,
-        @Nullable Lender lender) {
+        @Nullable Lender lender,
+ boolean awaitsReindexing) {
     /** @param keepAliveMillis -1 keeps the previous value */
     record Lender(long contextId, long keepAliveMillis) {}
 
@@ -40,7 +42,8 @@ record NodeRequest(
                 reader.readList(ShardTarget::readFrom),
                 Duration.ofMillis(reader.readVarLong()),
                 Duration.ofMillis(reader.readVarLong()),
-                reader.readBoolean() ? new Lender(reader.readLong(), reader.readSignedVarLong()) : null);
+                reader.readBoolean() ? new Lender(reader.readLong(), reader.readSignedVarLong()) : null,
+ reader.hasRemaining() && reader.readBoolean());
     }
 
     WireWriter encode() {
@@ -57,5 +60,6 @@ record NodeRequest(
         if (lender != null) {
             writer.writeLong(lender.contextId).writeSignedVarLong(lender.keepAliveMillis);
         }
+        writer.writeBoolean(awaitsReindexing);
     }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.search.index.ViewFields;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -38,9 +39,12 @@ abstract class ShardFanOut {
 
         @Nullable
         ShardFailure lastFailure;
+
+        /** The refusals because of values that await their type. Attempts after the first such refusal wait for that. */
+        int undecidedCount;
     }
 
-    private record Destination(String nodeName, Duration viewTimeout) {}
+    private record Destination(String nodeName, Duration viewTimeout, boolean awaitsReindexing) {}
 
     private final Peers peers;
     private final SearchMessage message;
@@ -80,7 +84,7 @@ abstract class ShardFanOut {
 
     /** Reads the views of an existing context. No other copy can replace those. */
     final void addContext(String nodeName, long contextId, List<ShardTarget> targets) {
-        sendRequest(nodeName, new NodeRequest(contextId, true, targets, timeout, Duration.ZERO, null));
+        sendRequest(nodeName, new NodeRequest(contextId, true, targets, timeout, Duration.ZERO, null, false));
     }
 
     /** Reads the views of a point in time through a new context, so that its searches can run concurrently. */
@@ -88,7 +92,7 @@ abstract class ShardFanOut {
         sendRequest(
                 nodeName,
                 new NodeRequest(
-                        ThreadLocalRandom.current().nextLong(), false, targets, timeout, Duration.ZERO, lender));
+                        ThreadLocalRandom.current().nextLong(), false, targets, timeout, Duration.ZERO, lender, false));
     }
 
     /** Blocks until every shard has succeeded or finally failed. */
@@ -126,7 +130,7 @@ abstract class ShardFanOut {
                         targets,
                         timeout.minus(getElapsedTime()),
                         destination.viewTimeout,
-                        null)));
+                        null, destination.awaitsReindexing)));
     }
 
     /** Assigns the shard or gives it up. Returns false if it has to wait. */
@@ -147,10 +151,10 @@ abstract class ShardFanOut {
             return true;
         }
         if (nodeName == null || attemptCount > 0) {
-            boolean isIndexing = attemptCount == 1
-                    && candidates.size() > 1
-                    && lastFailure != null
-                    && lastFailure.error().getType().equals(ViewRenewer.NOT_READY_ERROR_TYPE);
+            String errorType = lastFailure == null ? "" : lastFailure.error().getType();
+            boolean isIndexing = errorType.equals(ViewFields.UNDECIDED_ERROR_TYPE)
+                    ? attempts.undecidedCount == 1 && nodeName != null
+                    : attemptCount == 1 && candidates.size() > 1 && errorType.equals(ViewRenewer.NOT_READY_ERROR_TYPE);
             if (!isIndexing
                     && (allowsFailures
                             || preference.onlyListedNodes()
@@ -174,9 +178,10 @@ abstract class ShardFanOut {
                 return false;
             }
         }
-        Duration viewTimeout = attemptCount == 0 && candidates.size() > 1 ? SHORT_VIEW_TIMEOUT : LONG_VIEW_TIMEOUT;
+        boolean awaitsReindexing = attempts.undecidedCount > 0;
+        Duration viewTimeout = attemptCount == 0 && candidates.size() > 1 ? SHORT_VIEW_TIMEOUT : awaitsReindexing ? timeout : LONG_VIEW_TIMEOUT;
         assignments
-                .computeIfAbsent(new Destination(nodeName, viewTimeout), _ -> new ArrayList<>())
+                .computeIfAbsent(new Destination(nodeName, viewTimeout, awaitsReindexing), _ -> new ArrayList<>())
                 .add(target);
         return true;
     }
@@ -217,6 +222,9 @@ abstract class ShardFanOut {
         Attempts attempts = attemptsByTarget.computeIfAbsent(failure.target(), _ -> new Attempts());
         attempts.nodeNames.add(exchange.nodeName());
         attempts.lastFailure = failure;
+        if (failure.error().getType().equals(ViewFields.UNDECIDED_ERROR_TYPE)) {
+            attempts.undecidedCount++;
+        }
         unassignedTargets.add(failure.target());
     }
 

@@ -83,7 +83,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
         CompletableFuture<Long> seqNo = request.readsOpenViews()
                 ? CompletableFuture.completedFuture(-1L)
                 : renewer.awaitRecentView(target.shardId());
-        if (operation.awaitsReindexing()) {
+        if (operation.awaitsReindexing() || request.awaitsReindexing()) {
             seqNo = seqNo.thenCompose(covered ->
                     views.indexing().awaitReindexing(target.shardId(), covered).thenApply(_ -> covered));
         }

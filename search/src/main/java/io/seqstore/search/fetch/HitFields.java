@@ -330,6 +330,9 @@ final class HitFields {
         if (type == ValueType.STRING) {
             return TypedValue.ofBytes(type, variant.mapping.normalizeTerm(value.asText()));
         }
+        if (type == ValueType.BOOLEAN && value.asText().isEmpty()) {
+            return TypedValue.ofNumber(type, 0); // It is false in a document, but not in a request.
+        }
         TypedValue parsed = variant.inputFormat.parseValue(value, context.getNowMillis());
         return type == ValueType.DOUBLE
                 ? TypedValue.ofDouble(type, variant.mapping.roundValue(parsed.toDouble()))

@@ -1,5 +1,6 @@
 package io.seqstore.search.index;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentInfo;
@@ -88,6 +89,7 @@ public final class IndexMerger {
             if (unsettled.isEmpty()) {
                 return;
             }
+            FaultPoints.hit("index.before_reindexing");
             SegmentLeaf input = unsettled.getFirst();
             SegmentInfo info = input.getInfo();
             long[] seqNos = input.readLiveSeqNos();

@@ -153,7 +153,7 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
     private void recordOutcome(String operand, @Nullable String nonDateOperand, @Nullable StoreException error) {
         SearchField type = fields.getFirst();
         String use = "query " + operand.hashCode() + " on " + name;
-        String nonDateUse = "non-date query " + Objects.hashCode(nonDateOperand) + " on " + name;
+        String nonDateUse = "non-date query " + (nonDateOperand == null ? "none" : nonDateOperand.hashCode()) + " on " + name;
         if (error == null) {
             context.getFieldErrors().recordValidUse(use);
             context.getFieldErrors().recordValidUse(nonDateUse);

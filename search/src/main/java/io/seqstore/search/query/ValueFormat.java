@@ -128,7 +128,7 @@ public final class ValueFormat {
             case BOOLEAN ->
                 switch (text) {
                     case "true" -> TypedValue.ofNumber(type, 1);
-                    case "false", "" -> TypedValue.ofNumber(type, 0);
+                    case "false" -> TypedValue.ofNumber(type, 0);
                     default -> throw createParseError(text, null);
                 };
             case STRING -> TypedValue.ofBytes(type, new BytesRef(text));

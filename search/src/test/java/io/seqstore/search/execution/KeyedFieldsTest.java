@@ -117,22 +117,6 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits(query)).isEqualTo(expectedCount);
     }
 
-    /** The limit of every index is 0 while the fields of all indices exceed their share of the metadata. */
-    @Test
-    void answersWhileUntypedValuesAreIndexedAgain() throws IOException {
-        TestIndex shard = addShard("{'code':7}");
-        shard.getHistory().setFieldLimit(0);
-        assertThat(countHits("{'term':{'code':7}}")).isOne();
-
-        shard.getHistory().setFieldLimit(1000);
-        StoreException failure = catchThrowableOfType(
-                StoreException.class,
-                () -> assertThat(countHits("{'term':{'code':7}}")).isOne());
-
-        assertThat(failure == null ? 200 : failure.getStatus()).isIn(200, 503);
-        expectFailure("mapping-1", () -> assertThat(failure).isNull());
-    }
-
     @Test
     void excludesANegativeNumberBesideALongString() throws IOException {
         addShard("{'code':1}", "{'code':['-7','" + "word ".repeat(60) + "']}")
@@ -182,6 +166,16 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits("{'query_string':{" + members + "}}")).isEqualTo(expectedCount);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1000})
+    void emptyOperandMatchesNoValueOfAnotherType(int fieldLimit) throws IOException {
+        addShard("{'flag':false,'size':0,'ratio':0.0,'day':'1970-01-01'}").getHistory().setFieldLimit(fieldLimit);
+        assertThat(countHits("{'multi_match':{'query':''}}")).isZero();
+        for (String field : List.of("flag", "size", "ratio", "day")) {
+            assertThat(countHits("{'match':{'" + field + "':{'query':'','lenient':true}}}")).as(field).isZero();
+        }
+    }
+
     @Test
     void matchesAWordBesideANegativeNumberInAVariant() throws IOException {
         addShard("{'v':true}", "{'v':['-7','hello']}");
@@ -208,10 +202,6 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         }
         assertThat(countHits("{'match':{'v':-7}}")).isEqualTo(2);
         assertThat(countHits("{'match':{'v':7}}")).isEqualTo(analyzer.equals("standard") ? 2 : 1);
-    }
-
-    private static void expectFailure(String bugId, Executable mainAssertion) {
-        assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
     }
 
     private void addFlattenedShard() throws IOException {

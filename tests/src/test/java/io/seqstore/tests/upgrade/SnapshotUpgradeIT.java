@@ -23,11 +23,7 @@ class SnapshotUpgradeIT {
 
     @Test
     void restoresMappingVersionsBeforeTheFinalization(@TempDir Path repository) throws Exception {
-        // The nodes load the fault injector from the test classes.
-        Path testClasses = Path.of(
-                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
-        String previousBuild =
-                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+        String previousBuild = SearchUpgradeIT.getPreviousBuild();
         try (TestCluster started = TestCluster.builder(1)
                 .withSetting("path.repo", repository.toString())
                 .withClassPath(previousBuild)

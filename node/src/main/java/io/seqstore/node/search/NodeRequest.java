@@ -22,7 +22,7 @@ record NodeRequest(
         Duration timeout,
         Duration viewTimeout,
         @Nullable Lender lender,
- boolean awaitsReindexing) {
+        boolean awaitsReindexing) {
     /** @param keepAliveMillis -1 keeps the previous value */
     record Lender(long contextId, long keepAliveMillis) {}
 
@@ -43,7 +43,7 @@ record NodeRequest(
                 Duration.ofMillis(reader.readVarLong()),
                 Duration.ofMillis(reader.readVarLong()),
                 reader.readBoolean() ? new Lender(reader.readLong(), reader.readSignedVarLong()) : null,
- reader.hasRemaining() && reader.readBoolean());
+                reader.hasRemaining() && reader.readBoolean());
     }
 
     WireWriter encode() {

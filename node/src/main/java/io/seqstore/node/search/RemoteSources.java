@@ -1,15 +1,13 @@
 package io.seqstore.node.search;
 
-import java.util.concurrent.CompletableFuture;
-import io.seqstore.common.metadata.NodeMetadata;
-import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
-import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.indexing.IndexingService;
@@ -25,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -112,12 +111,15 @@ final class RemoteSources {
                         shardId,
                         null,
                         nodeName -> runsPreviousRelease(nodeName)
- ? CompletableFuture.<WireReader>failedFuture(StoreException.ofUnavailableShard("the release of node [" + nodeName + "] cannot serve the view of another copy")) : type.sendRequest(
-                                peers,
-                                nodeName,
-                                payloadWriter.apply(
-                                        new WireWriter().writeShardId(shardId).writeLong(closedCopy.historyId())),
-                                READ_TIMEOUT))
+                                ? CompletableFuture.<WireReader>failedFuture(StoreException.ofUnavailableShard(
+                                        "the release of node [" + nodeName + "] cannot serve the view of another copy"))
+                                : type.sendRequest(
+                                        peers,
+                                        nodeName,
+                                        payloadWriter.apply(new WireWriter()
+                                                .writeShardId(shardId)
+                                                .writeLong(closedCopy.historyId())),
+                                        READ_TIMEOUT))
                 .join();
     }
 

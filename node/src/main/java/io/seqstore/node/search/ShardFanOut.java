@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.search.index.ViewFields;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -8,6 +7,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -130,7 +130,8 @@ abstract class ShardFanOut {
                         targets,
                         timeout.minus(getElapsedTime()),
                         destination.viewTimeout,
-                        null, destination.awaitsReindexing)));
+                        null,
+                        destination.awaitsReindexing)));
     }
 
     /** Assigns the shard or gives it up. Returns false if it has to wait. */
@@ -179,7 +180,9 @@ abstract class ShardFanOut {
             }
         }
         boolean awaitsReindexing = attempts.undecidedCount > 0;
-        Duration viewTimeout = attemptCount == 0 && candidates.size() > 1 ? SHORT_VIEW_TIMEOUT : awaitsReindexing ? timeout : LONG_VIEW_TIMEOUT;
+        Duration viewTimeout = attemptCount == 0 && candidates.size() > 1
+                ? SHORT_VIEW_TIMEOUT
+                : awaitsReindexing ? timeout : LONG_VIEW_TIMEOUT;
         assignments
                 .computeIfAbsent(new Destination(nodeName, viewTimeout, awaitsReindexing), _ -> new ArrayList<>())
                 .add(target);

@@ -40,6 +40,10 @@ public record ViewFields(
         if (name.equals(KeyedFields.UNTYPED_NAME)) {
             return List.of(new SearchField(KeyedFields.UNTYPED_TEXT));
         }
+        FieldMapping commonField = KeyedFields.findCommonField(name);
+        if (commonField != null) {
+            return hasUntypedValues(commonField) ? List.of(SearchField.ofUntypedPath(commonField)) : List.of();
+        }
         List<SearchField> variants = new ArrayList<>();
         catalog.getVariants(name).forEach(field -> variants.add(new SearchField(field)));
         if (FieldCatalog.isMetadataName(name)) {

@@ -115,11 +115,15 @@ public final class DynamicRules {
     /** Extends an integer or date field to all values of {@code valueType}, whatever their width or detected format. */
     public FieldMapping widenField(FieldMapping field, ValueType valueType) {
         if (field.kind().isDate() && valueType.dateFormat != null) {
-            return field.withParameter("format", appendDateFormats(field.dateFormat()));
+            return addDateFormats(field);
         }
         return field.kind().isInteger() && valueType.name.equals("long")
                 ? field.withParameter("type", valueType.unsigned ? "unsigned_long" : "long")
                 : field;
+    }
+
+    public FieldMapping addDateFormats(FieldMapping dateField) {
+        return dateField.withParameter("format", appendDateFormats(dateField.dateFormat()));
     }
 
     String appendDateFormats(DateFormat first) {

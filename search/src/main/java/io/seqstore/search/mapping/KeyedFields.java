@@ -1,8 +1,14 @@
 package io.seqstore.search.mapping;
 
 import io.seqstore.common.Json;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fixed set of segment fields that holds the values of any number of paths: the keys of flattened fields, and
@@ -22,7 +28,7 @@ public final class KeyedFields {
 
     public static final FieldMapping UNTYPED_PATHS = FieldCatalog.createField(UNTYPED_NAME, "keyword");
 
-    /** Every untyped value as text without a prefix, for queries on all fields. */
+    /** Every untyped text without a prefix, for queries on all fields. */
     public static final FieldMapping UNTYPED_TEXT = FieldCatalog.createField(UNTYPED_NAME, "text");
 
     /** The paths of the objects that a dynamic template would define, but for the field limit or a missing quorum. */
@@ -37,7 +43,21 @@ public final class KeyedFields {
     /** The same segment field as {@link #TOKENS}, with the position gap that separates two texts. */
     public static final FieldMapping TEXT_STARTS = createTokenField(100);
 
+    /** As {@link #UNTYPED_TEXT}, for each other kind: a keyed field with the untyped values of all paths. */
+    public static final List<FieldMapping> COMMON_FIELDS = Stream.of(FieldKind.values())
+            .filter(kind -> kind != FieldKind.TEXT && kind != FieldKind.UNINDEXED)
+            .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+            .map(typeName -> FieldCatalog.createField(UNTYPED_NAME + "#all#" + typeName, typeName))
+            .toList();
+
+    private static final Map<String, FieldMapping> COMMON_FIELDS_BY_NAME =
+            COMMON_FIELDS.stream().collect(Collectors.toMap(FieldMapping::name, field -> field));
+
     private KeyedFields() {}
+
+    public static @Nullable FieldMapping findCommonField(String name) {
+        return COMMON_FIELDS_BY_NAME.get(name);
+    }
 
     /** Returns the prefix of the terms of {@code field}. It is ASCII, so a term with a UTF-8 value is valid UTF-8. */
     public static byte[] computePrefix(FieldMapping field) {

@@ -1,6 +1,7 @@
 package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.KeyedFields;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -29,6 +30,12 @@ record FieldPatterns(List<String> patterns) {
                     boosts.merge(name, boost, (left, right) -> left * right);
                 }
             }
+        }
+        Float untypedBoost = boosts.get(KeyedFields.UNTYPED_NAME);
+        if (untypedBoost != null) {
+            KeyedFields.COMMON_FIELDS.stream()
+                    .filter(field -> context.getView().getField(field.name()) != null)
+                    .forEach(field -> boosts.put(field.name(), untypedBoost));
         }
         return boosts;
     }

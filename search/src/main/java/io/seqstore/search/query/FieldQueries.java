@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.LongArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
@@ -16,6 +17,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -113,7 +115,7 @@ public final class FieldQueries {
                                 context, value, field -> matchValue(context, field, value, ZoneOffset.UTC)));
     }
 
-    /** Only strings have a case, so the other variants match as in a plain term query. */
+    /** Only strings and booleans have a case, so the other variants match as in a plain term query. */
     static Query createCaseInsensitiveQuery(
             QueryContext context, String name, JsonNode value, Function<String, Automaton> compiler) {
         return isVirtualField(name)
@@ -132,7 +134,13 @@ public final class FieldQueries {
                                                 "term",
                                                 compiler.apply(field.normalizeTerm(value.asText())
                                                         .utf8ToString()))
-                                        : matchValue(context, field, value, ZoneOffset.UTC)));
+                                        : matchValue(context, field, foldBooleanCase(field, value), ZoneOffset.UTC)));
+    }
+
+    static JsonNode foldBooleanCase(SearchField field, JsonNode value) {
+        return field.getKind() == FieldKind.BOOLEAN
+                ? TextNode.valueOf(value.asText().toLowerCase(Locale.ROOT))
+                : value;
     }
 
     private static VariantQuery createEqualityQuery(

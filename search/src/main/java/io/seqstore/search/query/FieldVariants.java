@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.KeyedFields;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -29,7 +30,9 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
         return new FieldVariants(
                 context,
                 name,
-                !fields.isEmpty() && fields.getFirst().isUntyped() ? listUntypedVariants(context, fields) : fields);
+                !fields.isEmpty() && fields.getFirst().isUntyped() && KeyedFields.findCommonField(name) == null
+                        ? listUntypedVariants(context, fields)
+                        : fields);
     }
 
     /** Adds the kinds that the path has in other shards, so that every shard reads the query alike. Strings are last. */
@@ -77,7 +80,8 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
                 requireBadRequest(error);
                 typeError = field.equals(fields.getFirst()) ? error : typeError;
                 unknownMatch = error instanceof VariantQuery.UnknownMatchException ? error : unknownMatch;
-                queries.add(Queries.NONE);
+                // Another variant or index can make the query valid.
+                queries.add(lenient ? Queries.NONE : factory.createPartialQuery(field));
             }
         }
         if (!lenient && !fields.isEmpty()) {
@@ -153,7 +157,8 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
     private void recordOutcome(String operand, @Nullable String nonDateOperand, @Nullable StoreException error) {
         SearchField type = fields.getFirst();
         String use = "query " + operand.hashCode() + " on " + name;
-        String nonDateUse = "non-date query " + (nonDateOperand == null ? "none" : nonDateOperand.hashCode()) + " on " + name;
+        String nonDateUse =
+                "non-date query " + (nonDateOperand == null ? "none" : nonDateOperand.hashCode()) + " on " + name;
         if (error == null) {
             context.getFieldErrors().recordValidUse(use);
             context.getFieldErrors().recordValidUse(nonDateUse);
@@ -164,7 +169,7 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
         }
     }
 
-    private static void requireBadRequest(StoreException error) {
+    static void requireBadRequest(StoreException error) {
         if (error.getStatus() != 400) {
             throw error;
         }

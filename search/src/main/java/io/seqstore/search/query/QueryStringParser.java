@@ -150,16 +150,15 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
                 lenient);
         Function<String, @Nullable Query> factory =
                 path -> FieldVariants.resolve(context, path).combineQueries(lower + " TO " + upper, lenient, range);
-        return selectFields(name)
-                .combineFields(
-                        context,
-                        options.tieBreaker(),
-                        path -> hasNumberOrDate && path.equals(KeyedFields.UNTYPED_NAME)
-                                ? matchUntypedPaths(factory)
-                                : factory.apply(path));
+        return selectFields(name).combineFields(context, options.tieBreaker(), path -> {
+            if (hasNumberOrDate && path.equals(KeyedFields.UNTYPED_NAME)) {
+                return matchUntypedPaths(factory);
+            }
+            return hasNumberOrDate && KeyedFields.findCommonField(path) != null ? Queries.NONE : factory.apply(path);
+        });
     }
 
-    /** The common text field of these paths cannot compare numbers or dates. Running one query at a time needs no clauses. */
+    /** How a string compares with a number or date depends on its path. Running one query at a time needs no clauses. */
     private Query matchUntypedPaths(Function<String, @Nullable Query> factory) {
         DocumentSetQuery matches = new DocumentSetQuery(context);
         context.getSearcher().getLeafContexts().forEach(matches::getDocuments); // These reservations are not temporary.

@@ -1,11 +1,13 @@
 package io.seqstore.search.query;
 
 import com.fasterxml.jackson.databind.node.TextNode;
+import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -138,6 +140,14 @@ final class TextQueries {
                             }
 
                             @Override
+                            public Query createPartialQuery(SearchField field) {
+                                return options.isPhrase()
+                                                || !options.fuzziness().isExact()
+                                        ? Queries.NONE
+                                        : matchWords(context, field, text, options);
+                            }
+
+                            @Override
                             public @Nullable Query createSecondaryQuery(SearchField field, boolean isTypedOperand) {
                                 if (field.hasNumericMarkers()
                                         && options.fuzziness().isExact()
@@ -162,6 +172,27 @@ final class TextQueries {
                 List.of(TextNode.valueOf(text)),
                 tokens.stream().map(Token::term).toList(),
                 query);
+    }
+
+    /** Reads each word as a value. Dates count only if all words are dates, since the others can be a time of day. */
+    private static Query matchWords(QueryContext context, SearchField field, String text, MatchOptions options) {
+        String[] words = text.trim().split(",?\\s+", Queries.MAX_CLAUSE_COUNT + 1);
+        List<Query> clauses = new ArrayList<>();
+        for (String word : words) {
+            try {
+                clauses.add(FieldQueries.matchValue(
+                        context, field, FieldQueries.foldBooleanCase(field, TextNode.valueOf(word)), options.zone()));
+                context.countClauses(1);
+            } catch (StoreException error) {
+                FieldVariants.requireBadRequest(error);
+                if (field.getKind().isDate()) {
+                    return Queries.NONE;
+                }
+                clauses.add(Queries.NONE);
+            }
+        }
+        return Queries.applyMinimumShouldMatch(
+                Queries.combineClauses(clauses, options.operator()), options.minimumShouldMatch());
     }
 
     /** Matches the numeric strings that equal {@code number}, and the other texts that spell it out. */

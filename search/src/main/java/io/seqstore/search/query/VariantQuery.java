@@ -20,6 +20,11 @@ interface VariantQuery {
         return createQuery(field);
     }
 
+    /** Returns the matches of parts of an operand that does not fit {@code field} as a whole. */
+    default Query createPartialQuery(SearchField field) {
+        return Queries.NONE;
+    }
+
     /** The operand does not fit a variant, but may denote some of its values, so the result is unknown and not empty. */
     final class UnknownMatchException extends StoreException {
         UnknownMatchException(StoreException error) {

@@ -2,10 +2,7 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowableOfType;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import io.seqstore.common.StoreException;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
@@ -14,7 +11,6 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -169,11 +165,34 @@ class KeyedFieldsTest extends LocalSearchTestBase {
     @ParameterizedTest
     @ValueSource(ints = {0, 1000})
     void emptyOperandMatchesNoValueOfAnotherType(int fieldLimit) throws IOException {
-        addShard("{'flag':false,'size':0,'ratio':0.0,'day':'1970-01-01'}").getHistory().setFieldLimit(fieldLimit);
+        addShard("{'flag':false,'size':0,'ratio':0.0,'day':'1970-01-01'}")
+                .getHistory()
+                .setFieldLimit(fieldLimit);
         assertThat(countHits("{'multi_match':{'query':''}}")).isZero();
         for (String field : List.of("flag", "size", "ratio", "day")) {
-            assertThat(countHits("{'match':{'" + field + "':{'query':'','lenient':true}}}")).as(field).isZero();
+            assertThat(countHits("{'match':{'" + field + "':{'query':'','lenient':true}}}"))
+                    .as(field)
+                    .isZero();
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'match':{'status':'404 500'}} | 2
+            {'query_string':{'query':'status:(404 timeout)','default_field':'ok'}} | 2
+            {'match':{'status':{'query':'404 timeout','operator':'and'}}} | 0
+            {'match':{'status':{'query':'404 500','minimum_should_match':2}}} | 0
+            {'match':{'status':{'query':'404 500','lenient':true}}} | 0
+            {'match_phrase':{'status':'404 500'}} | 0
+            {'match':{'day':'2027-01-08 2027-01-09'}} | 2
+            {'match':{'day':'2027-01-08 noon'}} | 0
+            {'match':{'ok':'TRUE'}} | 1
+            {'term':{'ok':{'value':'TRUE','case_insensitive':true}}} | 1
+            """)
+    void matchesEachWordThatFitsTheType(String query, long expectedCount) throws IOException {
+        addShard("{'status':404,'day':'2027-01-08','ok':true}", "{'status':200}");
+        addShard("{'status':500,'day':'2027-01-09','ok':false}", "{'status':'timeout','day':'never','ok':'maybe'}");
+        assertThat(countHits(query)).isEqualTo(expectedCount);
     }
 
     @Test

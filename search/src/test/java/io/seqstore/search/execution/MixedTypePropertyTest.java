@@ -185,6 +185,45 @@ class MixedTypePropertyTest extends LocalSearchTestBase {
 
     @ParameterizedTest
     @MethodSource("listSeeds")
+    void allFieldsMatchAlikePastTheLimit(int seed) throws IOException {
+        setSeed(seed);
+        List<String> values = Stream.concat(
+                        VALUE_GROUPS.stream().flatMap(List::stream),
+                        Stream.of("'web-3'", "'Web-31'", "0.5", "-0.5", "200.0", "'2001-01-09'", "'10.0.0.1'"))
+                .filter(value -> !value.matches("-9\\d{18}|\\d{21}")) // Beyond 64 bits, a path needs two variants.
+                .toList();
+        TestIndex typed = createIndex(List.of());
+        TestIndex untyped = createIndex(List.of());
+        untyped.getHistory().setFieldLimit(0);
+        for (TestIndex index : List.of(typed, untyped)) {
+            if (seed % 2 == 1) {
+                index.getHistory().addMapping(Mapping.parse("""
+                        {"properties":{"label":{"type":"keyword"}},
+                         "dynamic_templates":[{"strings":{"match_mapping_type":"string","mapping":{"type":"keyword"}}}]}"""));
+            }
+            for (int number = 0; number < values.size(); number++) {
+                index.index(
+                        "id-" + number,
+                        "{'v%d':%s,'label':'d%d'}"
+                                .formatted(number, values.get(number), number)
+                                .replace('\'', '"'));
+            }
+        }
+        for (int count = 0; count < QUERY_COUNT; count++) {
+            String text = pickElement(values).replace("'", "").trim();
+            String escaped = text.replaceAll("[^\\w.]", "\\\\\\\\$0");
+            String query = pickElement(List.of(
+                    "{'multi_match':{'query':'" + text + "'}}",
+                    "{'multi_match':{'query':'" + text + " unknown'}}",
+                    "{'multi_match':{'type':'phrase','query':'" + text + "'}}",
+                    "{'simple_query_string':{'query':'" + escaped + "'}}",
+                    "{'query_string':{'query':'" + escaped + pickElement(List.of("", "*", "?", "~1")) + "'}}"));
+            assertThat(findMatches(query, untyped)).as(query).isNotNull().isEqualTo(findMatches(query, typed));
+        }
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
     void untypedMatchesDoNotDependOnShardsOrNodes(int seed) throws IOException {
         setSeed(seed);
         List<String> values = Stream.generate(this::pickValue).limit(4).toList();

@@ -1,7 +1,5 @@
 package io.seqstore.tests.faults;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Map;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +8,8 @@ import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 /** Requests through a node whose threads block, as on a blocked disk. */
@@ -43,15 +43,19 @@ class StalledThreadIT {
             scenario.stopWorkload();
             String[] nodes = scenario.getDataNodesExcept();
             JsonClient client = scenario.cluster.getClient(nodes[0]).withTimeout(Duration.ofSeconds(60));
-            client.put("/limited", Map.of("settings", Map.of("mapping.total_fields.limit", 0))).requireSuccess();
+            client.put("/limited", Map.of("settings", Map.of("mapping.total_fields.limit", 0)))
+                    .requireSuccess();
             client.put("/limited/_doc/1?refresh", Map.of("code", 7)).requireSuccess();
             scenario.cluster.waitForGreen();
             client.post("/limited/_flush").requireSuccess();
 
             scenario.injectFault(new Fault.StallAtStage("index.before_reindexing"), nodes);
-            client.put("/limited/_settings", Map.of("mapping.total_fields.limit", 10)).requireSuccess();
-            var count = CompletableFuture.supplyAsync(() -> client.get("/limited/_count?q=code:7"), Thread::startVirtualThread);
-            var mapping = CompletableFuture.supplyAsync(() -> client.get("/limited/_mapping"), Thread::startVirtualThread);
+            client.put("/limited/_settings", Map.of("mapping.total_fields.limit", 10))
+                    .requireSuccess();
+            var count = CompletableFuture.supplyAsync(
+                    () -> client.get("/limited/_count?q=code:7"), Thread::startVirtualThread);
+            var mapping =
+                    CompletableFuture.supplyAsync(() -> client.get("/limited/_mapping"), Thread::startVirtualThread);
             Thread.sleep(12_000); // Longer than the retry period, and than the first attempts on all copies.
             scenario.injectFault(new Fault.None(), nodes);
 

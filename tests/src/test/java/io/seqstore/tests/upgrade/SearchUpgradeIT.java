@@ -1,11 +1,10 @@
 package io.seqstore.tests.upgrade;
 
-import io.seqstore.tests.harness.KnownBug;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonResponse;
@@ -13,6 +12,7 @@ import java.io.File;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -73,15 +73,20 @@ class SearchUpgradeIT {
 
     @Test
     void scrollSurvivesARelocationInAMixedCluster() throws Exception {
-        try (TestCluster started = TestCluster.builder(NODES.size()).withClassPath(getPreviousBuild()).start()) {
+        try (TestCluster started = TestCluster.builder(NODES.size())
+                .withClassPath(getPreviousBuild())
+                .start()) {
             cluster = started;
             sendRequest("node-1", "PUT", "/logs", "{}").requireSuccess();
             restartNode("node-1", CURRENT_BUILD, false);
             restartNode("node-2", CURRENT_BUILD, false);
-            sendRequest("node-1", "PUT", "/moved", "{'settings':{'number_of_shards':1,'number_of_replicas':0}}").requireSuccess();
-            sendRequest("node-1", "POST", "/moved/_bulk?refresh=true", DOCUMENT.repeat(2)).requireSuccess();
+            sendRequest("node-1", "PUT", "/moved", "{'settings':{'number_of_shards':1,'number_of_replicas':0}}")
+                    .requireSuccess();
+            sendRequest("node-1", "POST", "/moved/_bulk?refresh=true", DOCUMENT.repeat(2))
+                    .requireSuccess();
             moveOnlyCopy("node-1");
-            JsonNode firstPage = sendRequest("node-1", "POST", "/moved/_search?scroll=10m", "{'size':1}").requireSuccess();
+            JsonNode firstPage = sendRequest("node-1", "POST", "/moved/_search?scroll=10m", "{'size':1}")
+                    .requireSuccess();
 
             moveOnlyCopy("node-2");
             Thread.sleep(2000); // The source closes its copy.
@@ -94,12 +99,15 @@ class SearchUpgradeIT {
 
     @Test
     void matchesLargeIntegersThatThePreviousReleaseIndexed() throws Exception {
-        try (TestCluster started = TestCluster.builder(1).withClassPath(getPreviousBuild()).start()) {
+        try (TestCluster started =
+                TestCluster.builder(1).withClassPath(getPreviousBuild()).start()) {
             cluster = started;
-            sendRequest("node-1", "PUT", "/logs/_doc/1?refresh=true", "{'id':10000000000000000000}").requireSuccess();
+            sendRequest("node-1", "PUT", "/logs/_doc/1?refresh=true", "{'id':10000000000000000000}")
+                    .requireSuccess();
             restartNode("node-1", CURRENT_BUILD, false);
 
-            JsonNode hits = searchCopy("node-1", "node-1", "{'query':{'term':{'id':10000000000000000001}}}").at("/hits/hits");
+            JsonNode hits = searchCopy("node-1", "node-1", "{'query':{'term':{'id':10000000000000000001}}}")
+                    .at("/hits/hits");
 
             KnownBug.expectFailure("search-7", () -> assertThat(hits).isEmpty());
         }
@@ -107,19 +115,31 @@ class SearchUpgradeIT {
 
     static String getPreviousBuild() throws Exception {
         // The nodes load the fault injector from the test classes.
-        Path testClasses = Path.of(
-                SearchUpgradeIT.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+        Path testClasses = Path.of(SearchUpgradeIT.class
+                .getProtectionDomain()
+                .getCodeSource()
+                .getLocation()
+                .toURI());
         return TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
     }
 
     private void moveOnlyCopy(String target) {
         String source = cluster.findPrimaryNode("moved", 0);
         if (!source.equals(target)) {
-            sendRequest("node-1", "POST", "/_cluster/reroute",
-                    "{'commands':[{'move':{'index':'moved','shard':0,'from_node':'%s','to_node':'%s'}}]}".formatted(source, target))
+            sendRequest(
+                            "node-1",
+                            "POST",
+                            "/_cluster/reroute",
+                            "{'commands':[{'move':{'index':'moved','shard':0,'from_node':'%s','to_node':'%s'}}]}"
+                                    .formatted(source, target))
                     .requireSuccess();
-            Polling.waitUntil("the copy has moved", () -> !cluster.getClient(source)
-                    .get("/_cat/shards/moved?format=json").requireSuccess().toString().contains(source));
+            Polling.waitUntil(
+                    "the copy has moved",
+                    () -> !cluster.getClient(source)
+                            .get("/_cat/shards/moved?format=json")
+                            .requireSuccess()
+                            .toString()
+                            .contains(source));
         }
     }
 

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.harness.TestTools;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.Map;
 import org.junit.jupiter.api.Tag;

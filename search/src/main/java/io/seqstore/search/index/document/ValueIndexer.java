@@ -9,6 +9,8 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
+import java.util.EnumMap;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,7 @@ final class ValueIndexer {
     private final ValueEncoder untypedPaths;
     private final ValueEncoder untypedText;
     private final ValueEncoder undecidedObjects;
+    private final Map<FieldKind, ValueEncoder> commonEncoders = new EnumMap<>(FieldKind.class);
     private @Nullable String lastUndecidedObject;
 
     private @Nullable PathNode lastKeyedNode;
@@ -176,13 +179,42 @@ final class ValueIndexer {
         if (fallback.encoder == null || !encodeWithMultiFields(fallback.encoder, value)) {
             return false;
         }
-        if (fallback.untyped && !node.hiddenByNesting && fallback.encoder.field.isSearchable()) {
-            encodeWithinLimit(untypedText, value);
+        if (fallback.untyped && !node.hiddenByNesting) {
+            indexCommonValue(fallback.encoder, value);
         }
         if (node.encoder == null) {
             node.copyTargets = fallback.encoder.field.getCopyTargets().toArray(String[]::new);
         }
         return true;
+    }
+
+    /** Indexes an untyped value for queries on all fields: under each kind of {@code encoder}, and else as text. */
+    private void indexCommonValue(ValueEncoder encoder, JsonScalar value) {
+        FieldMapping field = encoder.field;
+        boolean isIgnored =
+                value.length > field.getIgnoreAbove() && value.getText().length() > field.getIgnoreAbove();
+        if (field.isSearchable() && !isIgnored && !isDocumentFull()) {
+            ValueEncoder commonEncoder =
+                    field.isLowercased() ? null : getCommonEncoders().get(field.kind());
+            if (commonEncoder == null || !commonEncoder.encodeValue(value)) {
+                encodeWithinLimit(untypedText, value);
+            }
+        }
+        for (ValueEncoder multiField : encoder.multiFields) {
+            if (multiField.field.kind() != field.kind()) {
+                indexCommonValue(multiField, value);
+            }
+        }
+    }
+
+    private Map<FieldKind, ValueEncoder> getCommonEncoders() {
+        if (commonEncoders.isEmpty()) {
+            for (FieldMapping field : KeyedFields.COMMON_FIELDS) {
+                FieldMapping widened = field.kind().isDate() ? rules.addDateFormats(field) : field;
+                commonEncoders.put(field.kind(), new ValueEncoder(widened, keyedSink, false));
+            }
+        }
+        return commonEncoders;
     }
 
     private FieldMapping createField(PathNode node, ValueType valueType) {

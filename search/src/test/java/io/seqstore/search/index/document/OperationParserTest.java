@@ -109,7 +109,7 @@ class OperationParserTest {
                 .endsWith(
                         "_untyped#keyword=f99999",
                         "_keyed_values#keyword=f99999#long:2",
-                        "_untyped#text=2",
+                        "_keyed_values#keyword=_untyped#all#long#long:2",
                         "f0#long=3");
         assertThat(values.subList(999, 1001)).containsExactly("f999#long=1", "_untyped#keyword=f1000");
     }
@@ -245,7 +245,8 @@ class OperationParserTest {
     /** The prefix is a hash, so it is decoded only for the fields that the tests name. */
     private static String formatKeyedTerm(byte[] term) {
         int start = KeyedFields.PREFIX_BYTES;
-        for (FieldMapping field : KEYED_FIELDS) {
+        for (FieldMapping field : Stream.concat(KEYED_FIELDS.stream(), KeyedFields.COMMON_FIELDS.stream())
+                .toList()) {
             if (Arrays.equals(KeyedFields.computePrefix(field), Arrays.copyOf(term, start))) {
                 return field.getIndexedName() + ":"
                         + (field.kind().isNumeric()

@@ -225,6 +225,64 @@ class ExternalClientsIT extends SharedCluster {
     }
 
     @Test
+    void documentedMigrationKeepsTheFractionsOfADataStream() throws Exception {
+        try (TestCluster oldCluster = TestCluster.builder(1).start();
+                OpenSearchServer openSearch = OpenSearchServer.start()) {
+            int sourceNumber = 0;
+            for (JsonClient oldClient : List.of(openSearch.getClient(), oldCluster.getClient())) {
+                String name = "logs-fractions-" + sourceNumber++;
+                RestChecker source = new RestChecker(oldClient);
+                source.sendRequest(
+                        "PUT /_index_template/t {'index_patterns':'logs-fractions-*','priority':500,'data_stream':{},'template':{'settings':{'number_of_shards':3,'number_of_replicas':0}}}");
+                int id = 0;
+                for (String duration : "0.5 0 0 0 0 0 0 0.25 0.75 rollover 16777217".split(" ")) {
+                    source.sendRequest(
+                            duration.equals("rollover")
+                                    ? "POST /" + name + "/_rollover"
+                                    : "PUT /%s/_create/%d?refresh {'@timestamp':'2027-01-01','duration':%s}"
+                                            .formatted(name, id++, duration));
+                }
+
+                for (int pass = 0; pass < 2; pass++) {
+                    runMigration(oldClient, name).requireStatus(0);
+                    assertThat(second.countDocuments(name)).isEqualTo(10);
+                    second.checkResponse("GET /" + name + "/_count?q=duration:0", 200, "{'count':6}");
+                    second.checkResponse("GET /" + name + "/_count?q=duration:16777216", 200, "{'count':0}");
+                }
+            }
+        }
+    }
+
+    @Test
+    void documentedMigrationCopiesAConflictingIndexUnderAnotherName() throws Exception {
+        try (OpenSearchServer openSearch = OpenSearchServer.start()) {
+            new RestChecker(openSearch.getClient())
+                    .sendRequest("PUT /live/_doc/1?refresh {'duration':0.5,'time':'2027/01/02 10:00:00'}");
+            first.sendRequest("PUT /live/_doc/2?refresh {'duration':1}");
+
+            assertThat(runMigration(openSearch.getClient(), "live").requireStatus(1))
+                    .contains("[long] to [float]", "NEW_NAME")
+                    .doesNotContain("Traceback");
+            runMigration(openSearch.getClient(), "live", "live-old").requireStatus(0);
+
+            assertThat(second.countDocuments("live-old")).isOne();
+            second.checkResponse("GET /live-old/_count?q=duration:0.5", 200, "{'count':1}");
+        }
+    }
+
+    private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {
+        Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
+        return CommandResult.runCommand(Stream.concat(
+                        Stream.of(
+                                TOOLS + "/python-8/bin/python",
+                                script.toString(),
+                                oldClient.getBaseUrl(),
+                                first.client().getBaseUrl()),
+                        Stream.of(names))
+                .toList());
+    }
+
+    @Test
     void documentedMigrationKeepsTheMappingOfEachDocument() throws Exception {
         Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
         try (TestCluster oldCluster = TestCluster.builder(1).start()) {

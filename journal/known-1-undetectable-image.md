@@ -7,6 +7,9 @@ write is acknowledged, the power fails, the image is restored and the other copi
 bytes in both. P1 requires the promotion in the first run, and it loses a write in the second. Only a record of each acknowledgment outside the copies tells
 them apart. That is one more replica, and on the controllers it would put them on the write path and end writes without a quorum.
 
+**Considered.** Asking an operator whenever the only candidate left has no final position. No disk has the write, so that would report the risk but save nothing. It would
+also stop every shard without replicas after each power loss.
+
 **What was narrowed.** The case needs every other candidate to be gone. A copy with a read error no longer counts as gone (known-36), and a lost newest log
 file no longer makes a disk such an image (core-3).
 

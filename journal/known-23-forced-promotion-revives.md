@@ -14,6 +14,10 @@ the old one, and the ranges travel with it.
 **What remains.** The record is dropped in a history conflict, where the voids may cover acknowledged writes, and after a loss of metadata. It holds the
 last 64 ranges of one history. A rollback is also unknown if every copy is lost before that commit. The write was then never acknowledged or refused in the surviving history.
 
+**Failed attempt.** A new primary with a stale copy waited for that commit before it served. In the expected-failure test, the shard then stopped for as long as it
+reached no controller, although all its in-sync copies ran, and the simulator reported a frozen checkpoint. Serving without a quorum is promised, and a rollback
+that is served then leaves no record outside the copies that are lost.
+
 **Cost.** About 10 bytes of metadata per shard, and one more commit when a copy is out of sync after a handoff that removed none.
 
 **Test.** `HistoryConflictScenarioTest#forcedPromotionRevivesNoRolledBackWrite`. `#forcedPromotionRevivesNoWriteThatWasRolledBackWithoutAQuorum` is expected to fail.

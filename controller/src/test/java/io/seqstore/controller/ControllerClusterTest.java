@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Checksums;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.EntryKey;
@@ -46,6 +47,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -612,6 +615,36 @@ class ControllerClusterTest {
                 new Class<?>[] {ControllerPorts.class},
                 (_, method, arguments) ->
                         method.getName().equals("getNetwork") ? network : method.invoke(ports, arguments));
+    }
+
+    @Test
+    void resumedProcessIsEvictedAfterEveryControllerHasRestarted() throws IOException {
+        Settings settings = cluster.createSettings("d");
+        Files.createDirectories(directory.resolve("d"));
+        AtomicLong position = new AtomicLong(100);
+        AtomicBoolean paused = new AtomicBoolean();
+        try (Transport transport = Transport.start(settings, null);
+                ControllerClient client = ControllerClient.start(settings, transport)) {
+            client.setShardThreadStalled(paused::get);
+            long incarnation = client.registerNode(transport.getLocalEndpoint(), "d", position::get, _ -> List.of())
+                    .join();
+            client.executeCommand(new Command.RecordLogPosition("d", incarnation, position.get()))
+                    .join();
+            paused.set(true);
+            waitUntil(client::isStalled);
+            cluster.killMembers("a", "b", "c");
+            cluster.startMembers("a", "b", "c");
+            cluster.awaitRegistrations();
+            assertThat(client.getEviction()).isNotDone();
+
+            position.set(50);
+            paused.set(false);
+
+            assertThat(client.getEviction().thenApply(StoreException::getReason))
+                    .succeedsWithin(Duration.ofSeconds(30))
+                    .asString()
+                    .contains("resumed from a snapshot");
+        }
     }
 
     private static long registerProcess(Settings settings, String diskId) throws IOException {

@@ -198,7 +198,9 @@ public final class ControllerCore {
         recordWitness(sender.name(), heartbeat.witness());
         publisher.recordHeartbeat(sender, ports.getMonotonicMillis());
         NodeMetadata node = state.metadata().findNode(sender.name());
-        long knownPosition = failureDetector.getHighestLogPosition(sender.name(), heartbeat.incarnation());
+        long knownPosition = Math.max(
+                failureDetector.getHighestLogPosition(sender.name(), heartbeat.incarnation()),
+                state.state().getRecordedLogPosition(sender.name(), heartbeat.incarnation()));
         if (heartbeat.logPosition() < knownPosition
                 && node != null
                 && node.descriptor().release().supportsLevel(Release.FEATURE_LEVEL_0_3_0)) {

@@ -3,6 +3,7 @@ package io.seqstore.controller.state;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.RecordChecksum;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -63,6 +64,16 @@ public final class ControllerState {
 
     public ClusterMetadata getMetadata() {
         return metadata;
+    }
+
+    /** Returns the highest log position of {@code incarnation} that has been committed, or 0. */
+    public long getRecordedLogPosition(String nodeName, long incarnation) {
+        StateRecord record = records.get(new EntryKey(NodeRegistry.TABLE_KIND, nodeName));
+        NodeMetadata node = metadata.findNode(nodeName);
+        return record == null || node == null || node.incarnation() != incarnation
+                ? 0
+                : NodeRegistry.Registration.readFrom(new WireReader(record.copyBytes()))
+                        .logPosition();
     }
 
     public VersionHistory getHistory() {

@@ -58,12 +58,14 @@ final class NodeRegistry {
         }
     }
 
+    static final String TABLE_KIND = "registration";
+
     private final MetadataEditor editor;
     private final StateTable<String, Registration> registrations;
 
     NodeRegistry(MetadataEditor editor) {
         this.editor = editor;
-        registrations = editor.createTable("registration", name -> name, Registration::readFrom, Registration::writeTo);
+        registrations = editor.createTable(TABLE_KIND, name -> name, Registration::readFrom, Registration::writeTo);
     }
 
     long registerNode(Command.RegisterNode command, long nowMillis) {

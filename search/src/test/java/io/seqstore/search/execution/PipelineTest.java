@@ -60,6 +60,22 @@ class PipelineTest extends LocalSearchTestBase {
                   'aggs':{'page':{'bucket_sort':{'sort':{'_key':'desc'},'size':1}}}}}""").at("/p/buckets").toString()).isEqualTo("{\"b\":{\"doc_count\":3}}");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            Math.round(params.n / 3 * 100) / 100.0 | 0.33
+            Math.round(-2.5) + Math.rint(0.5)      | -2
+            Math.signum(-params.n)                 | -1
+            Math.hypot(3, 4) + Math.cbrt(8)        | 7
+            Math.log(params.n) + Math.log1p(0)     | 0
+            """)
+    void evaluatesTheFunctionsOfMath(String script, double expected) throws IOException {
+        JsonNode result = runPipelines("""
+                {'p':{'terms':{'field':'n'},'aggs':{'b':{'bucket_script':{'buckets_path':{'n':'_count'},
+                 'script':'%s'}}}}}""".formatted(script));
+
+        assertThat(result.at("/p/buckets/0/b/value").asDouble(Double.NaN)).isEqualTo(expected);
+    }
+
     private double sumBuckets(String children, String path) throws IOException {
         return runPipelines("{'p':{'terms':{'field':'n'},'aggs':{" + children
                         + "}},'total':{'sum_bucket':{'buckets_path':'" + path + "'}}}")

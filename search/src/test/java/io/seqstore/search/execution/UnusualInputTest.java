@@ -47,6 +47,8 @@ class UnusualInputTest extends LocalSearchTestBase {
             60000 / 1000 / 7                      | true
             1 / 2 * 4 / 2                         | true
             params.n + 1 / 0                      | true
+            Math.round(params.n * 33) / 100       | true
+            params.n / Math.round(2.5)            | false
             params.n * (60000 / 1000)             | false
             return -(2 + 4) / -params.whole / 2;  | false
             params.n + 2 * (8 / 2) / (1 + 3)      | false

@@ -14,6 +14,9 @@ import io.seqstore.search.query.sort.HitOrder;
 import io.seqstore.search.query.sort.SortKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Method;
 import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -21,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.DoubleStream;
@@ -38,7 +42,28 @@ final class BucketOperations {
     private static final Cache<String, Expression> EXPRESSIONS =
             Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
 
+    private static final Map<String, MethodHandle> FUNCTIONS = listFunctions();
+
     private BucketOperations() {}
+
+    /** Those of the compiler, and those of {@link Math} over doubles. */
+    private static Map<String, MethodHandle> listFunctions() {
+        Map<String, MethodHandle> functions = new HashMap<>(JavascriptCompiler.DEFAULT_FUNCTIONS);
+        try {
+            for (Method method : Math.class.getMethods()) {
+                if (Set.copyOf(List.of(method.getParameterTypes())).equals(Set.of(double.class))
+                        && (method.getReturnType() == double.class
+                                || method.getName().equals("round"))) {
+                    MethodHandle handle = MethodHandles.publicLookup().unreflect(method);
+                    functions.putIfAbsent(
+                            method.getName(), handle.asType(handle.type().changeReturnType(double.class)));
+                }
+            }
+        } catch (IllegalAccessException e) {
+            throw new LinkageError("cannot access a public method of Math", e);
+        }
+        return Map.copyOf(functions);
+    }
 
     static Pipeline.Operation parse(String type, JsonFields fields, Function<String, BucketPath> paths) {
         if (type.equals("bucket_sort")) {
@@ -130,10 +155,8 @@ final class BucketOperations {
 
     private static Expression compileScript(String source) {
         try {
-            return JavascriptCompiler.compile(source.strip()
-                    .replaceAll("^return\\b|;$", "")
-                    .replace("Math.log(", "ln(")
-                    .replace("Math.", ""));
+            return JavascriptCompiler.compile(
+                    source.strip().replaceAll("^return\\b|;$", "").replace("Math.", ""), FUNCTIONS);
         } catch (ParseException | IllegalArgumentException | IllegalStateException e) {
             throw new StoreException(
                     400,

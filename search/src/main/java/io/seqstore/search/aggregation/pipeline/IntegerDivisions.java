@@ -2,6 +2,7 @@ package io.seqstore.search.aggregation.pipeline;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
@@ -11,7 +12,7 @@ import java.util.regex.Pattern;
 final class IntegerDivisions {
     private static final Pattern OPERAND =
             Pattern.compile("(?<number>[\\d.]+(?:[eE][-+]?\\d+)?\\w*)|[A-Za-z_$][\\w.$]*(?:\\['[^']*'])?");
-    private static final Pattern INNERMOST_GROUP = Pattern.compile("(?<function>D\\s*)?\\((?<body>[^()]*)\\)");
+    private static final Pattern INNERMOST_GROUP = Pattern.compile("(?<function>[ID]\\s*)?\\((?<body>[^()]*)\\)");
     private static final Pattern SIGNED_FACTOR = Pattern.compile("(?<=[*/%])[-+\\s]+");
 
     /** Multiplications associate to the left, so a dividend is an integer only if every earlier factor is one. */
@@ -32,7 +33,7 @@ final class IntegerDivisions {
                 .replaceAll(operand -> padType(
                         operand,
                         operand.group("number") == null
-                                ? isIntegerVariable.test(operand.group())
+                                ? operand.group().equals("Math.round") || isIntegerVariable.test(operand.group())
                                 : operand.group().matches("\\d+")));
         types = SIGNED_FACTOR
                 .matcher(types)
@@ -41,7 +42,10 @@ final class IntegerDivisions {
         for (Matcher group = INNERMOST_GROUP.matcher(types); group.find(); group = INNERMOST_GROUP.matcher(types)) {
             collectDivisions(group.group("body"), script.substring(group.start("body")), divisions);
             String results = group.group("body").replaceAll("[^?:]*\\?", "");
-            types = group.replaceFirst(padType(group, group.group("function") == null && !results.contains("D")));
+            types = group.replaceFirst(padType(
+                    group,
+                    !Objects.requireNonNullElse(group.group("function"), results)
+                            .contains("D")));
         }
         collectDivisions(types, script, divisions);
         return divisions;

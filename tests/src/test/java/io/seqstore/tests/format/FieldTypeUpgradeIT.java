@@ -3,6 +3,7 @@ package io.seqstore.tests.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.nio.file.FileSystems;
@@ -10,6 +11,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import org.apache.commons.io.file.PathUtils;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -87,6 +89,37 @@ class FieldTypeUpgradeIT {
             assertThat(response.at("/_shards/failed").asInt()).isEqualTo(3);
             assertThat(response.at("/_shards/failures").toString()).contains("shard 2 has no started primary");
         }
+    }
+
+    @Test
+    @Tag("external")
+    void matchesLargeIntegersInASnapshotOfTheRelease(@TempDir Path repository) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("path.repo", repository.toString())
+                .create()) {
+            ReleaseBuild.selectRelease(cluster, "node-1");
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            JsonClient client = cluster.getClient();
+            client.put("/logs/_doc/1?refresh=true", "{\"id\":10000000000000000000}").requireSuccess();
+            client.put("/_snapshot/old", Map.of("type", "fs", "settings", Map.of("location", "backup")))
+                    .requireSuccess();
+            client.put("/_snapshot/old/logs?wait_for_completion=true", Map.of()).requireSuccess();
+            client.delete("/logs").requireSuccess();
+            cluster.stopNodes("node-1");
+            ReleaseBuild.selectThisBuild(cluster, "node-1");
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            client.post("/_snapshot/old/logs/_restore?wait_for_completion=true", Map.of()).requireSuccess();
+
+            assertThat(countMatches(client, "id:10000000000000000000")).isOne();
+            int matchCount = countMatches(client, "id:10000000000000000001");
+            KnownBug.expectFailure("search-7", () -> assertThat(matchCount).isZero());
+        }
+    }
+
+    private static int countMatches(JsonClient client, String query) {
+        return client.get("/logs/_count?q=" + query).requireSuccess().required("count").asInt();
     }
 
     private static void assertResults(JsonClient client, String index) {

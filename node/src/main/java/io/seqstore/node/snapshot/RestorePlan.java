@@ -4,10 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.Json;
-import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -48,7 +46,7 @@ public record RestorePlan(
 
     /**
      * By index id, the value that {@link IndexSettings#RESTORE_SOURCE_KEY} had on a complete index. An entry exists while
-     * other indices of its snapshot are incomplete.
+     * other indices of its snapshot are incomplete. It needs no feature level: release 0.2.0 stores it, and never reads it.
      */
     private static final EntryType<String> PROGRESS = new EntryType<>("restore_progress", String.class);
 
@@ -183,7 +181,7 @@ public record RestorePlan(
             getCompleteSources(metadata)
                     .keySet()
                     .forEach(indexId -> changes.add(PROGRESS.createChange(metadata, indexId, null)));
-        } else if (FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0) {
+        } else {
             changes.add(PROGRESS.createChange(metadata, Long.toString(target.indexId()), getSource(source)));
         }
         return changes;

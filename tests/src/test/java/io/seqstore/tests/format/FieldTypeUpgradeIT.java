@@ -101,7 +101,8 @@ class FieldTypeUpgradeIT {
             cluster.startAllNodes();
             cluster.waitForGreen();
             JsonClient client = cluster.getClient();
-            client.put("/logs/_doc/1?refresh=true", "{\"id\":10000000000000000000}").requireSuccess();
+            client.put("/logs/_doc/1?refresh=true", "{\"id\":10000000000000000000}")
+                    .requireSuccess();
             client.put("/_snapshot/old", Map.of("type", "fs", "settings", Map.of("location", "backup")))
                     .requireSuccess();
             client.put("/_snapshot/old/logs?wait_for_completion=true", Map.of()).requireSuccess();
@@ -110,7 +111,8 @@ class FieldTypeUpgradeIT {
             ReleaseBuild.selectThisBuild(cluster, "node-1");
             cluster.startAllNodes();
             cluster.waitForGreen();
-            client.post("/_snapshot/old/logs/_restore?wait_for_completion=true", Map.of()).requireSuccess();
+            client.post("/_snapshot/old/logs/_restore?wait_for_completion=true", Map.of())
+                    .requireSuccess();
 
             assertThat(countMatches(client, "id:10000000000000000000")).isOne();
             int matchCount = countMatches(client, "id:10000000000000000001");
@@ -119,7 +121,10 @@ class FieldTypeUpgradeIT {
     }
 
     private static int countMatches(JsonClient client, String query) {
-        return client.get("/logs/_count?q=" + query).requireSuccess().required("count").asInt();
+        return client.get("/logs/_count?q=" + query)
+                .requireSuccess()
+                .required("count")
+                .asInt();
     }
 
     private static void assertResults(JsonClient client, String index) {

@@ -5,13 +5,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonResponse;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Snapshots of an index whose second mapping version makes a field searchable in later documents only. */
+/** Snapshots and restores across an upgrade from release 0.2.0. */
 @Tag("external")
 class SnapshotUpgradeIT {
     private static final String CURRENT_BUILD = System.getProperty("java.class.path");
@@ -19,6 +22,7 @@ class SnapshotUpgradeIT {
     private TestCluster cluster;
     private int restoreCount;
 
+    /** The second mapping version makes a field searchable in later documents only. */
     @Test
     void restoresMappingVersionsBeforeTheFinalization(@TempDir Path repository) throws Exception {
         String previousBuild = SearchUpgradeIT.getPreviousBuild();
@@ -50,6 +54,51 @@ class SnapshotUpgradeIT {
             assertThat(countMatches(restoreIndex("current"))).isOne();
             int matchCount = countMatches(restoreIndex("previous"));
             KnownBug.expectFailure("known-27", () -> assertThat(matchCount).isOne());
+        }
+    }
+
+    @Test
+    void repeatsAnInterruptedRestoreBeforeTheFinalization(@TempDir Path repository) throws Exception {
+        String previousBuild = SearchUpgradeIT.getPreviousBuild();
+        String restorePath = "/_snapshot/backup/second/_restore?wait_for_completion=true";
+        try (TestCluster started = TestCluster.builder(1)
+                .withSetting("path.repo", repository.toString())
+                .withClassPath(previousBuild)
+                .start()) {
+            cluster = started;
+            putJson("/_snapshot/backup", "{'type':'fs','settings':{'location':'backup'}}");
+            putJson("/logs/_doc/1", "{}");
+            putJson("/_snapshot/backup/first?wait_for_completion=true", "{}");
+            Path increment;
+            try (Stream<Path> files = Files.list(repository.resolve("backup/increments"))) {
+                increment = files.findAny().orElseThrow();
+            }
+            putJson("/audit/_doc/1", "{}");
+            putJson("/_snapshot/backup/second?wait_for_completion=true", "{}");
+            cluster.getClient().delete("/logs,audit").requireSuccess();
+
+            restartNode(CURRENT_BUILD);
+            byte[] intactBytes = Files.readAllBytes(increment);
+            byte[] corruptBytes = intactBytes.clone();
+            corruptBytes[corruptBytes.length - 1] ^= 1;
+            Files.write(increment, corruptBytes);
+            assertThat(cluster.getClient().post(restorePath, Map.of()).text()).contains("corrupt");
+            Files.write(increment, intactBytes);
+            Polling.waitUntil(
+                    "index [audit] is complete",
+                    () -> cluster.getClient().put("/audit/_doc/2", "{}").isSuccessful());
+
+            // Release 0.2.0 has to start with the progress entry, and keep it.
+            restartNode(previousBuild);
+            cluster.getClient().delete("/audit/_doc/1").requireSuccess();
+            restartNode(CURRENT_BUILD);
+            JsonResponse response = cluster.getClient().post(restorePath, Map.of());
+
+            assertThat(response.status()).as(response.text()).isEqualTo(200);
+            assertThat(cluster.getClient().get("/logs/_doc/1").status()).isEqualTo(200);
+            assertThat(cluster.getClient().get("/audit/_doc/1").status()).isEqualTo(404);
+            assertThat(cluster.getClient().get("/audit/_doc/2").status()).isEqualTo(200);
+            assertThat(cluster.getClient().post(restorePath, Map.of()).text()).contains("already exists");
         }
     }
 

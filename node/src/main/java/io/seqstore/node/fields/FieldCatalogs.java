@@ -110,20 +110,24 @@ public final class FieldCatalogs {
     /**
      * Returns a transaction that stores the dynamic fields of a snapshot's mapping, or none if the index has stored them.
      *
-     * @param firstMappingJson the first mapping version in the snapshot, because later ones can redefine those fields
+     * @param mappingJsons the mapping versions in the snapshot. The one that redefines the fewest of those fields applies. It is the first,
+     *     unless the index was restored at feature level 1.
      */
     public static List<MetadataChange> planRestore(
-            ClusterMetadata metadata, IndexMetadata index, String restorableJson, String firstMappingJson) {
-        return FieldEntries.findEntry(metadata, index.indexId()) == null
-                        || getCatalog(metadata, index)
-                                .getDynamicFields()
-                                .getFields()
-                                .isEmpty()
-                ? FieldEntries.planUpdate(
-                        metadata,
-                        index.indexId(),
-                        readRestoredFields(Mapping.parse(firstMappingJson), Mapping.parse(restorableJson)))
-                : List.of();
+            ClusterMetadata metadata, IndexMetadata index, String restorableJson, List<String> mappingJsons) {
+        if (FieldEntries.findEntry(metadata, index.indexId()) != null
+                && !getCatalog(metadata, index).getDynamicFields().getFields().isEmpty()) {
+            return List.of();
+        }
+        Mapping restoredMapping = Mapping.parse(restorableJson);
+        DynamicFields fields = DynamicFields.EMPTY;
+        for (String json : mappingJsons) {
+            if (fields.getFields().size() < restoredMapping.getRestoredFields().size()) {
+                DynamicFields candidate = readRestoredFields(Mapping.parse(json), restoredMapping);
+                fields = candidate.getFields().size() > fields.getFields().size() ? candidate : fields;
+            }
+        }
+        return FieldEntries.planUpdate(metadata, index.indexId(), fields);
     }
 
     private static DynamicFields readRestoredFields(Mapping explicitMapping, Mapping restoredMapping) {

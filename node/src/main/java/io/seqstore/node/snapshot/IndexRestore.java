@@ -68,7 +68,9 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
                             metadata,
                             metadata.getIndex(target.indexId()),
                             source.mappingJson(),
-                            source.earlierMappings().stream().findFirst().orElse(target.getMappingJson())));
+                            source.earlierMappings().isEmpty()
+                                    ? List.of(target.getMappingJson())
+                                    : source.earlierMappings()));
         }
         // After the dynamic fields, because a later mapping can redefine one.
         List<Integer> mappingVersions = source.earlierMappings().isEmpty()

@@ -8,9 +8,14 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.RestRequest;
+import io.seqstore.search.mapping.DynamicField;
+import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
@@ -63,14 +68,28 @@ final class MappingRenderer {
         });
     }
 
-    /** Writes each mapping version of {@code index} before the latest, with the dynamic fields of {@code catalog}. */
+    /** Writes each mapping version of {@code index} before the latest, with the dynamic fields of {@code catalog} that can have existed under it. */
     void writeEarlierVersions(JsonGenerator generator, IndexMetadata index, FieldCatalog catalog) throws IOException {
+        // An update that makes a path static makes its field explicit, so a field that such a version omits was created
+        // later.
+        Map<String, Integer> firstVersions = new HashMap<>();
+        List<DynamicField> fields = catalog.getDynamicFields().getFields();
+        for (int version = 0; version < index.getMappingVersion(); version++) {
+            Mapping mapping = FieldCatalogs.getMapping(index, version);
+            for (DynamicField field : fields) {
+                if (mapping.excludesPath(field.getPath()) && !mapping.isDefined(field.getPath())) {
+                    firstVersions.put(field.getPath(), version + 1);
+                }
+            }
+        }
         generator.writeArrayFieldStart("earlier_versions");
         for (int version = 0; version < index.getMappingVersion(); version++) {
+            int renderedVersion = version;
+            DynamicFields existingFields = new DynamicFields(fields.stream()
+                    .filter(field -> firstVersions.getOrDefault(field.getPath(), 0) <= renderedVersion)
+                    .toList());
             generator.writeStartObject();
-            writeMappings(
-                    generator,
-                    new FieldCatalog(FieldCatalogs.getMapping(index, version), catalog.getDynamicFields(), 0));
+            writeMappings(generator, new FieldCatalog(FieldCatalogs.getMapping(index, version), existingFields, 0));
             generator.writeEndObject();
         }
         generator.writeEndArray();

@@ -12,6 +12,7 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.search.OpenSearchServer;
+import io.seqstore.tests.upgrade.SearchUpgradeIT;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -267,6 +268,86 @@ class ExternalClientsIT extends SharedCluster {
 
             assertThat(second.countDocuments("live-old")).isOne();
             second.checkResponse("GET /live-old/_count?q=duration:0.5", 200, "{'count':1}");
+
+            new RestChecker(openSearch.getClient())
+                    .sendRequest("PUT /analyzed {'settings':{'analysis.analyzer.default.type':'whitespace'}}");
+            assertThat(runMigration(openSearch.getClient(), "analyzed").requireStatus(1))
+                    .contains("analyzer.default");
+        }
+    }
+
+    @Test
+    void documentedMigrationKeepsAFieldThatFollowedAStaticMapping() throws Exception {
+        first.sendRequest("PUT /toggled/_doc/1 {'message':'start'}");
+        first.sendRequest("PUT /toggled/_mapping {'dynamic':false}");
+        first.sendRequest("PUT /toggled/_doc/2 {'status':404}");
+        first.sendRequest("PUT /toggled/_mapping {'dynamic':true}");
+        first.sendRequest("PUT /toggled/_doc/3?refresh {'status':200}");
+        first.sendRequest("PUT /toggled/_doc/4?refresh {'status':'timeout'}");
+
+        runMigration(first.client(), "toggled", "toggled-copy").requireStatus(0);
+
+        assertThat(second.countDocuments("toggled-copy")).isEqualTo(4);
+        second.checkResponse("GET /toggled-copy/_count?q=timeout", 200, "{'count':1}");
+        second.checkResponse("GET /toggled-copy/_count?q=status:404", 200, "{'count':0}");
+    }
+
+    @Test
+    void documentedMigrationRefusesATemplateThatWouldDropVariants() throws Exception {
+        String mapping = "{'dynamic':false,'properties':{'status':{'type':'long'}}}";
+        first.sendRequest("PUT /templated/_doc/1?refresh {'status':200}");
+        first.sendRequest("PUT /templated/_doc/2?refresh {'status':'timeout'}");
+        first.sendRequest("PUT /templated/_mapping " + mapping);
+        first.sendRequest("PUT /_template/templated {'index_patterns':'templated-*','mappings':" + mapping + "}");
+
+        assertThat(runMigration(first.client(), "templated", "templated-copy").requireStatus(1))
+                .contains("status", "NEW_NAME");
+    }
+
+    @Test
+    void documentedMigrationKeepsTheDefaultFields() throws Exception {
+        first.sendRequest("PUT /defaults {'settings':{'query.default_field':['a','b']}}");
+        first.sendRequest("PUT /defaults/_doc/1?refresh {'b':'included','c':'excluded'}");
+
+        runMigration(first.client(), "defaults", "defaults-copy").requireStatus(0);
+
+        assertThat(second.countDocuments("defaults-copy")).isOne();
+        second.checkResponse("GET /defaults-copy/_count?q=included", 200, "{'count':1}");
+        second.checkResponse("GET /defaults-copy/_count?q=excluded", 200, "{'count':0}");
+    }
+
+    @Test
+    void copiesOfAnIndexRestoredBeforeTheFinalizationKeepItsMappingVersions() throws Exception {
+        try (TestCluster upgraded = TestCluster.builder(1)
+                .withSetting("path.repo", directory.toString())
+                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .start()) {
+            upgraded.stopNodes("node-1");
+            upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
+            upgraded.startNodes("node-1");
+            upgraded.waitForGreen();
+            RestChecker node = new RestChecker(upgraded.getClient());
+            node.sendRequest("PUT /_snapshot/backup {'type':'fs','settings':{'location':'backup'}}");
+            node.sendRequest("PUT /generation-0/_doc/1?refresh {'status':200}");
+            node.sendRequest(
+                    "PUT /generation-0/_mapping {'properties':{'status':{'type':'long','fields':{'raw':{'type':'keyword'}}}}}");
+            node.sendRequest("PUT /generation-0/_doc/2?refresh {'status':200}");
+
+            for (int number = 0; number < 2; number++) {
+                node.sendRequest("PUT /_snapshot/backup/%1$d?wait_for_completion=true {'indices':'generation-%1$d'}"
+                        .formatted(number));
+                node.sendRequest(
+                        "POST /_snapshot/backup/%1$d/_restore?wait_for_completion=true {'rename_pattern':'%1$d','rename_replacement':'%2$d'}"
+                                .formatted(number, number + 1));
+            }
+            runMigration(node.client(), "generation-1").requireStatus(0);
+
+            assertThat(second.countDocuments("generation-1")).isEqualTo(2);
+            assertThat(List.of(
+                            node.sendRequest("GET /generation-2/_count?q=status.raw:200"),
+                            second.sendRequest("GET /generation-1/_count?q=status.raw:200")))
+                    .extracting(response -> response.required("count").asInt())
+                    .containsExactly(1, 1);
         }
     }
 

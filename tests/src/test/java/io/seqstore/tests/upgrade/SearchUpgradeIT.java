@@ -19,7 +19,7 @@ import org.junit.jupiter.api.Test;
 
 /** Release 0.2.0 has another search index format, and indexes some values wrongly. No copy may read the other format. */
 @Tag("external")
-class SearchUpgradeIT {
+public class SearchUpgradeIT {
     private static final String CURRENT_BUILD = System.getProperty("java.class.path");
     private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
 
@@ -113,7 +113,7 @@ class SearchUpgradeIT {
         }
     }
 
-    static String getPreviousBuild() throws Exception {
+    public static String getPreviousBuild() throws Exception {
         // The nodes load the fault injector from the test classes.
         Path testClasses = Path.of(SearchUpgradeIT.class
                 .getProtectionDomain()

@@ -1,5 +1,6 @@
 package io.seqstore.tests.rest;
 
+import com.sun.net.httpserver.HttpExchange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -445,17 +446,7 @@ class ExternalClientsIT extends SharedCluster {
     void documentedPinoConfigurationStoresEachLineOnce(int status, boolean isItemStatus) throws Exception {
         String index = "logs-pino" + status + isItemStatus + "-default";
         HttpServer proxy = startFailingProxy(status, isItemStatus, true);
-        try {
-            Path script = Files.writeString(
-                    directory.resolve("pino.cjs"),
-                    readExample("function storeItems")
-                                    .replace(":9200", ":" + proxy.getAddress().getPort())
-                            + readExample("new Writable").replace("logs-app-default", index)
-                            + "for (let number = 0; number < 2500; number++) logger.info({ number }, 'a\\nb');");
-            runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
-        } finally {
-            proxy.stop(0);
-        }
+        runPino(proxy, index, 2500);
 
         second.sendRequest("POST /" + index + "/_refresh");
         assertThat(second.sendRequest("GET /" + index + "/_search?size=5000").findValuesAsText("number"))
@@ -464,6 +455,57 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.sendRequest("GET /" + index + "/_settings").size() > 1)
                 .as("rolled over")
                 .isEqualTo(status == 0);
+    }
+
+    /** The proxy refuses one pin as release 0.2.0 does, and loses the next response. */
+    @Test
+    void documentedPinoConfigurationResendsAnUnpinnedBulkWithoutAPin() throws Exception {
+        String index = "logs-unpinned-default";
+        AtomicInteger requestCount = new AtomicInteger();
+        HttpServer proxy =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        String body = readProxiedRequest(exchange);
+                        int requestNumber = requestCount.incrementAndGet();
+                        if (requestNumber == 2) {
+                            first.client().post("/" + index + "/_rollover").requireSuccess();
+                            exchange.sendResponseHeaders(400, 0);
+                            exchange.getResponseBody().write("{\"error\":\"unrecognized parameter\"}".getBytes(UTF_8));
+                            return;
+                        }
+                        JsonResponse response = first.client().post(exchange.getRequestURI().toString(), body);
+                        if (requestNumber != 3) {
+                            exchange.sendResponseHeaders(response.status(), 0);
+                            exchange.getResponseBody().write(response.text().getBytes(UTF_8));
+                        }
+                    }
+                });
+        proxy.start();
+
+        runPino(proxy, index, 1);
+
+        assertThat(requestCount).hasValueGreaterThan(3);
+        assertThat(second.countDocuments(index)).isOne();
+    }
+
+    private static String readProxiedRequest(HttpExchange exchange) throws IOException {
+        exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
+        exchange.getResponseHeaders().add("Content-Type", "application/json");
+        return new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+    }
+
+    private void runPino(HttpServer proxy, String index, int lineCount) throws Exception {
+        try {
+            Path script = Files.writeString(
+                    directory.resolve("pino.cjs"),
+                    readExample("function storeItems")
+                                    .replace(":9200", ":" + proxy.getAddress().getPort())
+                            + readExample("new Writable").replace("logs-app-default", index)
+                            + "for (let number = 0; number < " + lineCount + "; number++) logger.info({ number }, 'a\\nb');");
+            runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
+        } finally {
+            proxy.stop(0);
+        }
     }
 
     /** With its own retries off, the transport alone would discard a failed bulk, and give up its health check. */
@@ -498,10 +540,8 @@ class ExternalClientsIT extends SharedCluster {
         HttpServer proxy =
                 HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
                     try (exchange) {
-                        String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+                        String body = readProxiedRequest(exchange);
                         boolean isFailing = requestCount.incrementAndGet() <= 6;
-                        exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
-                        exchange.getResponseHeaders().add("Content-Type", "application/json");
                         if (exchange.getRequestURI().getPath().equals("/_cluster/health")) {
                             exchange.sendResponseHeaders(isHealthy ? 200 : 500, -1);
                             return;

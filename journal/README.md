@@ -126,6 +126,12 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 
 ## Bugs of 0.2.0
 
+- [audit-1: `<nil>` matched and deleted every document on a list of fields](audit-1-comparison-on-a-field-list.md)
+- [audit-2: The documented pino and winston configurations stored a bulk twice across a rollover](audit-2-logger-resend-across-rollover.md)
+- [audit-4: Just after a restart, an erasure was confirmed beside an undeletable former copy](audit-4-erasure-after-restart.md)
+- [audit-5: A damaged `detached` directory prevented a start](audit-5-unreadable-detached-root.md)
+- [audit-6: Long date formats exhausted the heap, again after a restart](audit-6-compiled-patterns.md)
+- [audit-8: An index that was created through a node without the data role got replicas on a single data node](audit-8-replicas-through-a-joined-node.md)
 - [backup-1: A snapshot on a node without the mount reported SUCCESS](backup-1-unmounted-repository.md)
 - [backup-2: An interrupted restore of several indices could not be repeated](backup-2-repeated-restore.md)
 - [backup-3: A hung repository mount stopped unrelated requests](backup-3-hung-repository.md)
@@ -156,6 +162,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [clients-8: One rejected line made winston store the others hundreds of times](clients-8-winston-duplicates.md)
 - [clients-9: Seven document requests were answered differently from what they asked](clients-9-document-api.md)
 - [clients-10: ingest misread U+FFFF and UTF-32](clients-10-rare-encodings.md)
+- [clone-1: A clone reported a running node's log position as final](clone-1-borrowed-final-position.md)
 - [connectors-1: A repeated JSON key dropped a clause of a deletion](connectors-1-repeated-json-key.md)
 - [connectors-2: The Java client could not decode several responses](connectors-2-java-client-responses.md)
 - [connectors-3: `DELETE /INDEX` with a query deleted the index](connectors-3-ignored-body.md)
@@ -203,12 +210,19 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [core-12: A stalled file copy holds the retention floor without a limit](core-12-stalled-file-copy.md)
 - [core-13: A failover forgets the window of an interrupted catch-up](core-13-window-lost-at-failover.md)
 - [core-14: An absent replacement copy was dropped within its retention period](core-14-absent-extra-copy.md)
+- [drain-1: A cancelled drain left an index with fewer replicas](drain-1-cancelled-drain-drops-replica.md)
+- [durability-1: An empty query string matched and deleted documents with a false boolean](durability-1-empty-string-matches-false.md)
+- [durability-2: A match of several numbers omitted them once the field had a string](durability-2-words-on-a-numeric-field.md)
+- [durability-3: `_delete_by_query` ended half done with 404 when one of its indices was deleted](durability-3-delete-by-query-404.md)
+- [durability-4: `*` reached a hidden index through its alias](durability-4-hidden-index-through-an-alias.md)
+- [durability-5: Three malformed deletions were executed](durability-5-malformed-deletions.md)
+- [durability-6: Past the field limit, a date on all fields matched its whole year](durability-6-all-fields-past-the-limit.md)
 - [field-1: A repeated PUT _mapping got 400 after a later document](field-1-restated-scalar-with-members.md)
 - [field-2: A key with a leading or trailing dot stopped the migration script](field-2-empty-path-component.md)
 - [field-3: `missing`, `include` and `exclude` were clamped to an integer type](field-3-clamped-parameters.md)
 - [field-4: Three faults of query_string on all fields](field-4-query-string-on-all-fields.md)
 - [field-6: Matches changed although no live document had](field-6-deleted-values-decide-kinds.md)
-- [field-7: A copy does not find values that its latest mapping excludes](field-7-copy-uses-latest-mapping.md)
+- [field-7: A copy did not find values that its latest mapping excludes](field-7-copy-uses-latest-mapping.md)
 - [flow-1: A firewall that forgot idle connections stalled requests](flow-1-idle-connections-dropped.md)
 - [flow-2: Hundreds of TLS handshakes made a node absent](flow-2-tls-handshakes-delay-heartbeats.md)
 - [flow-3: One integer from 2^63 made `search_after` skip documents](flow-3-sort-rounds-numeric-variants.md)
@@ -288,7 +302,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [leads-17: `ingest` stored a bulk twice across a rollover](leads-17-ingest-duplicates-across-rollover.md)
 - [leads-18: A search through an alias returned nothing while its indices were replaced](leads-18-replaced-indices.md)
 - [leads-19: A retry with the first scroll id skipped the last page](leads-19-scroll-retry-with-first-id.md)
-- [mapping-1: Deleting indices makes searches of other indices fail for a while](mapping-1-reindexing-after-metadata-limit.md)
+- [mapping-1: Deleting indices made searches of other indices fail for a while](mapping-1-reindexing-after-metadata-limit.md)
 - [membership-1: A sole voter exited because its new peers had a wrong `cluster.name`](membership-1-peers-with-another-name.md)
 - [membership-2: A node without the data role gave a single node's new indices replicas](membership-2-node-without-data.md)
 - [membership-3: A failed disk was reported as empty](membership-3-failed-disk-as-empty.md)
@@ -312,6 +326,11 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [page-1: The log view showed one query above the results of another](page-1-results-of-another-query.md)
 - [page-2: The log view called the oldest lines the newest, and rounded decimals](page-2-order-and-numbers.md)
 - [page-3: The status page's lag and write rates were untrue](page-3-lag-and-rates.md)
+- [partition-1: A relocation whose target reached the flood stage never ended](partition-1-relocation-to-a-full-disk.md)
+- [partition-2: `drain` gave up on an index with `auto_expand_replicas: 0-all`](partition-2-drain-gives-up-on-expanded-replicas.md)
+- [partition-3: A broken link that was attributed to the primary's node left a shard red](partition-3-link-attributed-to-the-primary.md)
+- [partition-5: `safe_to_stop` counted two controllers that could not reach each other](partition-5-safe-to-stop-ignores-follower-links.md)
+- [pending-1: An accepted metadata loss outlived a rollback to 0.2.0](pending-1-accepted-loss-outlives-rollback.md)
 - [phrase-leading-stop-word: A phrase that starts with a stop word got 500](phrase-leading-stop-word.md)
 - [procedure-1: A restore let the policy delete the newest writes of a data stream](procedure-1-restore-replaces-write-index.md)
 - [procedure-2: `drain` reported no target while the copies were being rebuilt](procedure-2-drain-of-stopped-node.md)
@@ -381,6 +400,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [search-17: "7d" was indexed as 7](search-17-suffixed-string.md)
 - [search-18: Buckets differed from OpenSearch at unusual transitions](search-18-buckets-at-transitions.md)
 - [search-19: A restated field with a flattened variant became explicit](search-19-restated-field-with-flattened-variant.md)
+- [search-20: A relocation ended a scroll until the upgrade was finalized](search-20-scroll-before-finalization.md)
 - [search-leads: Smaller wrong answers](search-leads.md)
 - [security-1: Date math let a tenant take another tenant's name](security-1-date-math-escapes-role.md)
 - [security-2: `create_doc` replaces another client's acknowledged document](security-2-predictable-ids.md)
@@ -389,15 +409,25 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [security-5: A revoked credential completed an open request](security-5-revoked-credential-completes-request.md)
 - [security-6: A deleted user recreated itself through a paused node](security-6-paused-node-commits-for-deleted-user.md)
 - [security-7: Five small differences from the security manual](security-7-differences-from-manual.md)
+- [selection-1: In a mixed cluster, the logger configurations resent a bulk to the wrong index](selection-1-logger-pins-unpinned-bulk.md)
 - [shard-1: A copy whose files could not be released was never rebuilt](shard-1-copy-cannot-be-rebuilt.md)
 - [shard-2: On a node with many processors, a catch-up fell behind the ingest](shard-2-catch-up-window-per-thread.md)
 - [shard-3: An erased source stayed in a log file that two detached copies retained](shard-3-shared-retained-log.md)
 - [shard-4: Two eligible copies at the flood stage kept history for each other](shard-4-eligible-copies-keep-history.md)
 - [shard-5: A compaction refused to run although its output would fit](shard-5-scattered-deletes.md)
+- [shipper-1: The migration script changed the dynamic types of a data stream](shipper-1-migrated-stream-types.md)
+- [shipper-2: The migration script refused a data stream of seqstore](shipper-2-migrated-seqstore-stream.md)
+- [shipper-3: The migration script ended with a traceback on two ordinary mappings](shipper-3-migration-mapping-errors.md)
+- [shipper-4: Bucket scripts refused `Math.round`](shipper-4-missing-math-functions.md)
 - [simulator-3: A controller discarded an intact log after a recovery](simulator-3-discarded-intact-log.md)
 - [simulator-4: A check refused an operator's removal of a former primary](simulator-4-removal-in-one-entry.md)
 - [simulator-2: A Raft follower never catches up](simulator-follower-past-the-snapshot.md)
 - [simulator-1: A new copy inherits the report of an unassigned one](simulator-inherited-report.md)
+- [space-1: A file copy onto a disk that is too small repeated without end](space-1-file-copy-too-large.md)
+- [space-2: An interrupted file copy kept a disk at the flood stage](space-2-interrupted-file-copy.md)
+- [stale-1: A node without a quorum deleted a snapshot of an unregistered repository](stale-1-snapshot-deleted-by-old-metadata.md)
+- [stale-2: A pinned bulk got 429 for a shard that accepted writes](stale-2-pinned-bulk-refused.md)
+- [stale-3: A cut-off copy served searches after its index was deleted](stale-3-search-after-deletion.md)
 - [storage-1: A node of 0.2.0 keeps deleted documents after a file copy from a compaction in steps](storage-1-steps-before-finalizing.md)
 - [storage-2: A copy that is out of sync at the flood stage never releases its history](storage-2-flood-stage-keeps-history.md)
 - [storage-3: The marker of a lost log condemned its successor after a second upgrade](storage-3-marker-of-an-earlier-log.md)
@@ -439,5 +469,5 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [tools-11: `match` missed a padded number in a text variant](tools-11-padded-number.md)
 - [upgrade-search-format: A rollback to 0.2.0 reported every search index as corrupt](upgrade-search-format.md)
 - [variant-1: A query string for `<nil>` matched and deleted every document](variant-1-word-in-angle-brackets.md)
-- [variant-2: Numeric strings in the text variant of a typed path match wrongly](variant-2-numeric-strings-in-variants.md)
-- [variant-3: A range on all fields of a wide index gets 429](variant-3-range-on-wide-shards.md)
+- [variant-2: Numeric strings in the text variant of a typed path matched wrongly](variant-2-numeric-strings-in-variants.md)
+- [variant-3: A range on all fields of a wide index got 429](variant-3-range-on-wide-shards.md)

@@ -1,10 +1,10 @@
 package io.seqstore.tests.rest;
 
-import com.sun.net.httpserver.HttpExchange;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
@@ -473,7 +473,8 @@ class ExternalClientsIT extends SharedCluster {
                             exchange.getResponseBody().write("{\"error\":\"unrecognized parameter\"}".getBytes(UTF_8));
                             return;
                         }
-                        JsonResponse response = first.client().post(exchange.getRequestURI().toString(), body);
+                        JsonResponse response =
+                                first.client().post(exchange.getRequestURI().toString(), body);
                         if (requestNumber != 3) {
                             exchange.sendResponseHeaders(response.status(), 0);
                             exchange.getResponseBody().write(response.text().getBytes(UTF_8));
@@ -501,7 +502,8 @@ class ExternalClientsIT extends SharedCluster {
                     readExample("function storeItems")
                                     .replace(":9200", ":" + proxy.getAddress().getPort())
                             + readExample("new Writable").replace("logs-app-default", index)
-                            + "for (let number = 0; number < " + lineCount + "; number++) logger.info({ number }, 'a\\nb');");
+                            + "for (let number = 0; number < " + lineCount
+                            + "; number++) logger.info({ number }, 'a\\nb');");
             runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
         } finally {
             proxy.stop(0);

@@ -6,6 +6,9 @@
 
 **Fix.** Each remaining voter pings the others, and one must reach a majority.
 
+**Wrong guess.** A voter that did not answer was also assumed to reach all others. The independent check of the fix asked at one end of the broken link,
+and was told that the stop was safe (placement-1).
+
 **Cost.** One request type, and up to 4 s while a link is silent. It needs no feature level: a controller of 0.2.0 refuses it, and is assumed to reach all others.
 
 **Test.** `ControllerLinkIT`.

@@ -1,5 +1,7 @@
 package io.seqstore.controller.client;
 
+import io.seqstore.transport.TransportException;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -30,8 +32,8 @@ public final class VoterLinks {
     }
 
     /**
-     * Returns the most votes that one of {@code voters} could get from them. One that does not answer, like release 0.2.0, is
-     * assumed to reach all.
+     * Returns the most votes that one of {@code voters} could get from them. One that does not answer is no candidate. One that
+     * refuses the request, like release 0.2.0, is assumed to reach all.
      */
     public CompletableFuture<Integer> countMaxVotes(List<NodeAddress> voters) {
         return voters.stream()
@@ -47,7 +49,7 @@ public final class VoterLinks {
                                                 (other, writer) -> writer.writeString(other.toString())),
                                 PING_TIMEOUT.multipliedBy(2))
                         .thenApply(response -> response.readVarInt() + 1)
-                        .exceptionally(_ -> voters.size()))
+                        .exceptionally(failure -> StoreException.from(failure) instanceof TransportException ? 0 : voters.size()))
                 .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Math::max));
     }
 }

@@ -1,11 +1,15 @@
 package io.seqstore.controller.allocation;
 
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
@@ -45,7 +49,26 @@ public final class ImpairedLinks {
             responsibleNodes.add(nodeName);
             links.removeIf(link -> link.contains(nodeName));
         }
-        return 2 * responsibleNodes.size() < liveNodes.size() ? responsibleNodes : Set.of();
+        if (responsibleNodes.isEmpty() || 2 * responsibleNodes.size() >= liveNodes.size()) {
+            return Set.of();
+        }
+        metadata.getShards().forEach(shard -> responsibleNodes.addAll(findBlockingNodes(metadata, shard)));
+        return responsibleNodes;
+    }
+
+    /** Returns the nodes behind the primary's bad links for whose new copies {@code shard} would wait before it accepts writes. */
+    private List<String> findBlockingNodes(ClusterMetadata metadata, ShardMetadata shard) {
+        String primaryNode = shard.primaryNode();
+        Reports reports = primaryNode == null ? null : reportsByNode.get(primaryNode);
+        if (reports == null || reports.confirmedPeers().isEmpty() || !ClusterHealth.refusesWrites(metadata, shard)) {
+            return List.of();
+        }
+        return shard.assignedCopies().stream()
+                .filter(AssignedCopy::mayBeEmpty)
+                .map(AssignedCopy::nodeName)
+                .filter(name -> reports.confirmedPeers().contains(name)
+                        && metadata.getNode(name).isLive())
+                .toList();
     }
 
     private Set<Set<String>> collectLinks(Function<Reports, Set<String>> getPeers, Set<String> liveNodes) {

@@ -1,12 +1,12 @@
 package io.seqstore.controller.client;
 
-import io.seqstore.transport.TransportException;
-import io.seqstore.common.StoreException;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.Messenger;
 import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -49,7 +49,8 @@ public final class VoterLinks {
                                                 (other, writer) -> writer.writeString(other.toString())),
                                 PING_TIMEOUT.multipliedBy(2))
                         .thenApply(response -> response.readVarInt() + 1)
-                        .exceptionally(failure -> StoreException.from(failure) instanceof TransportException ? 0 : voters.size()))
+                        .exceptionally(failure ->
+                                StoreException.from(failure) instanceof TransportException ? 0 : voters.size()))
                 .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Math::max));
     }
 }

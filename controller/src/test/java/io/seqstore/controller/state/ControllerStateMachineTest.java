@@ -370,6 +370,29 @@ class ControllerStateMachineTest {
     }
 
     @Test
+    void extraCopyBehindASecondBrokenLinkOfThePrimaryGetsAnother() {
+        requestInSyncSet(1, getShard().inSyncVersion(), List.of(getShard().findPrimary()));
+        cluster.setNodeState(NodeState.ABSENT, List.of(replicas.getLast()));
+        cluster.applyCommand(new Command.SetLinksImpaired(primary, true));
+        cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        assertThat(getAssignedNodes()).hasSize(4);
+        var usage = new NodeUsage(
+                0,
+                false,
+                Map.of(),
+                Set.of(replicas.getFirst(), getAssignedNodes().getLast()));
+        var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+
+        for (int round = 0; round < 6; round++) {
+            scheduler.recordUsage(primary, usage);
+            scheduler.planRound(cluster.getMetadata(), 0).forEach(cluster::applyCommand);
+            cluster.advanceTime(CopyPlanner.UNWRITABLE_DELAY_MILLIS);
+        }
+
+        assertThat(getAssignedNodes()).hasSize(5).containsAll(holders);
+    }
+
+    @Test
     void drainLeavesATargetThatItsCopyHasFilled() {
         String drained = replicas.getFirst();
         cluster.getMetadata().getNodes().stream()

@@ -120,8 +120,7 @@ public final class Revocations {
         ClusterMetadata committed = metadataAccess.getMetadata();
         // Below feature level 2 no lease depends on the announcement, but its record still outlives a loss of metadata.
         List<String> uninformedNames = sendAnnouncement(committed, keys);
-        List<String> unconfirmedNames =
-                isEnabled(committed) ? uninformedNames : metadataAccess.listUnconfirmedNodes();
+        List<String> unconfirmedNames = isEnabled(committed) ? uninformedNames : metadataAccess.listUnconfirmedNodes();
         if (isRevocation && !unconfirmedNames.isEmpty()) {
             LeaseQuorum quorum = LeaseQuorum.findQuorum(committed);
             if (quorum == null || !quorum.enforcesAnnouncement(unconfirmedNames)) {
@@ -141,7 +140,10 @@ public final class Revocations {
     private List<String> sendAnnouncement(ClusterMetadata committed, Collection<EntryKey> keys) {
         var announcement = new EntryConditions(CredentialVersions.computeMinimumVersions(committed, keys));
         List<NodeMetadata> confirmed = Futures.collectSuccesses(
-                        committed.getNodes().stream().filter(node -> node.descriptor().release().maxFeatureLevel() >= Release.FEATURE_LEVEL_0_3_0).toList(),
+                        committed.getNodes().stream()
+                                .filter(node ->
+                                        node.descriptor().release().maxFeatureLevel() >= Release.FEATURE_LEVEL_0_3_0)
+                                .toList(),
                         node -> sendRequest(
                                         node,
                                         MessageTypes.ANNOUNCE_CREDENTIALS,

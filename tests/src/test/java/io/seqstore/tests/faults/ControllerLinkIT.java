@@ -28,7 +28,13 @@ class ControllerLinkIT {
             scenario.blockBothWays(followers.getFirst(), followers.getLast());
 
             assertThat(isSafeToStop.test(leader)).isFalse();
-            assertThat(scenario.cluster.getClient(followers.getFirst()).get("/_cluster/safe_to_stop?nodes=" + leader).requireSuccess().required("safe").asBoolean()).isFalse();
+            assertThat(scenario.cluster
+                            .getClient(followers.getFirst())
+                            .get("/_cluster/safe_to_stop?nodes=" + leader)
+                            .requireSuccess()
+                            .required("safe")
+                            .asBoolean())
+                    .isFalse();
             waitUntil("a follower can be stopped", () -> followers.stream().anyMatch(isSafeToStop));
         }
     }

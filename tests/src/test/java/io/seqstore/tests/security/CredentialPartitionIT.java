@@ -174,9 +174,13 @@ class CredentialPartitionIT {
             }
             // The announcement also keeps a recovery of lost metadata from reviving the user.
             admin.put("/_security/user/announced", USER).requireSuccess();
-            List.of("controller-1", "controller-2", "controller-3").forEach(name -> network.blockOneWay(name, "node-2"));
+            List.of("controller-1", "controller-2", "controller-3")
+                    .forEach(name -> network.blockOneWay(name, "node-2"));
             assertThat(admin.delete("/_security/user/announced").text()).contains("the change is stored");
-            assertThat(clients.connectUser("node-2", "announced:password").get("/").status()).isEqualTo(503);
+            assertThat(clients.connectUser("node-2", "announced:password")
+                            .get("/")
+                            .status())
+                    .isEqualTo(503);
 
             List.of("controller-1", "controller-2", "controller-3", "node-1")
                     .forEach(name -> network.blockOneWay(name, "node-2"));

@@ -11,6 +11,6 @@ what it has received and reports the copy as in shard-1, so the controller build
 
 **Rejected.** Checking only at the start: two file copies that each fit would still fill the disk together.
 
-**Cost.** Two `statvfs` calls per chunk. The search index is not counted, and detached files count as free even while they must be kept.
+**Cost.** Two `statvfs` calls per chunk. The search index is not counted. See also [placement-3](placement-3-file-copy-needs-the-reserve.md).
 
 **Test.** `RetentionScenarioTest#fileCopyThatCannotFitIsReportedAndWaitsForSpace`, `FileCopyTest#fileCopyReleasesItsFilesOnceTheRemainderNoLongerFits`.

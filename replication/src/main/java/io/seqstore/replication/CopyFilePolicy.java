@@ -8,11 +8,12 @@ import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostConfig;
 import java.util.Map;
 
 /** The pure decisions of a node to destroy the files of a shard, or to create empty ones. */
-final class CopyFilePolicy {
+public final class CopyFilePolicy {
     private static final long DEFAULT_RETENTION_MILLIS =
             IndexSettings.parse(Map.of()).getRetentionPeriodMillis();
 
@@ -25,6 +26,25 @@ final class CopyFilePolicy {
      */
     static boolean mayDeleteFiles(
             ClusterMetadata metadata, ShardId shardId, String nodeName, long historyId, long detachedMillis) {
+        NodeMetadata node = metadata.findNode(nodeName);
+        return mayDeleteFiles(
+                metadata,
+                shardId,
+                nodeName,
+                historyId,
+                detachedMillis,
+                node != null && node.diskState() != DiskState.NORMAL && node.diskState() != DiskState.FAILED,
+                node != null && node.isAtFloodStage());
+    }
+
+    private static boolean mayDeleteFiles(
+            ClusterMetadata metadata,
+            ShardId shardId,
+            String nodeName,
+            long historyId,
+            long detachedMillis,
+            boolean needsSpace,
+            boolean isAtFloodStage) {
         ShardMetadata shard = metadata.findShard(shardId);
         if (shard == null) {
             return DeletedIndices.containsIndex(metadata, shardId.indexId())
@@ -37,18 +57,25 @@ final class CopyFilePolicy {
         if (!metadata.hasStartedPrimary(shard) || startedCount < settings.getMinInSyncCopies()) {
             return false;
         }
-        NodeMetadata node = metadata.findNode(nodeName);
-        boolean needsSpace =
-                node != null && node.diskState() != DiskState.NORMAL && node.diskState() != DiskState.FAILED;
         // The shard cannot become green before this node has the space for its new copy.
-        boolean awaitsSpace = node != null
-                && node.isAtFloodStage()
-                && shard.findAssignedCopy(nodeName) != null
-                && !metadata.isCopyStarted(shard, nodeName);
+        boolean awaitsSpace =
+                isAtFloodStage && shard.findAssignedCopy(nodeName) != null && !metadata.isCopyStarted(shard, nodeName);
         boolean green = startedCount + (awaitsSpace ? 1 : 0) >= settings.getCopyCount();
         // Files of a history that a forced promotion replaced can be the only copy of acknowledged writes.
         boolean redundant = Math.max(1, historyId) == shard.historyId();
         return detachedMillis >= settings.getRetentionPeriodMillis() || (redundant && (needsSpace && green));
+    }
+
+    /** Returns whether {@code copy} would be deleted if its node reached the flood stage. */
+    public static boolean isDeletableAtFloodStage(ClusterMetadata metadata, String nodeName, DetachedCopy copy) {
+        return mayDeleteFiles(
+                metadata,
+                copy.shardId(),
+                nodeName,
+                copy.historyId(),
+                0,
+                /* needsSpace= */ true,
+                /* isAtFloodStage= */ true);
     }
 
     /**

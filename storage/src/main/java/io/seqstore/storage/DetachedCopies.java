@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -167,8 +168,11 @@ final class DetachedCopies {
         return entries.values().stream().map(Entry::copy).toList();
     }
 
-    long getSizeBytes() {
-        return listCopies().stream().mapToLong(DetachedCopy::sizeBytes).sum();
+    long getSizeBytes(Predicate<DetachedCopy> filter) {
+        return listCopies().stream()
+                .filter(filter)
+                .mapToLong(DetachedCopy::sizeBytes)
+                .sum();
     }
 
     List<RecordRange> listUnflushedRanges() {

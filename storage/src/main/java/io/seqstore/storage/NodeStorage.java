@@ -25,6 +25,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,6 +87,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
     /** Supplies whether compactions may proceed in steps, which needs feature level 2. Until this call they do not. */
     public void setPartialCompactionPermitted(BooleanSupplier permitted) {
         context.partialCompactionPermitted = permitted;
+    }
+
+    /** Selects the detached copies that the node deletes at the flood stage. Any thread may call {@code filter}. */
+    public void setReleasableCopyFilter(Predicate<DetachedCopy> filter) {
+        context.releasableCopyFilter = filter;
     }
 
     /** Sets the free space that a completed file copy must leave. */
@@ -253,7 +259,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
                 context.compactionCount.sum(),
                 context.scrubbedBytes.sum(),
                 detachedCopies.size(),
-                context.detachedCopies.getSizeBytes());
+                context.detachedCopies.getSizeBytes(_ -> true));
     }
 
     /** Runs every flush, merge and compaction that is due. It throws only for a failure of the log. */

@@ -99,7 +99,10 @@ final class SnapshotTarget implements SnapshotInstaller {
             throw new IOException(
                     "chunk of " + bytes.length + " bytes at offset=" + nextOffset + " crosses the end of a file");
         }
-        if (disk.getUsableBytes(directory.path()) < floodStageFreeBytes.getAsLong()) {
+        long usableBytes = disk.getUsableBytes(directory.path());
+        long reservedBytes = floodStageFreeBytes.getAsLong();
+        // A file copy that is about to end may use half of the reserve, since its installation frees the stale files.
+        if (usableBytes < reservedBytes && usableBytes - countMissingBytes() < reservedBytes / 2) {
             return; // The stale files are released only once the controller has recorded the flood stage.
         }
         try (DiskFile file = disk.openForWrite(getStagedPath(extent))) {
@@ -182,13 +185,17 @@ final class SnapshotTarget implements SnapshotInstaller {
 
     /** Repeated for each chunk, so that of two file copies that do not fit together, one leaves its space to the other. */
     private void requireSpace() throws IOException {
-        long missingBytes = missingExtents.getLast().getEndOffset() - nextOffset;
+        long missingBytes = countMissingBytes();
         long usableBytes = disk.getUsableBytes(directory.path());
         long extraBytes = releasableBytes.getAsLong() - floodStageFreeBytes.getAsLong();
         if (missingBytes - extraBytes > usableBytes) {
             deleteStagedFiles(directory, Set.of());
             throw new InsufficientSpaceException(missingBytes, usableBytes + extraBytes);
         }
+    }
+
+    private long countMissingBytes() {
+        return missingExtents.getLast().getEndOffset() - nextOffset;
     }
 
     private Path getStagedPath(SnapshotDescriptor.Extent extent) {

@@ -1,6 +1,7 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.storage.history.OperationCache;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WriteAheadLog;
@@ -14,6 +15,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 
 /** What the copies of one node share. */
 final class StorageContext {
@@ -46,6 +48,9 @@ final class StorageContext {
 
     /** The free space that a completed file copy must leave. */
     volatile long floodStageFreeBytes;
+
+    /** Selects the detached copies that the node deletes at the flood stage. */
+    volatile Predicate<DetachedCopy> releasableCopyFilter = _ -> true;
 
     /** Set at shutdown, to cancel merges and compactions. */
     volatile boolean stopping;

@@ -218,7 +218,8 @@ public final class StoredCopy implements CopyStore {
                     guard,
                     writer,
                     compactor,
-                    () -> stableHistory.getSizeBytes() + context.detachedCopies.getSizeBytes(),
+                    () -> stableHistory.getSizeBytes()
+                            + context.detachedCopies.getSizeBytes(context.releasableCopyFilter),
                     () -> context.floodStageFreeBytes,
                     installerCount::decrementAndGet,
                     descriptor);

@@ -96,7 +96,7 @@ class FileCopyTest {
             SnapshotInstaller installer = transferBytes(snapshot, 1000);
             long offset = installer.getNextOffset();
             target.storage.setFloodStageFreeBytes(1_000_000);
-            target.disk.setUsableBytes(999_999);
+            target.disk.setUsableBytes(499_999);
 
             assertThatCode(() -> installer.writeChunk(snapshot.readChunk(offset, 100)))
                     .doesNotThrowAnyException();
@@ -106,6 +106,37 @@ class FileCopyTest {
             target.disk.setUsableBytes(Long.MAX_VALUE);
             assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
                     .isEqualTo(offset);
+        }
+    }
+
+    @Test
+    void fileCopyThatEndsWithinHalfOfTheReserveContinues() throws IOException {
+        target.writeStableBatches(100);
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            SnapshotInstaller installer = transferBytes(snapshot, 1000);
+            long offset = installer.getNextOffset();
+            target.storage.setFloodStageFreeBytes(1_000_000);
+            target.disk.setUsableBytes(999_999);
+
+            installer.writeChunk(snapshot.readChunk(offset, 100));
+
+            assertThat(installer.getNextOffset()).isGreaterThan(offset);
+        }
+    }
+
+    @Test
+    void detachedFilesThatMustBeKeptDoNotCountAsFreeSpace() throws IOException {
+        target.writeStableBatches(100);
+        target.storage.detachCopy(TestStorage.SHARD_ID);
+        StoredCopy copy = target.storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+        target.disk.setUsableBytes(1000);
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            copy.beginInstall(snapshot.getDescriptor()).close();
+
+            target.storage.setReleasableCopyFilter(_ -> false);
+
+            assertThatThrownBy(() -> copy.beginInstall(snapshot.getDescriptor()))
+                    .isInstanceOf(InsufficientSpaceException.class);
         }
     }
 

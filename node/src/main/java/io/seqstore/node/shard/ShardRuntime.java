@@ -15,6 +15,7 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.ControllerSettings;
 import io.seqstore.controller.state.Command;
+import io.seqstore.replication.CopyFilePolicy;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.CatchUpShares;
@@ -84,6 +85,8 @@ public final class ShardRuntime implements Closeable {
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
         storage.setPartialCompactionPermitted(
                 () -> FeatureLevels.getClusterLevel(controller.getMetadata()) >= Release.FEATURE_LEVEL_0_3_0);
+        storage.setReleasableCopyFilter(copy ->
+                CopyFilePolicy.isDeletableAtFloodStage(controller.getMetadata(), peers.getLocalNodeName(), copy));
         positionRecord = new LogPositionRecord(
                 settings.get(ControllerSettings.PATH_RUNTIME),
                 peers.getLocalNodeName(),

@@ -11,7 +11,7 @@ public interface SnapshotInstaller extends Closeable {
     /** Returns how many bytes {@link #commit} has verified so far. Thread-safe. */
     long getVerifiedBytes();
 
-    /** Writes the bytes that start at {@link #getNextOffset}, or nothing while the disk is at its flood stage. */
+    /** Writes the bytes that start at {@link #getNextOffset}, or nothing while it must wait for disk space. */
     void writeChunk(byte[] bytes) throws IOException;
 
     /**

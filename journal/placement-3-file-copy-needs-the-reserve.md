@@ -1,0 +1,14 @@
+# placement-3: A file copy that briefly needed the flood-stage reserve repeated without end
+
+**Found by** the independent test of placement, as a regression from the fix of space-2. A shard with one started copy stayed red, while a file copy that
+needed 8 MiB of a reserve of 200 MiB began 17 times.
+
+**Cause.** The file copy paused exactly at the flood stage, where it had earlier finished before the controller recorded that. The stale files were then only
+detached, because the shard lacked its minimum of copies, and the check of space-1 counted them as free.
+
+**Fix.** A file copy continues if it ends within half of the reserve. Detached files count as free only if the flood stage would delete them.
+
+**Cost.** If the controller records the flood stage before the file copy ends, and the stale files must be kept, the next attempt is refused. The copy is then built on another
+node, or once there is space for both.
+
+**Test.** `FileCopyTest#fileCopyThatEndsWithinHalfOfTheReserveContinues` and `#detachedFilesThatMustBeKeptDoNotCountAsFreeSpace`.

@@ -4,7 +4,7 @@ The independent test of durability found it, with `_delete_by_query?q=2026-01-05
 
 **Cause.** Queries on all fields read untyped values through one text field, so dates and numbers were tokens, and strings had no keyword.
 
-**Fix.** There is one common field for each kind. A value that it cannot hold, such as a date in the format of a template, stays text.
+**Fix.** There is one common field for each kind. See also [version-4](version-4-template-format-on-all-fields.md).
 Rejected: reading each path, as a range does, because a search for a number would then get 429 on an index with millions of paths.
 
 **Cost.** One more term for each untyped keyword. `MixedTypePropertyTest.allFieldsMatchAlikePastTheLimit` shows it.

@@ -55,6 +55,13 @@ public final class KeyedFields {
 
     private KeyedFields() {}
 
+    public static FieldMapping getCommonField(FieldKind kind) {
+        return COMMON_FIELDS.stream()
+                .filter(field -> field.kind() == kind)
+                .findAny()
+                .orElseThrow();
+    }
+
     public static @Nullable FieldMapping findCommonField(String name) {
         return COMMON_FIELDS_BY_NAME.get(name);
     }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.Terms;
@@ -32,6 +33,9 @@ final class TextQueries {
 
     /** The term, its state in each segment, and a cursor over its positions. */
     private static final int COMPLETION_BYTES = 4096;
+
+    /** As in text, a comma between digits separates nothing: "1,000" does not mean 1 or 0. */
+    private static final Pattern WORD_SEPARATOR = Pattern.compile("[\\s;|&()\\[\\]{}\"']|(?<!\\d),|,(?!\\d)");
 
     private TextQueries() {}
 
@@ -176,7 +180,11 @@ final class TextQueries {
 
     /** Reads each word as a value. Dates count only if all words are dates, since the others can be a time of day. */
     private static Query matchWords(QueryContext context, SearchField field, String text, MatchOptions options) {
-        String[] words = text.trim().split(",?\\s+", Queries.MAX_CLAUSE_COUNT + 1);
+        List<String> words = WORD_SEPARATOR
+                .splitAsStream(text)
+                .filter(word -> !word.isEmpty())
+                .limit(Queries.MAX_CLAUSE_COUNT + 1)
+                .toList();
         List<Query> clauses = new ArrayList<>();
         for (String word : words) {
             try {

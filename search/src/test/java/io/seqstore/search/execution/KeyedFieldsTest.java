@@ -179,6 +179,8 @@ class KeyedFieldsTest extends LocalSearchTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'match':{'status':'404 500'}} | 2
+            {'match':{'status':'[404, 500]'}} | 2
+            `{'match':{'status':'404|500;timeout'}}` | 3
             {'query_string':{'query':'status:(404 timeout)','default_field':'ok'}} | 2
             {'match':{'status':{'query':'404 timeout','operator':'and'}}} | 0
             {'match':{'status':{'query':'404 500','minimum_should_match':2}}} | 0
@@ -193,6 +195,31 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         addShard("{'status':404,'day':'2027-01-08','ok':true}", "{'status':200}");
         addShard("{'status':500,'day':'2027-01-09','ok':false}", "{'status':'timeout','day':'never','ok':'maybe'}");
         assertThat(countHits(query)).isEqualTo(expectedCount);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'type':'date','format':'yyyyMMdd' | 20270108 | 2027-01-08 | 1970-01-01
+            'type':'date','format':'epoch_second' | 1799366400 | 2027-01-08 | 1970-01-21
+            'type':'date','format':'dd-MM-yyyy' | 08-01-2027 | 2027-01-08 | 09-01-2027
+            'type':'scaled_float','scaling_factor':10 | 1.23 | 1.2 | 1.3
+            'type':'keyword','normalizer':'lowercase' | Web-31 | web-3* | web-4*
+            """)
+    void allFieldsApplyTheTemplateOfAnUntypedPath(
+            String definition, String value, String matchingQuery, String otherQuery) throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory()
+                .addMapping(
+                        Mapping.parse(("{'dynamic_templates':[{'all':{'match':'*','mapping':{" + definition + "}}}]}")
+                                .replace('\'', '"')));
+        shard.getHistory().setFieldLimit(0);
+        shard.index("id", "{\"v\":\"" + value + "\"}");
+
+        for (String query : List.of(value, matchingQuery, otherQuery)) {
+            assertThat(countHits("{'query_string':{'query':'" + query + "'}}"))
+                    .as(query)
+                    .isEqualTo(query.equals(otherQuery) ? 0 : 1);
+        }
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.seqstore.search.index.document;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.DynamicRules;
@@ -9,7 +11,8 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
-import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +24,9 @@ final class ValueIndexer {
     private static final int VALUE_OVERHEAD_BYTES = 8;
     private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
+
+    private static final List<String> ENCODING_PARAMETERS =
+            List.of("type", "format", "locale", "scaling_factor", "normalizer", "ignore_above", "coerce");
 
     /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
     record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {
@@ -38,7 +44,7 @@ final class ValueIndexer {
     private final ValueEncoder untypedPaths;
     private final ValueEncoder untypedText;
     private final ValueEncoder undecidedObjects;
-    private final Map<FieldKind, ValueEncoder> commonEncoders = new EnumMap<>(FieldKind.class);
+    private final Map<JsonNode, List<ValueEncoder>> commonEncoders = new HashMap<>();
     private @Nullable String lastUndecidedObject;
 
     private @Nullable PathNode lastKeyedNode;
@@ -188,17 +194,20 @@ final class ValueIndexer {
         return true;
     }
 
-    /** Indexes an untyped value for queries on all fields: under each kind of {@code encoder}, and else as text. */
+    /** Indexes an untyped value for queries on all fields, under each kind of {@code encoder}. */
     private void indexCommonValue(ValueEncoder encoder, JsonScalar value) {
         FieldMapping field = encoder.field;
-        boolean isIgnored =
-                value.length > field.getIgnoreAbove() && value.getText().length() > field.getIgnoreAbove();
-        if (field.isSearchable() && !isIgnored && !isDocumentFull()) {
-            ValueEncoder commonEncoder =
-                    field.isLowercased() ? null : getCommonEncoders().get(field.kind());
-            if (commonEncoder == null || !commonEncoder.encodeValue(value)) {
+        if (field.isSearchable() && !isDocumentFull()) {
+            // Queries on the common keyword field have no normalizer.
+            if (field.kind() == FieldKind.TEXT || field.isLowercased()) {
                 encodeWithinLimit(untypedText, value);
             }
+            if (encoder.commonEncoders == null) {
+                encoder.commonEncoders = commonEncoders.computeIfAbsent(
+                        field.definition().<ObjectNode>deepCopy().retain(ENCODING_PARAMETERS),
+                        definition -> createCommonEncoders(field, definition));
+            }
+            var _ = encoder.commonEncoders.stream().allMatch(common -> common.encodeValue(value));
         }
         for (ValueEncoder multiField : encoder.multiFields) {
             if (multiField.field.kind() != field.kind()) {
@@ -207,14 +216,24 @@ final class ValueIndexer {
         }
     }
 
-    private Map<FieldKind, ValueEncoder> getCommonEncoders() {
-        if (commonEncoders.isEmpty()) {
-            for (FieldMapping field : KeyedFields.COMMON_FIELDS) {
-                FieldMapping widened = field.kind().isDate() ? rules.addDateFormats(field) : field;
-                commonEncoders.put(field.kind(), new ValueEncoder(widened, keyedSink, false));
-            }
+    /** Each encoder after the first receives only what that accepts. */
+    private List<ValueEncoder> createCommonEncoders(FieldMapping field, JsonNode definition) {
+        if (field.kind() == FieldKind.TEXT) {
+            return List.of();
         }
-        return commonEncoders;
+        FieldMapping common = KeyedFields.getCommonField(field.kind());
+        ValueEncoder encoder = new ValueEncoder(FieldMapping.parse(common.name(), definition), keyedSink, false);
+        // A query knows neither the date format nor the rounding of a template, so it finds the literal as a keyword.
+        boolean needsLiteral = field.kind().isDate()
+                ? !splitDateFormats(rules.addDateFormats(common)).containsAll(splitDateFormats(field))
+                : field.kind().isFloatingPoint() && !field.typeName().equals(common.typeName());
+        return needsLiteral
+                ? List.of(encoder, new ValueEncoder(KeyedFields.getCommonField(FieldKind.KEYWORD), keyedSink))
+                : List.of(encoder);
+    }
+
+    private static List<String> splitDateFormats(FieldMapping field) {
+        return List.of(field.dateFormat().getPattern().split("\\|\\|", -1));
     }
 
     private FieldMapping createField(PathNode node, ValueType valueType) {

@@ -4,7 +4,11 @@ Found by the independent test of clients. A `float` became a `long`, so `duratio
 
 **Cause.** The script copied no mapping for a stream, so the first value in scroll order decided each type.
 
-**Fix.** For each backing index, it adds the missing types to the write index as dynamic fields, and pins its bulks to that index. It skips a backing index whose numbers conflict with an
-existing dynamic type, and exits 1. Copying the whole mapping would conflict with the target's template.
+**Fix.** Each backing index is copied, with its own mapping, to a name of its own. The bulks are pinned to one index, so a rollover of the target changes nothing.
+
+**Failed attempt (selection-2, selection-3, version-5).** The first fix merged the types of all backing indices into the stream's write index. Independent tests showed that it skipped
+indices with other types, merged integers above 2^53 as `double`, and lost variants past the field limit.
+
+**Cost.** Old documents are under `NAME*`, not under `NAME`.
 
 **Test.** `ExternalClientsIT.documentedMigrationKeepsTheFractionsOfADataStream`.

@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -206,8 +207,8 @@ class ExternalClientsIT extends SharedCluster {
                             name);
                 }
 
-                assertThat(second.countDocuments(name)).isOne();
-                assertThat(second.client().get("/" + name + "/_search").text()).contains(source);
+                assertThat(second.countDocuments(name + "*")).isOne();
+                assertThat(second.client().get("/" + name + "*/_search").text()).contains(source);
             }
             assertThat(second.client().get("/exact/_search").text()).contains("\"_routing\":\"a\"");
 
@@ -215,14 +216,13 @@ class ExternalClientsIT extends SharedCluster {
             oldClient
                     .put("/logs-exact-default/_create/1?refresh", Map.of("@timestamp", 1))
                     .requireSuccess();
-            assertThat(CommandResult.runCommand(List.of(
-                                    TOOLS + "/python-8/bin/python",
-                                    script.toString(),
-                                    oldClient.getBaseUrl(),
-                                    first.client().getBaseUrl(),
-                                    "logs-exact-default"))
-                            .requireStatus(1))
-                    .containsOnlyOnce("not copied");
+            runMigration(oldClient, "logs-exact-default").requireStatus(0);
+            assertThat(second.countDocuments("logs-exact-default*")).isEqualTo(2);
+
+            oldClient
+                    .put("/exact/_doc/1?refresh&routing=a", Map.of("@timestamp", 1))
+                    .requireSuccess();
+            assertThat(runMigration(oldClient, "exact").requireStatus(1)).containsOnlyOnce("not copied");
         }
     }
 
@@ -234,10 +234,12 @@ class ExternalClientsIT extends SharedCluster {
             for (JsonClient oldClient : List.of(openSearch.getClient(), oldCluster.getClient())) {
                 String name = "logs-fractions-" + sourceNumber++;
                 RestChecker source = new RestChecker(oldClient);
-                source.sendRequest(
-                        "PUT /_index_template/t {'index_patterns':'logs-fractions-*','priority':500,'data_stream':{},'template':{'settings':{'number_of_shards':3,'number_of_replicas':0}}}");
+                for (RestChecker node : List.of(source, first)) {
+                    node.sendRequest(
+                            "PUT /_index_template/t {'index_patterns':'logs-fractions-*','priority':500,'data_stream':{},'template':{'settings':{'number_of_shards':3,'number_of_replicas':0}}}");
+                }
                 int id = 0;
-                for (String duration : "0.5 0 0 0 0 0 0 0.25 0.75 rollover 16777217".split(" ")) {
+                for (String duration : "0.5 0 0 0 0 0 0 0.25 0.75 rollover 9007199254740993".split(" ")) {
                     source.sendRequest(
                             duration.equals("rollover")
                                     ? "POST /" + name + "/_rollover"
@@ -247,9 +249,9 @@ class ExternalClientsIT extends SharedCluster {
 
                 for (int pass = 0; pass < 2; pass++) {
                     runMigration(oldClient, name).requireStatus(0);
-                    assertThat(second.countDocuments(name)).isEqualTo(10);
-                    second.checkResponse("GET /" + name + "/_count?q=duration:0", 200, "{'count':6}");
-                    second.checkResponse("GET /" + name + "/_count?q=duration:16777216", 200, "{'count':0}");
+                    assertThat(second.countDocuments(name + "*")).isEqualTo(10);
+                    second.checkResponse("GET /" + name + "*/_count?q=duration:0", 200, "{'count':6}");
+                    second.checkResponse("GET /" + name + "*/_count?q=duration:9007199254740992", 200, "{'count':0}");
                 }
             }
         }
@@ -350,6 +352,25 @@ class ExternalClientsIT extends SharedCluster {
                     .extracting(response -> response.required("count").asInt())
                     .containsExactly(1, 1);
         }
+    }
+
+    @Test
+    void documentedMigrationKeepsTheVariantsOfThePreviousRelease() throws Exception {
+        try (TestCluster previous = TestCluster.builder(1)
+                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .start()) {
+            RestChecker node = new RestChecker(previous.getClient());
+            node.sendRequest("PUT /previous/_doc/1?refresh {'status':200}");
+            node.sendRequest("PUT /previous/_doc/2?refresh {'status':'timeout'}");
+            node.checkResponse("GET /previous/_count?q=timeout", 200, "{'count':1}");
+            runMigration(node.client(), "previous").requireStatus(0);
+        }
+
+        assertThat(second.countDocuments("previous")).isEqualTo(2);
+        int matchCount = second.sendRequest("GET /previous/_count?q=timeout")
+                .required("count")
+                .asInt();
+        KnownBug.expectFailure("migration-2", () -> assertThat(matchCount).isOne());
     }
 
     private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {

@@ -13,7 +13,9 @@ The stored timestamp also says nothing about a request of a later term than the 
 of the running process count. That covers every retry to the same primary.
 
 **What remains.** A retry is refused if it crosses a failover to such a copy, that copy has restarted or taken a file copy since the attempt's term began, and the coordinator has not
-written to the shard for 2^20 sequence numbers of that term.
+written to the shard for 2^20 sequence numbers of that term. The retry of such a coordinator is also refused if the running process has itself expired an id with that timestamp or a later one. That is
+intended: the timestamp is then an hour old by every sampled clock, and the primary cannot tell the request from one that it has forgotten
+(`#retryOfAnIdleCoordinatorIsRefusedIfThisProcessHasExpiredItsTimestamp`).
 
 **Rejected.** Lowering a stored timestamp that lies in the future: the node cannot tell whether its clock was wrong then or is now, and the mistake would apply a write twice. Storing ranges of timestamps changes three formats.
 

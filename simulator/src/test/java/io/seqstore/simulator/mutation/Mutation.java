@@ -194,6 +194,11 @@ enum Mutation {
             "<= log.getForgottenRequestMillis(attempt.firstUncertainTerm())",
             "< 0",
             "RetryScenarioTest#retryDoesNotExecuteAgainAfterItsRequestIdHasExpired"),
+    IGNORE_STORED_REQUEST_EXPIRY(
+            "log/CopyLog",
+            "firstTerm > loadedTerm",
+            "true",
+            "RetryScenarioTest#retryDoesNotExecuteAgainIfItsRequestIdExpiredBeforeARestart"),
     RECOVER_OUTCOME_FROM_PREDECESSOR(
             "primary/VersionResolver",
             "if (item.action() == WriteAction.CREATE)",

@@ -79,6 +79,18 @@ class RetryScenarioTest extends Scenario {
 
     @Test
     void retryDoesNotExecuteAgainAfterItsRequestIdHasExpired() {
+        assertExpiredRequestIsRefused(() -> {});
+    }
+
+    @Test
+    void retryDoesNotExecuteAgainIfItsRequestIdExpiredBeforeARestart() {
+        assertExpiredRequestIsRefused(() -> {
+            restartReplicaAAsAReplica();
+            promoteCopy(replicaA);
+        });
+    }
+
+    private void assertExpiredRequestIsRefused(Runnable afterExpiry) {
         WriteRequest request = createRequestWithTimestampZero();
         List<Runnable> repairs = cluster.getNodes().stream()
                 .map(node -> network.blockLink(node.getName(), SimulatedClient.ADDRESS))
@@ -91,6 +103,7 @@ class RetryScenarioTest extends Scenario {
         replicaA.getProcess().compactCopy(shardId);
         assertThat(replicaA.getProcess().findStore(shardId).findRequest(request.getRequestId()))
                 .isNegative();
+        afterExpiry.run();
 
         repairs.forEach(Runnable::run);
 
@@ -201,6 +214,13 @@ class RetryScenarioTest extends Scenario {
         scheduler.runFor(1_000);
 
         assertThat(retryWithExpiredTimestamp().getOutcome(0)).isEqualTo(WriteOutcome.UPDATED);
+    }
+
+    @Test
+    void retryOfAnIdleCoordinatorIsRefusedIfThisProcessHasExpiredItsTimestamp() {
+        expireRequestId();
+
+        assertThat(retryWithExpiredTimestamp().getFailure(0).getReason()).contains("outcome unknown");
     }
 
     @Test

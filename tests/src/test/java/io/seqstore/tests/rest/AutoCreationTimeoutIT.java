@@ -24,8 +24,7 @@ class AutoCreationTimeoutIT {
             Duration duration = Duration.ofNanos(System.nanoTime() - startNanos);
 
             assertThat(status).isEqualTo(503);
-            // The creation itself fails after 5 s.
-            assertThat(duration).isLessThan(Duration.ofMillis(4_500));
+            assertThat(duration).isLessThan(Duration.ofSeconds(2));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.seqstore.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.settings.Settings;
@@ -29,9 +30,11 @@ class SingleNodeTest {
             assertThat(node.getController().fetchLatestMetadata().join().getNodes())
                     .hasSize(2);
 
-            var catalog = new Catalog(node.getSettings(), node.getController(), node.getTransport());
             var joinedCatalog =
                     new Catalog(joinedNode.getSettings(), joinedNode.getController(), joinedNode.getTransport());
+            assertThatThrownBy(joinedCatalog::getDefaultSettings, "a starting node does not answer yet")
+                    .hasMessageContaining("[first]");
+            var catalog = new Catalog(node.getSettings(), node.getController(), node.getTransport());
 
             assertThat(catalog.getDefaultSettings()).containsEntry("index.number_of_replicas", "0");
             assertThat(joinedCatalog.getDefaultSettings()).isEqualTo(catalog.getDefaultSettings());

@@ -36,6 +36,9 @@ final class BulkUploader {
     private static final int MAX_BULK_CHARACTERS = 2 << 20;
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
 
+    /** A lost response pins a bulk to the cached index. If that rolled over long ago, its policy would delete the lines early. */
+    private static final Duration WRITE_INDEX_LIFETIME = Duration.ofSeconds(10);
+
     private static final Pattern INDEX_MISMATCH =
             Pattern.compile("write_index_mismatch_exception: [^\\[]*\\[(.*)]", Pattern.DOTALL);
 
@@ -84,6 +87,8 @@ final class BulkUploader {
     private volatile @Nullable IOException failure;
     /** Empty until a node has named it. A bulk that is pinned to the empty name stores nothing. */
     private volatile String writeIndex = "";
+
+    private volatile long writeIndexNanos;
 
     private List<Item> items = new ArrayList<>();
     private int characterCount;
@@ -149,7 +154,7 @@ final class BulkUploader {
 
     private void sendWithRetries(List<Item> remaining) throws IOException, InterruptedException {
         long deadlineNanos = System.nanoTime() + retryTimeout.toNanos();
-        Pin pin = new Pin(writeIndex);
+        Pin pin = new Pin(System.nanoTime() - writeIndexNanos < WRITE_INDEX_LIFETIME.toNanos() ? writeIndex : "");
         for (long delayMillis = 50; ; delayMillis = Math.min(2 * delayMillis, 2_000)) {
             RestClient client = selectClient();
             Retry retry = sendBulk(client, remaining, pin);
@@ -157,6 +162,7 @@ final class BulkUploader {
             String newIndex = retry.writeIndex;
             if (newIndex != null) {
                 writeIndex = newIndex;
+                writeIndexNanos = System.nanoTime();
                 retry = pin.mayBeStored ? removeStoredItems(client, remaining, pin.index) : null;
                 if (retry == null && !remaining.isEmpty()) {
                     pin = new Pin(newIndex);

@@ -3,6 +3,7 @@ package io.seqstore.node.catalog;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -161,21 +162,21 @@ public final class MetadataAccess {
     }
 
     /**
-     * Returns whether {@code cluster.controllers} is empty on this node, or on the only node that it lists. A node that does not
-     * answer counts as configured. Blocks.
+     * Returns whether {@code cluster.controllers} is empty on this node, or on the only node that it lists. Throws status 503 if
+     * that node does not answer. Blocks.
      */
     boolean isClusterUnconfigured() {
         if (configuredControllers.size() != 1) {
             return configuredControllers.isEmpty();
         }
         String controllerName = configuredControllers.getFirst().name();
-        return queryPeers(
-                        listPeers(node -> node.isReachable() && node.name().equals(controllerName)),
-                        0,
-                        REQUIRED_NODE_TIMEOUT)
-                .join()
-                .stream()
-                .anyMatch(PeerState::isUnconfigured);
+        List<NodeMetadata> peers = listPeers(node -> node.name().equals(controllerName));
+        List<PeerState> states = queryPeers(peers, 0, REQUIRED_NODE_TIMEOUT).join();
+        if (states.size() < peers.size()) {
+            throw StoreException.ofUnavailableShard(
+                    "node [" + controllerName + "], which decides the default number of replicas, does not answer");
+        }
+        return states.stream().anyMatch(PeerState::isUnconfigured);
     }
 
     /** Returns the earliest of several nodes' wall clocks, or 0 if no other node answers. Blocks. */

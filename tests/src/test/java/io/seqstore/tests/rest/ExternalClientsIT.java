@@ -21,10 +21,12 @@ import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
@@ -371,6 +373,62 @@ class ExternalClientsIT extends SharedCluster {
                 .required("count")
                 .asInt();
         KnownBug.expectFailure("migration-2", () -> assertThat(matchCount).isOne());
+    }
+
+    /** A lost response would pin the bulk to the index that it names, which can have rolled over long ago. */
+    @ParameterizedTest
+    @ValueSource(strings = {"ingest", "storeItems"})
+    void anIdleShipperForgetsTheWriteIndex(String shipper) throws Exception {
+        List<String> queries = new CopyOnWriteArrayList<>();
+        HttpServer proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+        proxy.createContext("/", exchange -> {
+            String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+            if (body.contains("second")) {
+                queries.add(exchange.getRequestURI().getQuery());
+            }
+            var response = first.client().post(exchange.getRequestURI().toString(), body);
+            exchange.getResponseHeaders().add("Content-Type", "application/json");
+            exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
+            exchange.sendResponseHeaders(response.status(), 0);
+            exchange.getResponseBody().write(response.text().getBytes(UTF_8));
+            exchange.close();
+        });
+        proxy.start();
+        try {
+            String url = "http://127.0.0.1:" + proxy.getAddress().getPort();
+            boolean isIngest = shipper.equals("ingest");
+            String name = isIngest ? "logs-idle-ingest" : "logs-idle-script";
+            String script = readExample("function storeItems").replace("http://127.0.0.1:9200", url)
+                    + "process.stdin.on('data', (line) => storeItems([createItem('%s', { '@timestamp': new Date(), message: String(line) })]));"
+                            .formatted(name);
+            ProcessBuilder builder = isIngest
+                    ? new ProcessBuilder(
+                            System.getProperty("java.home") + "/bin/java",
+                            "-cp",
+                            System.getProperty("java.class.path"),
+                            "io.seqstore.cli.Main",
+                            "ingest",
+                            "--index",
+                            name,
+                            "--url",
+                            url)
+                    : new ProcessBuilder("node", "-e", script);
+            builder.environment().put("NODE_PATH", TOOLS + "/log-transports/node_modules");
+            Process process = builder.redirectErrorStream(true)
+                    .redirectOutput(directory.resolve("output").toFile())
+                    .start();
+            processes.add(process);
+            process.outputWriter(UTF_8).append("first\n").flush();
+            Polling.waitUntil("the first line", () -> second.countDocuments(name + "*") == 1);
+            Thread.sleep(Duration.ofSeconds(11));
+
+            process.outputWriter(UTF_8).append("second\n").flush();
+
+            Polling.waitUntil("the second line", () -> second.countDocuments(name) == 2);
+            assertThat(queries.getFirst()).doesNotContain(name);
+        } finally {
+            proxy.stop(0);
+        }
     }
 
     private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {

@@ -43,11 +43,17 @@ public final class KeyedFields {
     /** The same segment field as {@link #TOKENS}, with the position gap that separates two texts. */
     public static final FieldMapping TEXT_STARTS = createTokenField(100);
 
+    public static final FieldMapping COMMON_LOWERCASE_KEYWORDS = FieldCatalog.createField(
+                    UNTYPED_NAME + "#all#lowercase", "keyword")
+            .withParameter("normalizer", "lowercase");
+
     /** As {@link #UNTYPED_TEXT}, for each other kind: a keyed field with the untyped values of all paths. */
-    public static final List<FieldMapping> COMMON_FIELDS = Stream.of(FieldKind.values())
-            .filter(kind -> kind != FieldKind.TEXT && kind != FieldKind.UNINDEXED)
-            .map(kind -> kind.name().toLowerCase(Locale.ROOT))
-            .map(typeName -> FieldCatalog.createField(UNTYPED_NAME + "#all#" + typeName, typeName))
+    public static final List<FieldMapping> COMMON_FIELDS = Stream.concat(
+                    Stream.of(FieldKind.values())
+                            .filter(kind -> kind != FieldKind.TEXT && kind != FieldKind.UNINDEXED)
+                            .map(kind -> kind.name().toLowerCase(Locale.ROOT))
+                            .map(typeName -> FieldCatalog.createField(UNTYPED_NAME + "#all#" + typeName, typeName)),
+                    Stream.of(COMMON_LOWERCASE_KEYWORDS))
             .toList();
 
     private static final Map<String, FieldMapping> COMMON_FIELDS_BY_NAME =
@@ -58,7 +64,7 @@ public final class KeyedFields {
     public static FieldMapping getCommonField(FieldKind kind) {
         return COMMON_FIELDS.stream()
                 .filter(field -> field.kind() == kind)
-                .findAny()
+                .findFirst()
                 .orElseThrow();
     }
 

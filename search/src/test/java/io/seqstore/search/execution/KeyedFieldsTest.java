@@ -204,6 +204,8 @@ class KeyedFieldsTest extends LocalSearchTestBase {
             'type':'date','format':'dd-MM-yyyy' | 08-01-2027 | 2027-01-08 | 09-01-2027
             'type':'scaled_float','scaling_factor':10 | 1.23 | 1.2 | 1.3
             'type':'keyword','normalizer':'lowercase' | Web-31 | web-3* | web-4*
+            'type':'keyword','normalizer':'lowercase' | Web-31 | WEB-31 | web
+            'type':'keyword','null_value':'nil' | Web-31 | nil | web
             """)
     void allFieldsApplyTheTemplateOfAnUntypedPath(
             String definition, String value, String matchingQuery, String otherQuery) throws IOException {
@@ -213,7 +215,7 @@ class KeyedFieldsTest extends LocalSearchTestBase {
                         Mapping.parse(("{'dynamic_templates':[{'all':{'match':'*','mapping':{" + definition + "}}}]}")
                                 .replace('\'', '"')));
         shard.getHistory().setFieldLimit(0);
-        shard.index("id", "{\"v\":\"" + value + "\"}");
+        shard.index("id", "{\"v\":[\"" + value + "\",null]}");
 
         for (String query : List.of(value, matchingQuery, otherQuery)) {
             assertThat(countHits("{'query_string':{'query':'" + query + "'}}"))

@@ -26,7 +26,7 @@ final class ValueIndexer {
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
 
     private static final List<String> ENCODING_PARAMETERS =
-            List.of("type", "format", "locale", "scaling_factor", "normalizer", "ignore_above", "coerce");
+            List.of("type", "format", "locale", "scaling_factor", "normalizer", "ignore_above", "coerce", "null_value");
 
     /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
     record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {
@@ -198,8 +198,7 @@ final class ValueIndexer {
     private void indexCommonValue(ValueEncoder encoder, JsonScalar value) {
         FieldMapping field = encoder.field;
         if (field.isSearchable() && !isDocumentFull()) {
-            // Queries on the common keyword field have no normalizer.
-            if (field.kind() == FieldKind.TEXT || field.isLowercased()) {
+            if (field.kind() == FieldKind.TEXT) {
                 encodeWithinLimit(untypedText, value);
             }
             if (encoder.commonEncoders == null) {
@@ -221,7 +220,9 @@ final class ValueIndexer {
         if (field.kind() == FieldKind.TEXT) {
             return List.of();
         }
-        FieldMapping common = KeyedFields.getCommonField(field.kind());
+        FieldMapping common = field.kind() == FieldKind.KEYWORD && field.isLowercased()
+                ? KeyedFields.COMMON_LOWERCASE_KEYWORDS
+                : KeyedFields.getCommonField(field.kind());
         ValueEncoder encoder = new ValueEncoder(FieldMapping.parse(common.name(), definition), keyedSink, false);
         // A query knows neither the date format nor the rounding of a template, so it finds the literal as a keyword.
         boolean needsLiteral = field.kind().isDate()

@@ -8,6 +8,7 @@ Fifteen explicit mappings of 220 KB with distinct formats exhausted 256 MB.
 **Fix.** One bounded cache holds compiled formats and the regular expressions of dynamic templates. A mapping refers to them weakly, and compiles one again after its eviction.
 Sharing equal formats alone would not cover distinct ones, and a limit alone would not cover stored mappings.
 A new pattern has a length limit, which bounds one compilation and the recursion of optional sections.
+The limit first applied to stored templates too, which stopped their rollovers (`ExternalClientsIT.aTemplateOfThePreviousReleaseMayExceedThePatternLimits`).
 Searches have the same limit; they refused a field whose own format had more than 1,000 characters.
 A regular expression that overflows the stack counts as no match, like one that backtracks too much.
 

@@ -9,6 +9,6 @@ Found by the independent test of clients. A `float` became a `long`, so `duratio
 **Failed attempt (selection-2, selection-3, version-5).** The first fix merged the types of all backing indices into the stream's write index. Independent tests showed that it skipped
 indices with other types, merged integers above 2^53 as `double`, and lost variants past the field limit.
 
-**Cost.** Old documents are under `NAME*`, not under `NAME`.
+**Cost.** Old documents are under `NAME*`, not under `NAME`, and the built-in lifecycle policy does not delete them (selection-7).
 
 **Test.** `ExternalClientsIT.documentedMigrationKeepsTheFractionsOfADataStream`.

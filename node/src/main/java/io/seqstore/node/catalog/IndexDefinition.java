@@ -170,11 +170,12 @@ public record IndexDefinition(
     void validate(ClusterMetadata metadata) {
         rejectUnsupportedSettings();
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
+        validateNewMappings(metadata);
         Mapping.compose(mappings);
-        requireMappingLevel(metadata);
     }
 
-    void requireMappingLevel(ClusterMetadata metadata) {
+    void validateNewMappings(ClusterMetadata metadata) {
+        Mapping.checkPatternLimits(mappings);
         mappings.forEach(mapping -> MappingLevels.requireFeatureLevel(metadata, mapping));
     }
 }

@@ -76,7 +76,7 @@ public final class IndexPlanner {
         String name = IndexNames.resolveDateMath(providedName);
         IndexResolver.checkAuthorization(isAllowed, name);
         requireUnusedName(name);
-        request.requireMappingLevel(metadata);
+        request.validateNewMappings(metadata);
         Templates.Match match = Templates.matchTemplates(metadata, name);
         IndexDefinition definition = switch (match.target()) {
             case INDEX -> match.definition().withOverrides(request);
@@ -126,7 +126,7 @@ public final class IndexPlanner {
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
     String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
-        overrides.requireMappingLevel(metadata);
+        overrides.validateNewMappings(metadata);
         IndexDefinition definition = DATA_STREAM_DEFAULTS
                 .withOverrides(
                         Templates.matchTemplates(metadata, dataStreamName).definition())

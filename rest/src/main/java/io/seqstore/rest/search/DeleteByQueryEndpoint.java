@@ -81,7 +81,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                 .put("seq_no_primary_term", true)
                 .set("query", fields.requireNode("query"));
         Deletion deletion = new Deletion(
-                requestBody.hasNonNull("max_docs") ? fields.getInt("max_docs", 1, 1) : Long.MAX_VALUE,
+                fields.getInt("max_docs", Integer.MAX_VALUE, 1),
                 fields.getChoice("conflicts", "abort", "proceed").equals("abort"),
                 request.getDurationParameter("timeout", Duration.ofMinutes(1)));
         fields.getChoice("wait_for_completion", "true");
@@ -126,7 +126,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
         private int batchCount;
 
         Deletion(long maxDeletedCount, boolean abortsOnConflict, Duration writeTimeout) {
-            this.maxDeletedCount = maxDeletedCount;
+            this.maxDeletedCount = maxDeletedCount == Integer.MAX_VALUE ? Long.MAX_VALUE : maxDeletedCount;
             this.abortsOnConflict = abortsOnConflict;
             this.writeTimeout = writeTimeout;
         }

@@ -122,8 +122,12 @@ public final class Mapping {
     public static Mapping compose(List<JsonNode> mappings) {
         ObjectNode root = composeJson(mappings);
         PathLimit.checkGrowth(EMPTY.root, root);
-        PatternLimits.checkAddedPatterns(EMPTY.root, root);
         return new Mapping(root).validateAliases();
+    }
+
+    /** Applies {@link PatternLimits} to a client's mappings. A stored template can already exceed them. */
+    public static void checkPatternLimits(List<JsonNode> mappings) {
+        PatternLimits.checkAddedPatterns(EMPTY.root, composeJson(mappings));
     }
 
     private static ObjectNode composeJson(List<JsonNode> mappings) {

@@ -54,6 +54,7 @@ class DeletionScopeIT {
         node.checkError("POST /items/_delete_by_query?q=*&max_docs=-1", 400, "max_docs");
         node.checkError("DELETE //items", 400, "no handler");
         node.checkResponse("POST /items/_delete_by_query?q=*&max_docs=1 {'max_docs':1}", 200, "{'deleted':1}");
+        node.checkStatus("POST /items/_delete_by_query?q=absent {'max_docs':null}", 200);
     }
 
     @Test

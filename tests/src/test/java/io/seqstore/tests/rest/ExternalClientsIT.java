@@ -431,6 +431,37 @@ class ExternalClientsIT extends SharedCluster {
         }
     }
 
+    @Test
+    void documentedMigrationWritesToTheWriteIndexOfAnAlias() throws Exception {
+        first.sendRequest("PUT /unaliased/_doc/1?refresh {}");
+        first.sendRequest("PUT /aliased-v9 {'aliases':{'aliased':{'is_write_index':false}}}");
+        first.sendRequest("PUT /aliased-v10 {'aliases':{'aliased':{'is_write_index':true}}}");
+
+        runMigration(first.client(), "unaliased", "aliased").requireStatus(0);
+
+        assertThat(second.countDocuments("aliased-v10")).isOne();
+    }
+
+    @Test
+    void aTemplateOfThePreviousReleaseMayExceedThePatternLimits() throws Exception {
+        try (TestCluster upgraded = TestCluster.builder(1)
+                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .start()) {
+            new RestChecker(upgraded.getClient())
+                    .sendRequest(
+                            "PUT /_index_template/long {'index_patterns':'long','data_stream':{},'template':{'mappings':{'properties':{'a':{'type':'date','format':'uuuu%s'}}}}}"
+                                    .formatted("[-]".repeat(400)));
+            upgraded.stopNodes("node-1");
+            upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
+            upgraded.startNodes("node-1");
+            upgraded.waitForGreen();
+
+            RestChecker node = new RestChecker(upgraded.getClient());
+            node.checkStatus("PUT /_data_stream/long", 200);
+            node.checkStatus("POST /long/_rollover", 200);
+        }
+    }
+
     private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {
         Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
         return CommandResult.runCommand(Stream.concat(

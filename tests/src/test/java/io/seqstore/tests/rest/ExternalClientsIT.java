@@ -462,6 +462,18 @@ class ExternalClientsIT extends SharedCluster {
         }
     }
 
+    @Test
+    void documentedMigrationKeepsTheBuiltInPolicy() throws Exception {
+        first.sendRequest("POST /logs-expiring-default/_doc?refresh {'@timestamp':'2027-01-01'}");
+
+        runMigration(first.client(), "logs-expiring-default").requireStatus(0);
+
+        List<String> managedFlags = second.sendRequest("GET /logs-expiring-default-old-*/_ilm/explain")
+                .findValuesAsText("managed");
+        assertThat(managedFlags).hasSize(1);
+        KnownBug.expectFailure("selection-7", () -> assertThat(managedFlags).containsExactly("true"));
+    }
+
     private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {
         Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
         return CommandResult.runCommand(Stream.concat(

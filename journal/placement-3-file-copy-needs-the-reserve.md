@@ -6,9 +6,11 @@ needed 8 MiB of a reserve of 200 MiB began 17 times.
 **Cause.** The file copy paused exactly at the flood stage, where it had earlier finished before the controller recorded that. The stale files were then only
 detached, because the shard lacked its minimum of copies, and the check of space-1 counted them as free.
 
-**Fix.** A file copy continues if it ends within half of the reserve. Detached files count as free only if the flood stage would delete them.
+**Fix.** A file copy continues if it ends within the reserve. Detached files count as free only if the flood stage would delete them.
 
-**Cost.** If the controller records the flood stage before the file copy ends, and the stale files must be kept, the next attempt is refused. The copy is then built on another
+**Failed attempt.** Allowing only half of the reserve left the same outage for larger copies, as the independent test of capacity showed (capacity-3).
+
+**Cost.** Such a copy can briefly leave the log little space. If the controller records the flood stage before the file copy ends, and the stale files must be kept, the next attempt is refused. The copy is then built on another
 node, or once there is space for both.
 
-**Test.** `FileCopyTest#fileCopyThatEndsWithinHalfOfTheReserveContinues` and `#detachedFilesThatMustBeKeptDoNotCountAsFreeSpace`.
+**Test.** `FileCopyTest#fileCopyThatEndsWithinTheReserveContinues` and `#detachedFilesThatMustBeKeptDoNotCountAsFreeSpace`.

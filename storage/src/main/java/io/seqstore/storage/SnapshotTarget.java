@@ -101,8 +101,8 @@ final class SnapshotTarget implements SnapshotInstaller {
         }
         long usableBytes = disk.getUsableBytes(directory.path());
         long reservedBytes = floodStageFreeBytes.getAsLong();
-        // A file copy that is about to end may use half of the reserve, since its installation frees the stale files.
-        if (usableBytes < reservedBytes && usableBytes - countMissingBytes() < reservedBytes / 2) {
+        // A file copy that can end within the reserve may use it, since its installation frees the stale files.
+        if (usableBytes < reservedBytes && usableBytes < countMissingBytes()) {
             return; // The stale files are released only once the controller has recorded the flood stage.
         }
         try (DiskFile file = disk.openForWrite(getStagedPath(extent))) {

@@ -96,7 +96,7 @@ class FileCopyTest {
             SnapshotInstaller installer = transferBytes(snapshot, 1000);
             long offset = installer.getNextOffset();
             target.storage.setFloodStageFreeBytes(1_000_000);
-            target.disk.setUsableBytes(499_999);
+            target.disk.setUsableBytes(200);
 
             assertThatCode(() -> installer.writeChunk(snapshot.readChunk(offset, 100)))
                     .doesNotThrowAnyException();
@@ -110,13 +110,13 @@ class FileCopyTest {
     }
 
     @Test
-    void fileCopyThatEndsWithinHalfOfTheReserveContinues() throws IOException {
+    void fileCopyThatEndsWithinTheReserveContinues() throws IOException {
         target.writeStableBatches(100);
         try (FileSnapshot snapshot = source.copy.openSnapshot()) {
             SnapshotInstaller installer = transferBytes(snapshot, 1000);
             long offset = installer.getNextOffset();
-            target.storage.setFloodStageFreeBytes(1_000_000);
-            target.disk.setUsableBytes(999_999);
+            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes() + 1);
+            target.disk.setUsableBytes(snapshot.getTotalBytes());
 
             installer.writeChunk(snapshot.readChunk(offset, 100));
 

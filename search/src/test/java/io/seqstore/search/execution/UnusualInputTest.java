@@ -92,6 +92,14 @@ class UnusualInputTest extends LocalSearchTestBase {
     }
 
     @Test
+    void detectsNoDateInATelephoneNumber() throws IOException {
+        addShard("{'phone':'+4912345'}");
+
+        assertThat(countHits("{'term':{'phone.keyword':'+4912345'}}")).isOne();
+        assertThat(countHits("{'prefix':{'phone.keyword':'+49'}}")).isOne();
+    }
+
+    @Test
     void comparesTheSignOfAnIntegerBeyond64Bits() throws IOException {
         String number = "100000000000000000000";
         addShard("{'n':1}", "{'n':" + number + "}", "{'n':-" + number + "}");

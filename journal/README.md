@@ -148,6 +148,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [backup-14: A restore dropped settings that decide behavior](backup-14-restored-settings.md)
 - [backup-15: A spare controller never became a voter](backup-15-spare-controller.md)
 - [backup-16: The upgrade changed dates of release 0.1.0](backup-16-dates-of-0-1-0.md)
+- [capacity-1: Past the field limit, queries on all fields ignored a template's normalizer and null_value](capacity-1-normalizer-on-all-fields.md)
+- [capacity-2: The migration script wrote to an old index of an alias](capacity-2-migration-to-an-alias.md)
 - [catalog-1: One removed node confirmed a deletion for its whole in-sync set](catalog-1-removed-node-confirms-deletion.md)
 - [catalog-2: The fields of a restored index exhausted the heap](catalog-2-mapping-of-overfilled-index.md)
 - [ci-flood-stage: The first write to a new index gets 429 for one full disk of three](ci-flood-stage-before-first-term.md)
@@ -302,6 +304,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [leads-17: `ingest` stored a bulk twice across a rollover](leads-17-ingest-duplicates-across-rollover.md)
 - [leads-18: A search through an alias returned nothing while its indices were replaced](leads-18-replaced-indices.md)
 - [leads-19: A retry with the first scroll id skipped the last page](leads-19-scroll-retry-with-first-id.md)
+- [maintenance-3: Before the finalization, `recover-metadata` revived a deleted user](maintenance-3-user-revived-before-finalization.md)
 - [mapping-1: Deleting indices made searches of other indices fail for a while](mapping-1-reindexing-after-metadata-limit.md)
 - [membership-1: A sole voter exited because its new peers had a wrong `cluster.name`](membership-1-peers-with-another-name.md)
 - [membership-2: A node without the data role gave a single node's new indices replicas](membership-2-node-without-data.md)
@@ -310,6 +313,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [membership-5: The status showed no copies on an absent node](membership-5-absent-node-without-copies.md)
 - [membership-6: A restart admitted the copies of a full disk](membership-6-restart-on-a-full-disk.md)
 - [membership-7: `auto_expand_replicas: 0-all` blocked a drain](membership-7-expanded-replicas-block-drain.md)
+- [migration-1: The migration script dropped the default fields and the default analyzer](migration-1-dropped-search-settings.md)
+- [migration-2: A copy from release 0.2.0 does not find values that differ from their field's dynamic type](migration-2-variants-from-0-2-0.md)
 - [operator-1: A controller on another cluster's directory overwrote all Raft logs](operator-1-foreign-directory.md)
 - [operator-2: A controller that did not vote counted toward the quorum](operator-2-nonvoting-controller.md)
 - [operator-3: Erasure misses a former holder](operator-3-erasure-on-former-holder.md)
@@ -332,6 +337,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [partition-5: `safe_to_stop` counted two controllers that could not reach each other](partition-5-safe-to-stop-ignores-follower-links.md)
 - [pending-1: An accepted metadata loss outlived a rollback to 0.2.0](pending-1-accepted-loss-outlives-rollback.md)
 - [phrase-leading-stop-word: A phrase that starts with a stop word got 500](phrase-leading-stop-word.md)
+- [placement-3: A file copy that briefly needed the flood-stage reserve repeated without end](placement-3-file-copy-needs-the-reserve.md)
 - [procedure-1: A restore let the policy delete the newest writes of a data stream](procedure-1-restore-replaces-write-index.md)
 - [procedure-2: `drain` reported no target while the copies were being rebuilt](procedure-2-drain-of-stopped-node.md)
 - [procedure-3: Replacing a lost controller after a recent snapshot ended the quorum](procedure-3-reopening-during-catch-up.md)
@@ -410,6 +416,11 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [security-6: A deleted user recreated itself through a paused node](security-6-paused-node-commits-for-deleted-user.md)
 - [security-7: Five small differences from the security manual](security-7-differences-from-manual.md)
 - [selection-1: In a mixed cluster, the logger configurations resent a bulk to the wrong index](selection-1-logger-pins-unpinned-bulk.md)
+- [selection-2: The migration script skipped a backing index with another type](selection-2-migration-skipped-backing-indices.md)
+- [selection-3: The migration script changed answers if backing indices differed in a type](selection-3-migration-merged-types.md)
+- [selection-4: An index that was created through a joined node during a restart was red](selection-4-replicas-after-a-restart.md)
+- [selection-6: An idle shipper resent a bulk to an old backing index, which was deleted early](selection-6-resend-to-an-old-index.md)
+- [selection-7: The copies of a migrated data stream do not expire](selection-7-migrated-stream-without-a-policy.md)
 - [shard-1: A copy whose files could not be released was never rebuilt](shard-1-copy-cannot-be-rebuilt.md)
 - [shard-2: On a node with many processors, a catch-up fell behind the ingest](shard-2-catch-up-window-per-thread.md)
 - [shard-3: An erased source stayed in a log file that two detached copies retained](shard-3-shared-retained-log.md)
@@ -471,3 +482,9 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [variant-1: A query string for `<nil>` matched and deleted every document](variant-1-word-in-angle-brackets.md)
 - [variant-2: Numeric strings in the text variant of a typed path matched wrongly](variant-2-numeric-strings-in-variants.md)
 - [variant-3: A range on all fields of a wide index got 429](variant-3-range-on-wide-shards.md)
+- [version-1: An index that was restored at feature level 1 changed its answers in its next copy](version-1-copy-of-a-restored-index.md)
+- [version-2: After `dynamic` was turned off and on again, a migrated copy omitted values](version-2-dynamic-turned-off-and-on.md)
+- [version-3: Under a template with the latest mapping, a migrated copy omitted variants](version-3-migration-under-a-template.md)
+- [version-4: Past the field limit, a date in a template's format matched 1970 on all fields](version-4-template-format-on-all-fields.md)
+- [version-5: A migrated data stream omitted values past the field limit](version-5-migration-past-the-field-limit.md)
+- [version-6: A telephone number was detected as a date](version-6-telephone-number-as-date.md)

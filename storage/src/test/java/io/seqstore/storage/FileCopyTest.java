@@ -141,6 +141,27 @@ class FileCopyTest {
     }
 
     @Test
+    void fileCopyBeginsIfItNeedsTheReserveOnlyUntilTheKeptFilesAreReplaced() throws IOException {
+        target.writeStableBatches(100);
+        target.storage.detachCopy(TestStorage.SHARD_ID);
+        StoredCopy copy = target.storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+        target.storage.setReleasableCopyFilter(_ -> false);
+        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+            target.disk.setUsableBytes(2 * snapshot.getTotalBytes());
+            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes());
+            copy.beginInstall(snapshot.getDescriptor()).close();
+            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes() + 1);
+
+            Throwable failure = catchThrowable(
+                    () -> copy.beginInstall(snapshot.getDescriptor()).close());
+
+            assertThatThrownBy(() -> assertThat(failure).isNull(), "known bug placement-3 no longer shows")
+                    .isInstanceOf(AssertionError.class)
+                    .hasMessageContaining("InsufficientSpaceException");
+        }
+    }
+
+    @Test
     void interruptedFileCopyDoesNotKeepTheDiskAtTheFloodStage() throws IOException {
         try (FileSnapshot snapshot = source.copy.openSnapshot()) {
             transferBytes(snapshot, 1000);

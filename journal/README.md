@@ -150,6 +150,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [backup-16: The upgrade changed dates of release 0.1.0](backup-16-dates-of-0-1-0.md)
 - [capacity-1: Past the field limit, queries on all fields ignored a template's normalizer and null_value](capacity-1-normalizer-on-all-fields.md)
 - [capacity-2: The migration script wrote to an old index of an alias](capacity-2-migration-to-an-alias.md)
+- [capacity-4: Past the field limit, a query on all fields ignores a template's analyzer and date format](capacity-4-template-analyzer-on-all-fields.md)
 - [catalog-1: One removed node confirmed a deletion for its whole in-sync set](catalog-1-removed-node-confirms-deletion.md)
 - [catalog-2: The fields of a restored index exhausted the heap](catalog-2-mapping-of-overfilled-index.md)
 - [ci-flood-stage: The first write to a new index gets 429 for one full disk of three](ci-flood-stage-before-first-term.md)

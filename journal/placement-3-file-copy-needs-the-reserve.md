@@ -13,7 +13,7 @@ detached, because the shard lacked its minimum of copies, and the check of space
 **Cost.** Such a copy can briefly leave the log little space. If the controller records the flood stage before the file copy ends, and the stale files must be kept, the next attempt is refused. The copy is then built on another
 node, or once there is space for both.
 
-**Open.** The case of capacity-3 still ends in that refusal, with ten warnings a second. Before space-1 and space-2 a small copy usually won that race, and a larger one repeated without end, so those
-fixes stay. Not tried: letting a copy that can finish continue after the flood stage is recorded. `FileCopyTest#fileCopyBeginsIfItNeedsTheReserveOnlyUntilTheKeptFilesAreReplaced` shows the refusal.
+**Open.** A copy that loses that race ends in the refusal, with ten warnings a second. On a busy machine the shard stayed red in 5 of 6 runs, and in 4 of 6
+before space-1 and space-2. Not tried: letting a copy that can finish continue after the flood stage is recorded. `FileCopyTest#fileCopyBeginsIfItNeedsTheReserveOnlyUntilTheKeptFilesAreReplaced` shows the refusal.
 
 **Test.** `FileCopyTest#fileCopyThatEndsWithinTheReserveContinues` and `#detachedFilesThatMustBeKeptDoNotCountAsFreeSpace`.

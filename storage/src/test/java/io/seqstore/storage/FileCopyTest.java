@@ -95,8 +95,8 @@ class FileCopyTest {
         try (FileSnapshot snapshot = source.copy.openSnapshot()) {
             SnapshotInstaller installer = transferBytes(snapshot, 1000);
             long offset = installer.getNextOffset();
-            target.storage.setFloodStageFreeBytes(1_000_000);
-            target.disk.setUsableBytes(200);
+            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes() - offset);
+            target.disk.setUsableBytes(snapshot.getTotalBytes() - offset - 1);
 
             assertThatCode(() -> installer.writeChunk(snapshot.readChunk(offset, 100)))
                     .doesNotThrowAnyException();

@@ -87,8 +87,7 @@ public final class DynamicRules {
     /** Applies date and numeric detection to a JSON string. */
     public ValueType detectType(String text) {
         // ISO 8601 would read a number with a plus sign as an expanded year.
-        if (text.length() > MAX_DETECTED_LENGTH
-                || (text.startsWith("+") && NUMBER.matcher(text.substring(1)).matches())) {
+        if (text.length() > MAX_DETECTED_LENGTH || text.startsWith("+")) {
             return ValueType.STRING;
         }
         if (NUMBER.matcher(text).matches()) {

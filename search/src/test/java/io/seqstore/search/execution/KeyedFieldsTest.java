@@ -2,6 +2,7 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
@@ -222,6 +223,30 @@ class KeyedFieldsTest extends LocalSearchTestBase {
                     .as(query)
                     .isEqualTo(query.equals(otherQuery) ? 0 : 1);
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'type':'text','analyzer':'whitespace' | Abc      | abc        | 0
+            'type':'date','format':'d-M-yyyy'     | 8-1-2027 | 08-01-2027 | 1
+            """)
+    void allFieldsReadTheOperandByTheTemplateOfAnUntypedPath(
+            String definition, String value, String operand, int expectedCount) throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory()
+                .addMapping(
+                        Mapping.parse(("{'dynamic_templates':[{'all':{'match':'*','mapping':{" + definition + "}}}]}")
+                                .replace('\'', '"')));
+        shard.getHistory().setFieldLimit(0);
+        shard.index("id", "{\"v\":\"" + value + "\"}");
+        assertThat(countHits("{'query_string':{'query':'v:" + operand + "'}}")).isEqualTo(expectedCount);
+
+        long hitCount = countHits("{'query_string':{'query':'" + operand + "'}}");
+
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(hitCount).isEqualTo(expectedCount),
+                "known bug capacity-4 no longer shows");
     }
 
     @Test

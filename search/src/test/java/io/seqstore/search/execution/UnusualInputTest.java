@@ -91,11 +91,12 @@ class UnusualInputTest extends LocalSearchTestBase {
         assertThat(countHits("{'term':{'n':'2020-01-01'}}")).isOne();
     }
 
-    @Test
-    void detectsNoDateInATelephoneNumber() throws IOException {
-        addShard("{'phone':'+4912345'}");
+    @ParameterizedTest
+    @CsvSource({"+4912345", "+49123-12"})
+    void detectsNoDateInATelephoneNumber(String number) throws IOException {
+        addShard("{'phone':'" + number + "'}");
 
-        assertThat(countHits("{'term':{'phone.keyword':'+4912345'}}")).isOne();
+        assertThat(countHits("{'term':{'phone.keyword':'" + number + "'}}")).isOne();
         assertThat(countHits("{'prefix':{'phone.keyword':'+49'}}")).isOne();
     }
 

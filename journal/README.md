@@ -305,6 +305,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [leads-17: `ingest` stored a bulk twice across a rollover](leads-17-ingest-duplicates-across-rollover.md)
 - [leads-18: A search through an alias returned nothing while its indices were replaced](leads-18-replaced-indices.md)
 - [leads-19: A retry with the first scroll id skipped the last page](leads-19-scroll-retry-with-first-id.md)
+- [link-1: A primary behind slow links stayed if it detected them one by one](link-1-primary-behind-slow-links-stays.md)
 - [maintenance-3: Before the finalization, `recover-metadata` revived a deleted user](maintenance-3-user-revived-before-finalization.md)
 - [mapping-1: Deleting indices made searches of other indices fail for a while](mapping-1-reindexing-after-metadata-limit.md)
 - [membership-1: A sole voter exited because its new peers had a wrong `cluster.name`](membership-1-peers-with-another-name.md)

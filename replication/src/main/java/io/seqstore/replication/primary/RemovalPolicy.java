@@ -62,11 +62,15 @@ final class RemovalPolicy {
         return copy.getHost().getPeerConditions().impairedPeers().contains(peer.identity.nodeName());
     }
 
-    /** Returns whether there are several in-sync replicas and the links to all are impaired, which implicates the primary. */
+    /** Returns whether the links to several copies, including every in-sync replica, are impaired, which implicates the primary. */
     static boolean areAllLinksImpaired(CopyContext copy) {
         Set<String> impairedPeers = copy.getHost().getPeerConditions().impairedPeers();
         return !impairedPeers.isEmpty()
-                && streamReplicaNodes(copy).count() > 1
+                && streamReplicaNodes(copy).findAny().isPresent()
+                && copy.getShard().assignedCopies().stream()
+                                .filter(assigned -> impairedPeers.contains(assigned.nodeName()))
+                                .count()
+                        > 1
                 && streamReplicaNodes(copy).allMatch(impairedPeers::contains);
     }
 

@@ -227,6 +227,20 @@ class MembershipScenarioTest extends Scenario {
     }
 
     @Test
+    void primaryThatDetectsItsImpairedLinksOneByOneIsReplacedAndRemoved() {
+        impairLinks(replicaA, primary);
+        impairLinks(replicaB, primary);
+        impairLinks(primary, replicaA);
+        scheduler.runFor(3_000);
+        assertThat(isInSyncSet(replicaA)).isFalse();
+
+        impairLinks(primary, replicaA, replicaB);
+        scheduler.runFor(10_000);
+
+        assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsOnly(replicaA, replicaB);
+    }
+
+    @Test
     void uniformlySlowNetworkRemovesNoCopyAndKeepsAStablePrimary() {
         setPeerConditions(
                 primary,

@@ -87,9 +87,15 @@ class DiskSpaceTest {
         assertThat(test.copy.getUnreplayableSeqNo())
                 .as("before feature level 2")
                 .isEqualTo(-1);
+        long compactedSeqNo = test.copy.getHistory().getCompactedSeqNo();
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(compactedSeqNo).isNotNegative(),
+                "known bug core-10 no longer shows");
 
         test.storage.setPartialCompactionPermitted(() -> true);
         test.storage.runMaintenance(3_600_000);
+        assertThat(test.copy.getHistory().getCompactedSeqNo()).isNotNegative();
         assertThat(test.copy.stableHistory.getFiles().hasUnfinishedCompaction()).isTrue();
 
         test.restartAfterPowerLoss();

@@ -13,5 +13,10 @@ also stop every shard without replicas after each power loss.
 **What was narrowed.** The case needs every other candidate to be gone. A copy with a read error no longer counts as gone (known-36), and a lost newest log
 file no longer makes a disk such an image (core-3).
 
+That argument assumes that the controllers keep what they have heard, but only the leader committed the positions in heartbeats. For a node that was cut off from
+the leader alone, an image from the whole partition passed. Now each controller submits, once a second, the uncommitted position of every absent node. It uses an
+existing command, so a leader of 0.2.0 accepts it. The cost is up to one log entry a second from each follower, while such a node writes.
+
 **Test.** `KnownLimitScenarioTest#imageThatIsTheOnlyCandidateLeftIsNotPromoted` is expected to fail.
-`EvidenceScenarioTest` covers each case in which some evidence survives.
+`EvidenceScenarioTest` covers each case in which some evidence survives, and
+`ControllerScenarioTest#imageBehindAPositionThatOnlyFollowersHeardIsNotPromoted` the partition.

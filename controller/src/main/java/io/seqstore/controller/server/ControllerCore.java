@@ -366,6 +366,24 @@ public final class ControllerCore {
             if (leaderTerm > 0) {
                 proposeCommands(failureDetector.collectLogPositions());
             }
+            submitUnrecordedPositions();
+        }
+    }
+
+    /** Only the leader accepts the commands. They are repeated until the state contains them. */
+    private void submitUnrecordedPositions() {
+        List<Command> commands = failureDetector.listUnrecordedPositions(state.state());
+        proposeCommands(commands);
+        if (leaderTerm == 0 && !commands.isEmpty()) {
+            for (NodeAddress voter : raft.getVoters()) {
+                if (!voter.name().equals(nodeName)) {
+                    network.request(
+                            voter,
+                            MessageTypes.SUBMIT_COMMANDS,
+                            new WireWriter().writeCollection(commands, Command::writeTo),
+                            nodeTimeout);
+                }
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.controller.protocol.Heartbeat;
 import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.ControllerState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -126,6 +127,18 @@ public final class FailureDetector {
                         nodeName, observation.incarnation, observation.submittedLogPosition));
             }
         });
+        return commands;
+    }
+
+    /** Returns a command for each absent node that has sent a position which {@code state} lacks. The leader may not have received it. */
+    public List<Command> listUnrecordedPositions(ControllerState state) {
+        List<Command> commands = new ArrayList<>();
+        for (NodeMetadata node : state.getMetadata().getNodes()) {
+            long position = getHighestLogPosition(node.name(), node.incarnation());
+            if (!node.isReachable() && position > state.getRecordedLogPosition(node.name(), node.incarnation())) {
+                commands.add(new Command.RecordLogPosition(node.name(), node.incarnation(), position));
+            }
+        }
         return commands;
     }
 

@@ -111,6 +111,25 @@ class ControllerScenarioTest extends Scenario {
         assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
     }
 
+    @Test
+    void imageBehindAPositionThatOnlyFollowersHeardIsNotPromoted() {
+        String leaderName = ((ControllerGroup) controller).findLeader().getName();
+        cluster.getNodes().forEach(node -> network.blockLink(node.getName(), leaderName));
+        Runnable restoreImage = replicaA.captureDiskImage();
+        indexDocument("a");
+        scheduler.runFor(10_000);
+        assertThat(isInSyncSet(replicaA)).isTrue();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        restoreImage.run();
+        List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
+        network.unblockAllLinks();
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        scheduler.runFor(20_000);
+
+        assertThat(getShard().primaryNode()).isNull();
+    }
+
     /** Without a leader, the nodes' witnesses start rounds of the recovery, which find nothing lost. */
     @Test
     void powerLossOfAllControllersStartsNoRecovery() {

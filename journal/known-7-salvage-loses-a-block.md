@@ -13,9 +13,13 @@ decode, is limited to 128 KiB, and is reported with its offset.
 **What remains.** Once a copy is flushed, each source is on that disk once. A lost sector takes more information than a checksum holds, so no reader can
 restore it. The redundancy against that is a replica or a snapshot.
 
-The id index holds the ids a second time, with their sequence numbers. But only the batch's metadata names the source and the routing of each: a batch also keeps the sources
-of rejected items, and the index lacks superseded ones. Pairing them by order when the counts agree was considered and not built. It would silently export documents under wrong ids
-if a lost block held as many sources as the batch had rejected.
+**Ids from the id index.** It holds the ids a second time, with their sequence numbers. Pairing them with the sources by order is unsound by itself, even if the counts agree:
+a batch also keeps the sources of rejected items, and the index has no routing. `BatchMetadataRebuilder` therefore encodes the pairing as a batch, and accepts it only if that has the
+original checksum, which the manifest's digest of the segment holds a second time. It tries 1,025 mapping versions, so a wrong batch passes with a probability of about 2^-21.
 
-**Test.** `CopySalvageTest#flippedByteInASegmentLosesNoOperation`, for every offset, and `#batchWhoseMetadataIsLostKeepsItsSources`.
+That restores any damage within the metadata of a batch of new documents. It cannot restore a batch with a routing, a delete, an overwrite, a rejected item or a damaged block,
+or one whose entries the id index has dropped. It compresses the blocks again, so it also fails if zstd's output has changed since the write.
+
+**Test.** `CopySalvageTest#flippedByteInASegmentLosesNoOperation`, for every offset, `#lostMetadataOfNewDocumentsIsRebuiltFromTheIdIndex`,
+`#idsAreNotPairedWithAnotherSourceOrRouting`, `#rebuiltMetadataDoesNotAcceptADamagedSource` and `#batchWhoseMetadataIsLostKeepsItsSources`.
 `#damagedSectorLosesNoOperation` is expected to fail.

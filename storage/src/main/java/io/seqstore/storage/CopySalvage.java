@@ -8,9 +8,11 @@ import io.seqstore.common.batch.BatchRepair;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.SourceScanner;
 import io.seqstore.replication.log.BatchTail;
+import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.OpenFileCache;
+import io.seqstore.storage.segment.Segment;
 import io.seqstore.storage.segment.SegmentScanner;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WalRecord;
@@ -121,13 +123,22 @@ public final class CopySalvage {
         } catch (IOException | CorruptDataException e) {
             damageListener.accept("cannot read the manifest, so all segment files are read: " + e.getMessage());
         }
-        List<SegmentScanner> scanners = manifest == null
-                ? SegmentScanner.listAllFiles(directory)
-                : manifest.files().segments().stream()
-                        .map(segment -> SegmentScanner.of(directory, segment.getInfo()))
-                        .toList();
-        scanners.forEach(scanner -> scanner.scanBatches(nextSeqNo, this::readBatch, sourceConsumer, damageListener));
-        return manifest == null ? 0 : manifest.walPosition();
+        if (manifest == null) {
+            for (SegmentScanner scanner : SegmentScanner.listAllFiles(directory)) {
+                scanner.scanBatches(nextSeqNo, (_, _) -> false, this::readBatch, sourceConsumer, damageListener);
+            }
+            return 0;
+        }
+        for (Segment segment : manifest.files().segments()) {
+            var rebuilder = new BatchMetadataRebuilder(
+                    directory,
+                    segment.getInfo(),
+                    manifest.files().runs().stream().map(IdRun::getInfo).toList());
+            SegmentScanner.of(directory, segment.getInfo())
+                    .scanBatches(
+                            nextSeqNo, rebuilder::rebuildMetadata, this::readBatch, sourceConsumer, damageListener);
+        }
+        return manifest.walPosition();
     }
 
     private void readLog(Disk disk, Path path, long flushedPosition, long lastPosition) {

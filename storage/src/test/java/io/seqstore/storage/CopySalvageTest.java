@@ -10,6 +10,8 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.BatchRepair;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
@@ -22,10 +24,12 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopySalvageTest {
@@ -249,7 +253,8 @@ class CopySalvageTest {
                 .mapToObj(number -> "{\"number\":" + number + ",\"text\":\"" + "x".repeat(number % 200) + "\"}")
                 .toList();
         WriteRequest.Builder builder = new WriteRequest.Builder();
-        sources.forEach(source -> builder.addItem(WriteItem.of(WriteAction.INDEX, null, null), source.getBytes(UTF_8)));
+        sources.forEach(
+                source -> builder.addItem(WriteItem.of(WriteAction.INDEX, null, "tenant"), source.getBytes(UTF_8)));
         StoredCopy copy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
         copy.appendBatch(BatchBuilder.stampGenerated(builder.build(RequestId.generate(0, test.random, 0, 1)), 1, 0, 1));
         test.storage.commitLog();
@@ -259,6 +264,53 @@ class CopySalvageTest {
 
         assertThat(salvageOperations("copies/1-1")).isEmpty();
         assertThat(sourcesWithoutIds).isEqualTo(sources);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1, 1000, false", "1, 1000, true", "5, 3, false", "5, 3, true"})
+    void lostMetadataOfNewDocumentsIsRebuiltFromTheIdIndex(int requestCount, int itemCount, boolean generatesIds)
+            throws IOException {
+        StoredCopy copy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+        for (int number = 0; number < requestCount; number++) {
+            appendRequest(copy, itemCount, generatesIds, null, index -> index);
+        }
+        test.storage.flushAll();
+        List<String> intactOperations = salvageOperations("copies/1-1");
+        invertBytes(copy.getDirectory().resolve("0.seg"), FileFormat.HEADER_BYTES, 50);
+
+        assertThat(salvageOperations("copies/1-1"))
+                .hasSize(requestCount * itemCount)
+                .isEqualTo(intactOperations);
+        assertThat(damageReports).singleElement().asString().startsWith("rebuilt the metadata");
+        assertThat(sourcesWithoutIds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void idsAreNotPairedWithAnotherSourceOrRouting(boolean hasRouting) throws IOException {
+        StoredCopy copy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+        appendRequest(copy, 200, false, hasRouting ? "tenant" : null, index -> hasRouting ? index : 199 - index);
+        test.storage.flushAll();
+        invertBytes(copy.getDirectory().resolve("0.seg"), FileFormat.HEADER_BYTES, 50);
+
+        assertThat(salvageOperations("copies/1-1")).isEmpty();
+        assertThat(sourcesWithoutIds).hasSize(200);
+    }
+
+    /** The block is not compressed, so the damage changes no length and only the checksum shows it. */
+    @Test
+    void rebuiltMetadataDoesNotAcceptADamagedSource() throws IOException {
+        StoredCopy copy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+        appendRequest(copy, 3, false, null, index -> index);
+        test.storage.flushAll();
+        int blockOffset = FileFormat.HEADER_BYTES
+                + copy.readBatches(0, 2, Integer.MAX_VALUE).getFirst().getMetadataLength();
+        Path path = copy.getDirectory().resolve("0.seg");
+        invertBytes(path, FileFormat.HEADER_BYTES, 50);
+        test.disk.corruptByte(path, blockOffset + 5L);
+
+        assertThat(salvageOperations("copies/1-1")).isEmpty();
+        assertThat(sourcesWithoutIds).hasSize(3);
     }
 
     @Test
@@ -283,6 +335,26 @@ class CopySalvageTest {
 
         salvageOperations();
         assertThat(damageReports).singleElement().asString().contains("the write-ahead log ends at");
+    }
+
+    private void appendRequest(
+            StoredCopy copy, int itemCount, boolean generatesIds, String routing, IntUnaryOperator sourceIndexByItem)
+            throws IOException {
+        BatchBuilder builder = new BatchBuilder(1, 7);
+        RequestId requestId = RequestId.generate(0, test.random, 0, 1);
+        long seqNo = copy.getState().maxSeqNo();
+        for (int index = 0; index < itemCount; index++) {
+            seqNo++;
+            byte[] source = ("{\"number\":" + seqNo + ",\"text\":\"" + "x".repeat(index % 200) + "\"}").getBytes(UTF_8);
+            builder.addSource(source, 0, source.length);
+            String id = generatesIds ? null : "id-" + seqNo;
+            builder.addOperation(
+                    new Operation(seqNo, OperationType.INDEX, id, routing, 1, Operation.NO_SEQ_NO, requestId, index),
+                    sourceIndexByItem.applyAsInt(index));
+        }
+        copy.appendBatch(builder.build());
+        test.storage.commitLog();
+        copy.advanceGlobalCheckpoint(seqNo);
     }
 
     private void invertBytes(Path path, long startOffset, long endOffset) throws IOException {

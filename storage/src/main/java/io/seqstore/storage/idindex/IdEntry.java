@@ -1,5 +1,8 @@
 package io.seqstore.storage.idindex;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.port.DocumentVersion;
@@ -58,6 +61,16 @@ public record IdEntry(byte[] buffer, int offset, int keyOffset, int tagOffset, l
     /** Returns the timestamp of a request, or -1 for a document. */
     public long getRequestMillis() {
         return IdKey.decodeRequestMillis(buffer, keyOffset);
+    }
+
+    /** Requires the entry of a request. */
+    public RequestId decodeRequestId() {
+        return RequestId.readFrom(new WireReader(buffer, keyOffset + 1, 2 * Long.BYTES));
+    }
+
+    /** Requires the entry of a document. */
+    public String decodeDocumentId() {
+        return new String(buffer, keyOffset, tagOffset - keyOffset, UTF_8);
     }
 
     boolean hasSameKey(IdEntry other) {

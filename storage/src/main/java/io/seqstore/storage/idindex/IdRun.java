@@ -9,6 +9,7 @@ import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LazyMapping;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,15 @@ public final class IdRun implements DataFile {
             }
         }
         return value;
+    }
+
+    /** Reads the whole run. */
+    public void forEachEntry(Consumer<IdEntry> consumer) throws IOException {
+        for (int bucketIndex = 0; bucketIndex < info.bucketCount(); bucketIndex++) {
+            for (WireReader bucket = readBucket(readSlot(bucketIndex)); bucket.hasRemaining(); ) {
+                consumer.accept(IdEntry.readFrom(bucket));
+            }
+        }
     }
 
     byte[] readSlot(int bucketIndex) throws IOException {

@@ -14,6 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 
@@ -40,7 +41,11 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
                             new SegmentScanner(directory.disk(), path, Math.toIntExact(file.getSize()));
                     LongSummaryStatistics seqNos = new LongSummaryStatistics();
                     scanner.scanBatches(
-                            Long.MAX_VALUE, batch -> seqNos.accept(batch.getFirstSeqNo()), _ -> {}, _ -> {});
+                            Long.MAX_VALUE,
+                            (_, _) -> false,
+                            batch -> seqNos.accept(batch.getFirstSeqNo()),
+                            _ -> {},
+                            _ -> {});
                     scanners.add(Map.entry(seqNos.getMin(), scanner));
                 }
             }
@@ -54,10 +59,12 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
     /**
      * Reports each batch with intact or repairable metadata, whose blocks are verified on use, and each range between such batches.
      *
+     * @param metadataRebuilder restores the metadata of the batch at an offset in place, and returns whether it could
      * @param sourceConsumer receives the sources in those ranges that may hold an operation at or above {@code fromSeqNo}
      */
     public void scanBatches(
             long fromSeqNo,
+            BiPredicate<byte[], Integer> metadataRebuilder,
             Consumer<Batch> batchConsumer,
             Consumer<byte[]> sourceConsumer,
             Consumer<String> damageListener) {
@@ -73,6 +80,11 @@ public record SegmentScanner(Disk disk, Path path, int maxBytes) {
             int repairedOffset = BatchRepair.repairMetadata(content, startOffset, offset);
             if (repairedOffset >= 0) {
                 repairListener.accept(repairedOffset);
+                offset = startOffset;
+                batch = BatchRepair.decodeBatch(content, offset);
+            } else if (offset > startOffset && metadataRebuilder.test(content, startOffset)) {
+                damageListener.accept(
+                        "rebuilt the metadata at offset=" + startOffset + " of " + path + " from the id index");
                 offset = startOffset;
                 batch = BatchRepair.decodeBatch(content, offset);
             } else if (offset > startOffset) {

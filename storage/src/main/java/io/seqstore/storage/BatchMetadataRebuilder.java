@@ -1,0 +1,146 @@
+package io.seqstore.storage;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.SourceBlocks;
+import io.seqstore.common.batch.SourceScanner;
+import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.storage.idindex.IdEntry;
+import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.idindex.IdRunInfo;
+import io.seqstore.storage.io.CopyDirectory;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.segment.BatchLocation;
+import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.segment.SegmentInfo;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * Rebuilds the lost metadata of a batch for a salvage. It pairs the ids in the id index with the batch's sources by order, as if each
+ * operation had created a document without routing. That assumption counts only if the encoded result has the batch's original checksum,
+ * which covers every id, routing and source.
+ */
+record BatchMetadataRebuilder(CopyDirectory directory, SegmentInfo segmentInfo, List<IdRunInfo> runInfos) {
+    /** No other file has the mapping version of a batch, so these are tried. Each matches a wrong batch with a probability of 2^-31. */
+    private static final int MAX_MAPPING_VERSION = 1024;
+
+    /** The id index entries of one batch, by the sequence number of the document or of the request's first operation. */
+    private record BatchEntries(Map<Long, IdEntry> documents, NavigableMap<Long, IdEntry> requests) {}
+
+    /** Returns whether it has restored the batch at {@code offset} of the segment's {@code content}. */
+    boolean rebuildMetadata(byte[] content, int offset) {
+        try {
+            List<BatchLocation> locations = readLocations();
+            for (BatchLocation location : locations) {
+                if (location.offset() == offset) {
+                    return rebuildBatch(content, location, locations);
+                }
+            }
+        } catch (IOException | CorruptDataException e) {
+            // The segment index or the id index is damaged too, so the caller reports the batch as lost.
+        }
+        return false;
+    }
+
+    private boolean rebuildBatch(byte[] content, BatchLocation location, List<BatchLocation> locations)
+            throws IOException {
+        SourceBlocks.Builder blockBuilder = new SourceBlocks.Builder();
+        SourceScanner.scanSources(
+                content,
+                location.offset() + location.metadataLength(),
+                location.offset() + location.length(),
+                source -> blockBuilder.addSource(source, 0, source.length));
+        SourceBlocks sources = blockBuilder.build();
+        if (sources.getSourceCount() != location.lastSeqNo() - location.firstSeqNo() + 1
+                || sources.getStoredBytes() != location.length() - location.metadataLength()) {
+            return false;
+        }
+        BatchEntries entries = readEntries(location);
+        IdEntry firstRequest = entries.requests.get(location.firstSeqNo());
+        if (firstRequest == null) {
+            return false;
+        }
+        List<Operation> operations = listOperations(entries, location.lastSeqNo());
+        for (int mappingVersion = 0; mappingVersion <= MAX_MAPPING_VERSION; mappingVersion++) {
+            BatchBuilder builder = new BatchBuilder(firstRequest.decodeValue().term(), mappingVersion);
+            builder.addBlocks(sources);
+            operations.forEach(operation -> builder.addOperation(operation, builder.getOperationCount()));
+            Batch batch = builder.build();
+            // These mapping versions take one or two bytes.
+            if (Math.abs(batch.getEncodedLength() - location.length()) > 1) {
+                return false;
+            }
+            if (batch.getEncodedLength() == location.length()
+                    && isOriginalChecksum(batch.getChecksum(), content, location, locations)) {
+                System.arraycopy(batch.getBuffer(), batch.getOffset(), content, location.offset(), location.length());
+                return true;
+            }
+        }
+        return false;
+    }
+
+    private static List<Operation> listOperations(BatchEntries entries, long lastSeqNo) {
+        List<Operation> operations = new ArrayList<>();
+        entries.requests.forEach((firstSeqNo, request) -> {
+            Long nextSeqNo = entries.requests.higherKey(firstSeqNo);
+            for (long seqNo = firstSeqNo; seqNo < (nextSeqNo == null ? lastSeqNo + 1 : nextSeqNo); seqNo++) {
+                IdEntry document = entries.documents.get(seqNo);
+                operations.add(new Operation(
+                        seqNo,
+                        OperationType.INDEX,
+                        document == null ? null : document.decodeDocumentId(),
+                        null,
+                        document == null ? 1 : document.decodeValue().version(),
+                        Operation.NO_SEQ_NO,
+                        request.decodeRequestId(),
+                        (int) (seqNo - firstSeqNo)));
+            }
+        });
+        return operations;
+    }
+
+    /** If the stored checksum is damaged too, the segment's digest in the manifest still determines it. */
+    private boolean isOriginalChecksum(
+            int checksum, byte[] content, BatchLocation damaged, List<BatchLocation> locations) {
+        long digest = 0;
+        for (BatchLocation location : locations) {
+            digest = DataFile.extendDigest(
+                    digest, location.equals(damaged) ? checksum : LittleEndian.getInt(content, location.offset()));
+        }
+        return digest == segmentInfo.digest() || checksum == LittleEndian.getInt(content, damaged.offset());
+    }
+
+    private List<BatchLocation> readLocations() throws IOException {
+        List<BatchLocation> locations = new ArrayList<>();
+        try (Segment segment = new Segment(directory, segmentInfo)) {
+            for (int index = 0; index < segmentInfo.batchCount(); index++) {
+                locations.add(segment.readLocation(index));
+            }
+        }
+        return locations;
+    }
+
+    private BatchEntries readEntries(BatchLocation location) throws IOException {
+        BatchEntries entries = new BatchEntries(new HashMap<>(), new TreeMap<>());
+        for (IdRunInfo runInfo : runInfos) {
+            try (IdRun run = new IdRun(directory, runInfo)) {
+                run.forEachEntry(entry -> {
+                    long seqNo = entry.decodeValue().seqNo();
+                    if (seqNo >= location.firstSeqNo() && seqNo <= location.lastSeqNo()) {
+                        (entry.getRequestMillis() < 0 ? entries.documents : entries.requests).put(seqNo, entry);
+                    }
+                });
+            }
+        }
+        return entries;
+    }
+}

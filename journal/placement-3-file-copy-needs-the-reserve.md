@@ -10,10 +10,18 @@ detached, because the shard lacked its minimum of copies, and the check of space
 
 **Failed attempt.** Allowing only half of the reserve left the same outage for larger copies, as the independent test of capacity showed (capacity-3).
 
-**Cost.** Such a copy can briefly leave the log little space. If the controller records the flood stage before the file copy ends, and the stale files must be kept, the next attempt is refused. The copy is then built on another
-node, or once there is space for both.
+**Second fix.** The copy still raced with the controller's record of the flood stage, at which the primary ended the session and the replica detached its files. On a busy machine the shard
+stayed red in 5 of 6 runs. Now the primary keeps a session that is copying files. The replica gives up its files only if it may delete them, or if the file copy is aborted, has no space for a
+chunk or has received none for 10 s. The last case covers a primary of 0.2.0, which ends the session without a message.
 
-**Open.** A copy that loses that race ends in the refusal, with ten warnings a second. On a busy machine the shard stayed red in 5 of 6 runs, and in 4 of 6
-before space-1 and space-2. Not tried: letting a copy that can finish continue after the flood stage is recorded. `FileCopyTest#fileCopyBeginsIfItNeedsTheReserveOnlyUntilTheKeptFilesAreReplaced` shows the refusal.
+A refused file copy was offered, and logged as a warning, ten times a second, because a shard that refuses writes retried without backoff. File copies now always back off.
 
-**Test.** `FileCopyTest#fileCopyThatEndsWithinTheReserveContinues` and `#detachedFilesThatMustBeKeptDoNotCountAsFreeSpace`.
+**Rejected.** Counting the stale search index as free space. The new copy builds one too, which the check does not count either, so the disk would return to the flood stage (space-1).
+
+**Cost.** The node stays at the flood stage until such a copy ends, and the log can have little space. After space is freed, the next attempt can take 6.4 s.
+
+**Open.** If the disk cannot hold both sets of files, or the file copy stalls at the flood stage, the stale files are detached and kept. A later attempt is refused if it would end at the flood stage,
+where no copy is admitted. The copy is then built on another node, or once there is space. `FileCopyTest#fileCopyBeginsIfItNeedsTheReserveOnlyUntilTheKeptFilesAreReplaced` shows the refusal.
+
+**Test.** `FileCopyTest#fileCopyThatEndsWithinTheReserveContinues` and `#detachedFilesThatMustBeKeptDoNotCountAsFreeSpace`; `RetentionScenarioTest#fileCopyContinuesAtTheFloodStageIfTheStaleFilesMustBeKept`,
+`#stalledFileCopyAtTheFloodStageReleasesTheReceivedFiles` and `#refusedFileCopyIsOfferedAtGrowingIntervalsBelowTheMinimum`.

@@ -183,7 +183,10 @@ final class LocalShard implements CopyExecutor {
         }
         if (state instanceof Open open
                 && open.copy().isReceivingFiles()
-                && host.isAtFloodStage(host.getConfig().nodeName())) {
+                && host.isAtFloodStage(host.getConfig().nodeName())
+                // Detaching files that must be kept frees no space, while the installation does.
+                && (!open.copy().isFileCopyProgressing()
+                        || mayDeleteFiles(open.copy().getContext().getLog().getHistoryId()))) {
             discardFiles("the disk has no space for both these files and their replacement");
         }
         if (state instanceof Open open) {
@@ -326,12 +329,7 @@ final class LocalShard implements CopyExecutor {
 
     private Callable<State> createReleaseOperation() {
         CopyStorage storage = host.getPorts().storage();
-        boolean mayDelete = CopyFilePolicy.mayDeleteFiles(
-                host.getMetadata(),
-                shardId,
-                host.getConfig().nodeName(),
-                state instanceof Obsolete(long historyId) ? historyId : 0,
-                0);
+        boolean mayDelete = mayDeleteFiles(state instanceof Obsolete(long historyId) ? historyId : 0);
         return () -> {
             if (mayDelete) {
                 storage.deleteCopy(shardId);
@@ -340,6 +338,11 @@ final class LocalShard implements CopyExecutor {
             }
             return new Deleted();
         };
+    }
+
+    private boolean mayDeleteFiles(long historyId) {
+        return CopyFilePolicy.mayDeleteFiles(
+                host.getMetadata(), shardId, host.getConfig().nodeName(), historyId, 0);
     }
 
     private void runFileOperation(String verb, Callable<State> operation) {

@@ -61,6 +61,10 @@ final class OpenCopy {
                 && context.getShard().findCandidate(context.getNodeName()) == null;
     }
 
+    boolean isFileCopyProgressing() {
+        return role instanceof ReplicaRole replica && replica.isFileCopyProgressing();
+    }
+
     /** Returns the highest session id that this copy joined in the log's term, also in an earlier role, or 0. */
     long getSessionId() {
         return Math.max(

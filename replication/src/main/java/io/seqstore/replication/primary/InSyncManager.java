@@ -119,7 +119,9 @@ final class InSyncManager {
                         ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS
                                 || RemovalPolicy.hasImpairedLink(copy, peer)
                         : health.shouldDelayAdmission(copy.getNowMillis()));
-        if (!group.isAdmissible(peer) || health.getFailure() != null || (session.hasReported() && unresponsive)) {
+        if (!group.mayContinueSession(peer, session)
+                || health.getFailure() != null
+                || (session.hasReported() && unresponsive)) {
             peer.endSession(copy.getNowMillis());
         } else if (!peer.isRequired() && session.isCaughtUp() && !stillSlow && !session.isAdmissionDeferred()) {
             health.resetCheckpointProgress(copy.getNowMillis());

@@ -36,6 +36,7 @@ final class Peer {
 
     private long rejoinDelayMillis;
     private long sessionEndMillis;
+    private boolean sessionEndedInFileCopy;
 
     /** The steps of admission. Every state but the first is in the required set. */
     enum Membership {
@@ -75,6 +76,7 @@ final class Peer {
 
     /** Leaves the required set. A copy that keeps failing waits longer each time, since each attempt can stall writes. */
     void endSession(long nowMillis) {
+        sessionEndedInFileCopy = session != null && session.isCopyingFiles();
         closeSession();
         membership = Membership.OUT_OF_SYNC;
         boolean failedRecently = nowMillis - sessionEndMillis < REJOIN_DELAY_RESET_MILLIS;
@@ -83,10 +85,12 @@ final class Peer {
         sessionEndMillis = nowMillis;
     }
 
-    /** With {@code urgent}, the shard refuses writes, so another attempt costs nothing. */
+    /** With {@code urgent}, the shard refuses writes, so another attempt costs nothing, unless it is a file copy. */
     boolean isRejoinDue(long nowMillis, boolean urgent) {
         return nowMillis - sessionEndMillis
-                >= (urgent ? Math.min(rejoinDelayMillis, MIN_REJOIN_DELAY_MILLIS) : rejoinDelayMillis);
+                >= (urgent && !sessionEndedInFileCopy
+                        ? Math.min(rejoinDelayMillis, MIN_REJOIN_DELAY_MILLIS)
+                        : rejoinDelayMillis);
     }
 
     void closeSession() {

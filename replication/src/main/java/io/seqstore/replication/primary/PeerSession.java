@@ -117,6 +117,10 @@ final class PeerSession implements HistoryStream.Target {
         return stream != null;
     }
 
+    boolean isCopyingFiles() {
+        return snapshotSender != null;
+    }
+
     boolean hasReported() {
         return reported;
     }

@@ -92,10 +92,18 @@ final class ReplicationGroup {
 
     /** Returns whether a copy that is not in sync should be: its node is live and has disk space, and it is not retiring. */
     boolean isAdmissible(Peer peer) {
+        return isLiveAndNotRetiring(peer) && !copy.getHost().isAtFloodStage(peer.identity.nodeName());
+    }
+
+    /** A running file copy continues at the flood stage, which its installation can end. */
+    boolean mayContinueSession(Peer peer, PeerSession session) {
+        return session.isCopyingFiles() ? isLiveAndNotRetiring(peer) : isAdmissible(peer);
+    }
+
+    private boolean isLiveAndNotRetiring(Peer peer) {
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
         return assigned != null
                 && !assigned.retiring()
-                && !copy.getHost().isAtFloodStage(assigned.nodeName())
                 && copy.getHost().isLive(assigned.nodeName(), peer.identity.incarnation());
     }
 

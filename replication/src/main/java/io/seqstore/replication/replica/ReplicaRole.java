@@ -73,6 +73,10 @@ public final class ReplicaRole implements Role {
         return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isIncomplete();
     }
 
+    public boolean isFileCopyProgressing() {
+        return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isProgressing();
+    }
+
     @Override
     public void onMessage(String senderNode, ShardMessage message) {
         switch (message.payload()) {

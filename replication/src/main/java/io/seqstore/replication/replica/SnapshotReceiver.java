@@ -29,6 +29,11 @@ final class SnapshotReceiver {
     private Stage stage = Stage.RECEIVING;
     private long nextOffset;
     private long nextRequestMillis;
+    private long progressMillis;
+
+    /** Storage had no space for the last chunk. */
+    private boolean paused;
+
     private LongSupplier verifiedBytes = () -> 0;
 
     private enum Stage {
@@ -49,6 +54,7 @@ final class SnapshotReceiver {
         this.historyId = historyId;
         this.sender = sender;
         this.onInstalled = onInstalled;
+        progressMillis = copy.getNowMillis();
         installer = new BackgroundResource<>(copy.getExecutor(), this::abortFileCopy);
         copy.getRecovery().beginFileCopy(offer);
         CopyStore store = copy.getLog().getStore();
@@ -68,7 +74,10 @@ final class SnapshotReceiver {
 
                         return target.getNextOffset();
                     },
-                    this::continueAt);
+                    offset -> {
+                        paused = offset == nextOffset;
+                        continueAt(offset);
+                    });
         }
     }
 
@@ -88,6 +97,11 @@ final class SnapshotReceiver {
 
     boolean isIncomplete() {
         return stage == Stage.RECEIVING || stage == Stage.ABORTED;
+    }
+
+    /** A primary does not announce the end of a session, so only the time without a chunk shows it. */
+    boolean isProgressing() {
+        return stage == Stage.RECEIVING && !paused && copy.getNowMillis() - progressMillis < Timeouts.SESSION_MILLIS;
     }
 
     boolean isFinished() {
@@ -114,6 +128,7 @@ final class SnapshotReceiver {
     private void continueAt(long offset) {
         nextOffset = offset;
         nextRequestMillis = 0;
+        progressMillis = copy.getNowMillis();
         if (offset < totalBytes) {
             requestChunkIfDue();
         } else {

@@ -146,7 +146,7 @@ enum Mutation {
             "DetachedCopyScenarioTest#nodeWithoutFilesDoesNotBecomeThePrimaryOfAnExistingHistory"),
     ADMIT_COPY_AT_FLOOD_STAGE(
             "primary/ReplicationGroup",
-            "&& !copy.getHost().isAtFloodStage(assigned.nodeName())",
+            "&& !copy.getHost().isAtFloodStage(peer.identity.nodeName())",
             "",
             "FloodStageScenarioTest#replicaLeavesAndReturnsWithSpace"),
 

@@ -17,8 +17,10 @@ import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class RetentionScenarioTest extends Scenario {
@@ -340,6 +342,53 @@ class RetentionScenarioTest extends Scenario {
     }
 
     @Test
+    void fileCopyContinuesAtTheFloodStageIfTheStaleFilesMustBeKept() {
+        beginFileCopyAtTheFloodStageBelowTheMinimum();
+
+        network.stopHolding();
+        scheduler.runFor(5_000);
+
+        assertThat(getStatus(replicaA).globalCheckpoint()).isEqualTo(MISSED_COUNT);
+        assertThat(isInSyncSet(replicaA)).isFalse();
+        replicaA.setDiskState(DiskState.NORMAL);
+        cluster.runUntil("the copy is admitted", () -> isInSyncSet(replicaA));
+    }
+
+    @Test
+    void stalledFileCopyAtTheFloodStageReleasesTheReceivedFiles() {
+        beginFileCopyAtTheFloodStageBelowTheMinimum();
+        assertThat(replicaA.getProcess().listDetachedCopies()).isEmpty();
+
+        scheduler.runFor(Timeouts.SESSION_MILLIS);
+
+        assertThat(replicaA.getProcess().listDetachedCopies()).hasSize(1);
+    }
+
+    @Test
+    void refusedFileCopyIsOfferedAtGrowingIntervalsBelowTheMinimum() {
+        overwriteWithoutReplicaA();
+        for (int number = 0; number < 50; number++) {
+            indexDocument("new-" + number);
+        }
+        compactAfter(2 * RETENTION_MILLIS);
+        stopAndAwaitRemoval(replicaB);
+        Set<Long> sessionIds = new HashSet<>();
+        network.holdMessages(envelope -> {
+            if (envelope.message().payload() instanceof ToReplica.SnapshotOffer) {
+                sessionIds.add(envelope.message().sessionId());
+            }
+            return false;
+        });
+        replicaA.startProcess();
+        replicaA.getProcess().expectFailures();
+        replicaA.setUsableBytes(100);
+
+        scheduler.runFor(20_000);
+
+        assertThat(sessionIds).hasSizeBetween(2, 10);
+    }
+
+    @Test
     void fileCopyThatCannotFitIsReportedAndWaitsForSpace() {
         overwriteWithoutReplicaA();
         for (int number = 0; number < 50; number++) {
@@ -447,6 +496,18 @@ class RetentionScenarioTest extends Scenario {
         scheduler.runFor(2 * RETENTION_MILLIS);
 
         assertThat(getStatus(replicaB).retentionFloor()).isLessThan(MISSED_COUNT);
+    }
+
+    private void beginFileCopyAtTheFloodStageBelowTheMinimum() {
+        overwriteWithoutReplicaA();
+        compactAfter(2 * RETENTION_MILLIS);
+        stopAndAwaitRemoval(replicaB);
+        network.holdMessages(envelope ->
+                envelope.message().payload() instanceof ToReplica.SnapshotChunk chunk && chunk.offset() > 0);
+        replicaA.startProcess();
+        scheduler.runFor(2_000);
+        replicaA.setDiskState(DiskState.AT_FLOOD_STAGE);
+        scheduler.runFor(2_000);
     }
 
     private void overwriteWithoutReplicaA() {

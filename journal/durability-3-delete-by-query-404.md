@@ -6,4 +6,4 @@ Found by the independent test of durability. A lifecycle policy deleted an old b
 
 **Fix.** Every 404 after the resolution of the target becomes 503.
 
-**Test.** `DeletionScopeIT.deletingOneIndexDuringADeleteByQueryGivesNo404`.
+**Test.** `MetadataChangeIT.deletingOneIndexDuringADeleteByQueryGives503` holds the request after its first page. The first test raced, and also accepted 200.

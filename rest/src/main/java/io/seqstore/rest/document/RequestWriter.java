@@ -12,11 +12,14 @@ import io.seqstore.rest.indices.IndexParameters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +38,7 @@ final class RequestWriter {
     private final @Nullable Duration resolutionTimeout;
 
     /** Later slices do not wait for these again. */
-    private final Set<WriteTarget.Name> timedOutNames = new HashSet<>();
+    private final Map<WriteTarget.Name, StoreException> timeoutFailures = new HashMap<>();
 
     private final String refresh;
     private final int minimumCopies;
@@ -103,9 +106,7 @@ final class RequestWriter {
         if (itemIndices.length == 0) {
             return CompletableFuture.completedFuture(results);
         }
-        return services.catalog
-                .getMetadataAccess()
-                .fetchConfirmedMetadata()
+        return fetchMetadataWithinTimeout()
                 .thenComposeAsync(
                         metadata -> resolveAndWrite(items.renewTargets(itemIndices), metadata), services.workers)
                 .handle((repeated, failure) -> {
@@ -119,12 +120,27 @@ final class RequestWriter {
                 .thenCompose(merged -> redirectRefusedItems(items, merged));
     }
 
+    private CompletableFuture<ClusterMetadata> fetchMetadataWithinTimeout() {
+        CompletableFuture<ClusterMetadata> metadata =
+                services.catalog.getMetadataAccess().fetchConfirmedMetadata();
+        if (resolutionTimeout == null) {
+            return metadata;
+        }
+        return metadata.copy()
+                .orTimeout(resolutionTimeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
+                        failure instanceof TimeoutException
+                                ? WriteTarget.createTimeoutError("a moved alias")
+                                : failure));
+    }
+
     private CompletableFuture<BulkResults> resolveAndWrite(WriteItems items, ClusterMetadata metadata) {
         long startNanos = System.nanoTime();
         List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
         for (WriteTarget target : items.getTargets()) {
-            if (timedOutNames.contains(target.getName())) {
-                target.markTimedOut();
+            StoreException timeoutFailure = timeoutFailures.get(target.getName());
+            if (timeoutFailure != null) {
+                target.markTimedOut(timeoutFailure);
                 continue;
             }
             CompletableFuture<?> resolution = target.resolveIndex(
@@ -145,10 +161,12 @@ final class RequestWriter {
         return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
                 .thenComposeAsync(
                         _ -> {
-                            items.getTargets().stream()
-                                    .filter(WriteTarget::hasTimedOut)
-                                    .map(WriteTarget::getName)
-                                    .forEach(timedOutNames::add);
+                            for (WriteTarget target : items.getTargets()) {
+                                StoreException timeoutFailure = target.findTimeoutFailure();
+                                if (timeoutFailure != null) {
+                                    timeoutFailures.put(target.getName(), timeoutFailure);
+                                }
+                            }
                             return executeBulk(items, getRemainingTimeout(startNanos));
                         },
                         services.workers);

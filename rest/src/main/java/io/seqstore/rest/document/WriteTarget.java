@@ -83,7 +83,7 @@ final class WriteTarget {
                                 .thenApply(_ -> true))
                 .exceptionally(error -> {
                     if (error.getCause() instanceof TimeoutException) {
-                        markTimedOut();
+                        markTimedOut(createTimeoutError("[" + name.text + "]"));
                     } else {
                         failure = StoreException.from(error);
                     }
@@ -91,14 +91,19 @@ final class WriteTarget {
                 });
     }
 
-    void markTimedOut() {
-        hasTimedOut = true;
-        failure = StoreException.ofUnavailableShard(
-                "write to [" + name.text + "] timed out, not applied: its index was not yet created or resolved");
+    static StoreException createTimeoutError(String targetDescription) {
+        return StoreException.ofUnavailableShard(
+                "write to " + targetDescription + " timed out, not applied: its index was not yet created or resolved");
     }
 
-    boolean hasTimedOut() {
-        return hasTimedOut;
+    void markTimedOut(StoreException timeoutFailure) {
+        hasTimedOut = true;
+        failure = timeoutFailure;
+    }
+
+    @Nullable
+    StoreException findTimeoutFailure() {
+        return hasTimedOut ? failure : null;
     }
 
     private CompletableFuture<ClusterMetadata> fetchMetadata(
@@ -146,8 +151,8 @@ final class WriteTarget {
         } else if (index != null
                 && !request.waitWhileConnected(
                         timeout, interval -> catalog.waitForActiveShards(getIndexName(), minimumCopies, interval))) {
-            failure = StoreException.ofUnavailableShard(
-                    "index [" + index.name() + "] has too few started copies for [wait_for_active_shards]");
+            markTimedOut(StoreException.ofUnavailableShard(
+                    "index [" + index.name() + "] has too few started copies for [wait_for_active_shards]"));
         }
     }
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -145,6 +146,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                     int hitCount = (int) Math.min(hits.size(), maxDeletedCount - deletedCount);
                     deleteHits(hits.subList(0, hitCount), indices);
                     hits = hits.subList(hitCount, hits.size());
+                    FaultPoints.hit("delete_by_query.hits_deleted");
                 }
             }
         }

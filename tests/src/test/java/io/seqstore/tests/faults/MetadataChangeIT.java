@@ -10,10 +10,13 @@ import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -60,6 +63,55 @@ class MetadataChangeIT {
                     .isEqualTo(404);
 
             scenario.checkPromises();
+        }
+    }
+
+    @Test
+    void deletingOneIndexDuringADeleteByQueryGives503() throws Exception {
+        try (FaultScenario scenario = FaultScenario.start()) {
+            scenario.stopWorkload();
+            JsonClient client = scenario.cluster.getClient("node-1").withTimeout(Duration.ofMinutes(2));
+            for (String path : List.of("/part-a/_doc", "/part-a/_doc", "/part-b/_doc", "/part-b/_doc")) {
+                client.post(path, "{}").requireSuccess();
+            }
+            scenario.cluster.waitForGreen();
+            client.post("/part-*/_refresh").requireSuccess();
+            scenario.injectFault(new Fault.StallAtStage("delete_by_query.hits_deleted"), "node-1");
+            var deletion = CompletableFuture.supplyAsync(
+                    () -> client.post("/part-*/_delete_by_query?q=*&scroll_size=1"), Thread::startVirtualThread);
+            waitUntil("the first page is deleted", () -> {
+                client.post("/part-*/_refresh");
+                return client.get("/part-*/_count").text().contains("\"count\":3");
+            });
+
+            client.delete("/part-b").requireSuccess();
+            scenario.injectFault(new Fault.None(), "node-1");
+
+            assertThat(deletion.join().status()).isEqualTo(503);
+        }
+    }
+
+    @Test
+    void writeThroughAMovedAliasEndsWithItsTimeoutWithoutTheControllers() throws Exception {
+        try (FaultScenario scenario =
+                FaultScenario.start(TestCluster.builder(4).withDedicatedControllers(), new WorkloadOptions())) {
+            scenario.stopWorkload();
+            JsonClient current = scenario.cluster.getClient("node-1");
+            JsonClient stale = scenario.cluster.getClient("node-4");
+            current.put("/_cluster/drain/node-4", null).requireSuccess();
+            current.put("/app-old", "{\"aliases\":{\"app\":{}}}").requireSuccess();
+            current.put("/app-new", null).requireSuccess();
+            stale.put("/app/_doc/1", "{}").requireSuccess();
+            for (String controller : List.of("controller-1", "controller-2", "controller-3")) {
+                scenario.blockBothWays("node-4", controller);
+            }
+            current.post("/_aliases", ALIAS_SWITCH).requireSuccess();
+
+            var response = stale.put("/app/_doc/2?timeout=300ms", "{}");
+
+            // The request for the metadata has its own timeout of 5 s, and another error.
+            assertThat(response.text()).containsPattern("write to .* timed out");
+            assertThat(response.status()).isEqualTo(503);
         }
     }
 

@@ -11,7 +11,9 @@ import org.junit.jupiter.api.Test;
 class AutoCreationTimeoutIT {
     @Test
     void writeThatCannotCreateItsIndexEndsWithItsTimeout() throws Exception {
-        try (TestCluster cluster = TestCluster.start(3)) {
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withSetting("http.max_in_flight_bytes", "10mb")
+                .start()) {
             cluster.killNodes("node-2", "node-3");
             Polling.waitUntil(
                     "the quorum is lost",
@@ -25,6 +27,14 @@ class AutoCreationTimeoutIT {
 
             assertThat(status).isEqualTo(503);
             assertThat(duration).isLessThan(Duration.ofSeconds(2));
+
+            // Each of over 30 slices would wait 1 s.
+            startNanos = System.nanoTime();
+            var response = cluster.getClient("node-1")
+                    .withTimeout(Duration.ofMinutes(2))
+                    .post("/absent/_bulk?timeout=100ms", "{\"index\":{}}\n{}\n".repeat(200_000));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(25));
+            assertThat(response.text()).contains("timed out, not applied");
         }
     }
 }

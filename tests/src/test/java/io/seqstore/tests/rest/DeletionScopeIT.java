@@ -2,11 +2,8 @@ package io.seqstore.tests.rest;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -55,29 +52,5 @@ class DeletionScopeIT {
         node.checkError("DELETE //items", 400, "no handler");
         node.checkResponse("POST /items/_delete_by_query?q=*&max_docs=1 {'max_docs':1}", 200, "{'deleted':1}");
         node.checkStatus("POST /items/_delete_by_query?q=absent {'max_docs':null}", 200);
-    }
-
-    @Test
-    void deletingOneIndexDuringADeleteByQueryGivesNo404() {
-        for (int attempt = 0; attempt < 8; attempt++) {
-            String prefix = "/race-" + attempt;
-            node.sendRequest("POST " + prefix + "-a/_bulk?refresh " + "{'index':{}}\n{}\n".repeat(1_000));
-            node.sendRequest("POST " + prefix + "-b/_bulk?refresh " + "{'index':{}}\n{}\n".repeat(1_000));
-            var deletion = CompletableFuture.supplyAsync(
-                    () -> cluster.getClient().post(prefix + "-*/_delete_by_query?q=*&scroll_size=5"),
-                    Thread::startVirtualThread);
-            Polling.waitUntil(
-                    "the deletion has started",
-                    Duration.ofSeconds(60),
-                    () -> cluster.getClient()
-                                    .get(prefix + "-*/_stats")
-                                    .requireSuccess()
-                                    .at("/_all/primaries/docs/count")
-                                    .asInt()
-                            < 2_000);
-            node.sendRequest("DELETE " + prefix + "-b");
-
-            assertThat(deletion.join().status()).isIn(200, 503);
-        }
     }
 }

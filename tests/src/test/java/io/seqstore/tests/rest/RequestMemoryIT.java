@@ -9,6 +9,7 @@ import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
@@ -60,6 +61,21 @@ class RequestMemoryIT {
                 .toList();
         assertThat(statuses).containsOnly(429, 503);
         assertThat(checker.client().get("/metrics").text()).containsPattern("seqstore_http_rejections_total [1-9]");
+    }
+
+    /** The bulk has over 15 slices, so one timeout for each would take over 45 s. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "&routing=a", "&wait_for_active_shards=2"})
+    void slicesOfABulkWaitForAnUnavailableIndexOnlyOnce(String parameters) {
+        long startNanos = System.nanoTime();
+
+        var response = checker.client()
+                .withTimeout(Duration.ofMinutes(2))
+                .post("/red/_bulk?timeout=3s" + parameters, "{\"index\":{}}\n{}\n".repeat(100_000));
+
+        assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+                .isBetween(Duration.ofSeconds(2), Duration.ofSeconds(30));
+        assertThat(response.text().contains("unavailable_shards_exception")).isTrue();
     }
 
     @Test

@@ -6,11 +6,10 @@
 
 **Fix.** The out-of-sync replicas of that node's primaries count as unavailable too. Of the new copies only the first does, so extra copies cause no further ones.
 
-**Wrong guess.** That one link is broken. The independent check of the fix had the extra copy placed behind a second one (placement-2). The node of a new copy
-is now marked as impaired too, while its shard refuses writes and the primary reports that link.
+**Wrong guess.** That only one link is broken: see [placement-2](placement-2-extra-copy-behind-a-broken-link.md).
 
 **Rejected.** A handoff away from that node needs another in-sync copy, which such a shard lacks.
 
 **Cost.** A replica that is only catching up from such a primary can get an extra copy that is then dropped.
 
-**Test.** `ControllerStateMachineTest.copyBehindABrokenLinkOfThePrimaryGetsOneExtraCopy` and `extraCopyBehindASecondBrokenLinkOfThePrimaryGetsAnother`.
+**Test.** `ControllerStateMachineTest.copyBehindABrokenLinkOfThePrimaryGetsOneExtraCopy`.

@@ -6,8 +6,7 @@
 
 **Fix.** Each remaining voter pings the others, and one must reach a majority.
 
-**Wrong guess.** A voter that did not answer was also assumed to reach all others. The independent check of the fix asked at one end of the broken link,
-and was told that the stop was safe (placement-1).
+**Wrong guess.** That a voter which does not answer reaches all others: see [placement-1](placement-1-safe-to-stop-at-a-broken-link.md).
 
 **Cost.** One request type, and up to 4 s while a link is silent. It needs no feature level: a controller of 0.2.0 refuses it, and is assumed to reach all others.
 

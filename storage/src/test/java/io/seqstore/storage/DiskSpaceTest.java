@@ -2,14 +2,17 @@ package io.seqstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +105,53 @@ class DiskSpaceTest {
         test.writeStableBatches(10);
         test.compactThroughCheckpoint();
         test.model.verifyHistory(test.copy);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compactionInStepsLosesNothingIfAnyFileOperationFails(boolean losesPower) throws IOException {
+        for (int round = 0; round < 60; round++) {
+            test.writeStableBatches(3);
+            test.copy.flush();
+        }
+        test.model.retentionFloor = test.model.checkpoint;
+        test.model.appendState(test.copy);
+        test.storage.commitLog();
+        MemoryDisk initialDisk = test.disk;
+        int unfinishedCount = 0;
+        AtomicInteger remainingCount = new AtomicInteger(-1);
+        for (int operationCount = 0; remainingCount.get() < 0; operationCount++) {
+            test.disk = initialDisk;
+            test.restartAfterPowerLoss();
+            test.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + 3_000);
+            test.copy.expireTombstones(test.model.checkpoint);
+            remainingCount.set(operationCount);
+            test.disk.setFaultHook((_, _) -> {
+                if (remainingCount.decrementAndGet() < 0) {
+                    throw new IOException("No space left on device");
+                }
+            });
+            var _ = catchThrowable(test.copy::compact);
+            test.disk.setFaultHook((_, _) -> {});
+            test.disk = losesPower ? test.disk.copyAfterPowerLoss(test.random) : test.disk;
+            test.disk.setUsableBytes(0);
+            test.restartProcess();
+
+            if (test.copy.stableHistory.getFiles().hasUnfinishedCompaction()) {
+                unfinishedCount++; // The model does not know which superseded versions a step has dropped.
+            } else {
+                test.model.verifyHistory(test.copy);
+            }
+            test.disk.setUsableBytes(Long.MAX_VALUE);
+            CopyModel model = test.model.copyModel();
+            model.writeStableBatches(test.storage, test.copy, 10, test.random);
+            model.retentionFloor = model.checkpoint;
+            model.appendState(test.copy);
+            test.copy.expireTombstones(model.checkpoint);
+            test.copy.compact();
+            model.verifyHistory(test.copy);
+        }
+        assertThat(unfinishedCount).isPositive();
     }
 
     @Test

@@ -59,7 +59,11 @@ public final class GetEndpoints {
             String indexName,
             String id,
             @Nullable String routing,
-            @Nullable SourceFilter filter) {}
+            @Nullable SourceFilter filter) {
+        boolean returnsWholeSource() {
+            return filter != null && filter.includesAll();
+        }
+    }
 
     private record Result(Lookup lookup, String indexName, Optional<Document> document) {
         int estimateJsonBytes() {
@@ -166,8 +170,10 @@ public final class GetEndpoints {
         ArrayDeque<CompletableFuture<Result>> pendingResults = new ArrayDeque<>();
         JsonOutput output = new JsonOutput(4096).appendRaw("{\"docs\":[");
         int unavailableCount = 0;
-        for (int i = 0; i < lookups.size(); i++) {
-            while (pendingResults.size() < MAX_CONCURRENT_GETS && i + pendingResults.size() < lookups.size()) {
+        boolean returnsWholeSources = lookups.stream().allMatch(Lookup::returnsWholeSource);
+        int windowSize = MAX_CONCURRENT_GETS;
+        for (int i = 0; i < lookups.size(); ) {
+            while (pendingResults.size() < windowSize && i + pendingResults.size() < lookups.size()) {
                 Lookup lookup = lookups.get(i + pendingResults.size());
                 pendingResults.add(metadataByName
                         .computeIfAbsent(lookup.indexName, this::fetchMetadata)
@@ -176,15 +182,26 @@ public final class GetEndpoints {
                             return reader.executeLookup(metadata, lookup, Runnable::run);
                         }));
             }
-            output.appendRaw(i == 0 ? "" : ",");
+            String separator = i == 0 ? "" : ",";
             try {
-                appendDocument(output, pendingResults.remove().join());
+                Result result = pendingResults.remove().join();
+                int startOffset = output.appendRaw(separator).getLength();
+                appendDocument(output, result);
+                int omittedBytes = result.estimateJsonBytes() - (output.getLength() - startOffset);
+                request.getBody().releaseMemory(COPIES_PER_RESULT * Math.max(0, omittedBytes));
             } catch (CompletionException failure) {
                 StoreException error = StoreException.from(failure);
+                boolean exceedsMemory = error.getStatus() == 413 || error.getStatus() == 429;
+                if (exceedsMemory && !returnsWholeSources && windowSize > 1) {
+                    // A result holds its whole source until it is rendered, so a smaller window may fit.
+                    discardResults(request, pendingResults);
+                    windowSize /= 4;
+                    continue;
+                }
                 unavailableCount += error.getStatus() == 503 ? 1 : 0;
                 boolean isPinnedCopyUnavailable = unavailableCount == lookups.size()
                         && getService.isRestrictive(request.getParameter("preference"));
-                if (isPinnedCopyUnavailable || error.getStatus() == 413 || error.getStatus() == 429) {
+                if (isPinnedCopyUnavailable || exceedsMemory) {
                     throw error;
                 }
                 ObjectNode item = Json.MAPPER
@@ -194,10 +211,18 @@ public final class GetEndpoints {
                 item.set("error", RestResponse.createErrorBody(error).get("error"));
                 String json = item.toString();
                 request.getBody().reserveMemory(COPIES_PER_RESULT * json.length());
-                output.appendRaw(json);
+                output.appendRaw(separator).appendRaw(json);
             }
+            i++;
         }
         return output.appendRaw("]}").toResponse(200, false);
+    }
+
+    private static void discardResults(RestRequest request, ArrayDeque<CompletableFuture<Result>> results) {
+        while (!results.isEmpty()) {
+            int byteCount = results.remove().thenApply(Result::estimateJsonBytes).exceptionally(_ -> 0).join();
+            request.getBody().releaseMemory(COPIES_PER_RESULT * byteCount);
+        }
     }
 
     private static List<Lookup> parseLookups(RestRequest request) {

@@ -65,6 +65,10 @@ final class JsonOutput {
         results.writeGeneratedId(itemIndex, buffer.getBuffer(), start);
     }
 
+    int getLength() {
+        return buffer.getLength();
+    }
+
     void copyTo(CompressedBody target) {
         target.appendBytes(buffer.getBuffer(), buffer.getLength());
     }

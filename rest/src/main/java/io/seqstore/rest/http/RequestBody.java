@@ -96,6 +96,11 @@ public final class RequestBody {
         }
     }
 
+    /** Returns a part of what {@link #reserveMemory} has charged. */
+    public void releaseMemory(long byteCount) {
+        chargeMemory(-byteCount);
+    }
+
     public long getMemoryLimitBytes() {
         return reservation.getLimitBytes();
     }

@@ -116,6 +116,20 @@ class RequestMemoryIT {
                 .isIn(400, 413);
     }
 
+    @Test
+    void chargesAMultiGetOnlyForTheSourcesThatItReturns() {
+        checker.sendRequest("PUT /large {'mappings':{'enabled':false}}");
+        checker.sendRequest("PUT /large/_doc/1 {'level':'warn','text':'" + "x".repeat(500_000) + "'}");
+        String body = " {'ids':[" + "'1',".repeat(299) + "'1']}";
+
+        assertThat(checker.sendRequest("POST /large/_mget?_source=false" + body).findValuesAsText("found"))
+                .hasSize(300)
+                .containsOnly("true");
+        assertThat(checker.sendRequest("POST /large/_mget?_source=level" + body).findValuesAsText("level"))
+                .hasSize(300);
+        checker.checkStatus("POST /large/_mget" + body, 413);
+    }
+
     /** Runs last, because its requests can displace others for a moment after it ends. */
     @Order(Integer.MAX_VALUE)
     @ParameterizedTest

@@ -9,7 +9,6 @@ import com.sun.net.httpserver.HttpServer;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -218,8 +217,11 @@ class ExternalClientsIT extends SharedCluster {
             oldClient
                     .put("/logs-exact-default/_create/1?refresh", Map.of("@timestamp", 1))
                     .requireSuccess();
+            first.sendRequest("PUT /_data_stream/logs-exact-default");
             runMigration(oldClient, "logs-exact-default").requireStatus(0);
             assertThat(second.countDocuments("logs-exact-default*")).isEqualTo(2);
+            assertThat(second.sendRequest("GET /logs-exact-default-old-000002/_ilm/explain").findValuesAsText("policy"))
+                    .containsExactly("logs");
 
             oldClient
                     .put("/exact/_doc/1?refresh&routing=a", Map.of("@timestamp", 1))
@@ -362,17 +364,49 @@ class ExternalClientsIT extends SharedCluster {
                 .withClassPath(SearchUpgradeIT.getPreviousBuild())
                 .start()) {
             RestChecker node = new RestChecker(previous.getClient());
-            node.sendRequest("PUT /previous/_doc/1?refresh {'status':200}");
-            node.sendRequest("PUT /previous/_doc/2?refresh {'status':'timeout'}");
-            node.checkResponse("GET /previous/_count?q=timeout", 200, "{'count':1}");
-            runMigration(node.client(), "previous").requireStatus(0);
-        }
+            node.sendRequest("PUT /previous {'mappings':{'properties':{'port':{'type':'long'}}}}");
+            node.sendRequest("PUT /previous/_doc/1?refresh {'status':200,'error':{'rate':0.5}}");
+            node.sendRequest("PUT /previous/_doc/2?refresh {'status':'timeout','port':'none','error':'refused'}");
+            node.sendRequest("PUT /previous/_doc/1?refresh {'status':200,'error':{'rate':0}}");
+            node.sendRequest("PUT /previous/_doc/3?refresh {'error':{'rate':0.5,'text':'reset'}}");
 
-        assertThat(second.countDocuments("previous")).isEqualTo(2);
-        int matchCount = second.sendRequest("GET /previous/_count?q=timeout")
-                .required("count")
-                .asInt();
-        KnownBug.expectFailure("migration-2", () -> assertThat(matchCount).isOne());
+            for (int pass = 0; pass < 2; pass++) {
+                runMigration(node.client(), "previous").requireStatus(0);
+
+                assertThat(second.countDocuments("previous")).isEqualTo(3);
+                for (RestChecker checker : List.of(node, second)) {
+                    assertThat(Stream.of("timeout", "none", "error:refused", "error.text:reset", "error.rate:0")
+                                    .map(query -> checker.sendRequest("GET /previous/_count?q=" + query)
+                                            .required("count")
+                                            .asInt()))
+                            .containsExactly(1, 0, 1, 1, 1);
+                }
+            }
+        }
+    }
+
+    /** The template differs from the first mapping version of the source, or only from the second. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            explicit | {'properties':{'status':{'type':'long'}}}
+            static   | {'dynamic':false}
+            retyped  | {'properties':{'status':{'type':'keyword'}}}
+            analyzed | {'properties':{'text':{'type':'text','analyzer':'english'}}}
+            later    | {'properties':{'port':{'type':'keyword'}}}
+            """)
+    void documentedMigrationCopiesNothingUnderAChangedTemplate(String suffix, String mapping) throws Exception {
+        String name = "source-" + suffix;
+        first.sendRequest("PUT /" + name + "/_doc/1?refresh {'status':200,'text':'started'}");
+        first.sendRequest("PUT /" + name + "/_doc/2?refresh {'status':'timeout'}");
+        first.sendRequest("PUT /" + name + "/_mapping {'properties':{'port':{'type':'long'}}}");
+        first.sendRequest("PUT /_template/%1$s {'index_patterns':'%1$s-copy','mappings':%2$s}".formatted(name, mapping));
+
+        assertThat(runMigration(first.client(), name, name + "-copy").requireStatus(1))
+                .contains("NEW_NAME");
+        runMigration(first.client(), name, name + "-renamed").requireStatus(0);
+
+        assertThat(second.countDocuments(name + "-*")).isEqualTo(2);
+        second.checkResponse("GET /" + name + "-*/_count?q=timeout", 200, "{'count':1}");
     }
 
     /** A lost response would pin the bulk to the index that it names, which can have rolled over long ago. */
@@ -464,14 +498,24 @@ class ExternalClientsIT extends SharedCluster {
 
     @Test
     void documentedMigrationKeepsTheBuiltInPolicy() throws Exception {
-        first.sendRequest("POST /logs-expiring-default/_doc?refresh {'@timestamp':'2027-01-01'}");
+        String retainedIndex = first.sendRequest("POST /logs-expiring-default/_doc?refresh {'@timestamp':'2027-01-01'}")
+                .required("_index")
+                .asText();
+        first.sendRequest("POST /logs-expiring-default/_rollover");
+        String skippedIndex = first.sendRequest("POST /logs-expiring-default/_rollover")
+                .required("old_index")
+                .asText();
+        first.sendRequest("PUT /" + retainedIndex + "/_settings {'lifecycle.name':null}");
+        first.sendRequest("PUT /" + skippedIndex + "/_settings {'lifecycle.skip':true}");
 
         runMigration(first.client(), "logs-expiring-default").requireStatus(0);
 
-        List<String> managedFlags = second.sendRequest("GET /logs-expiring-default-old-*/_ilm/explain")
-                .findValuesAsText("managed");
-        assertThat(managedFlags).hasSize(1);
-        KnownBug.expectFailure("selection-7", () -> assertThat(managedFlags).containsExactly("true"));
+        JsonNode explanation = second.sendRequest("GET /logs-expiring-default-old-*/_ilm/explain");
+        assertThat(explanation.findValuesAsText("managed")).containsExactly("false", "true", "true");
+        assertThat(explanation.findValuesAsText("skip")).containsExactly("true", "false");
+        assertThat(explanation.findValuesAsText("step")).containsExactly("complete", "complete");
+        assertThat(explanation.findValue("lifecycle_date_millis").asLong())
+                .isGreaterThanOrEqualTo(explanation.findValue("index_creation_date_millis").asLong());
     }
 
     private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {

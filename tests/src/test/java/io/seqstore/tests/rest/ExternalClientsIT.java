@@ -623,6 +623,47 @@ class ExternalClientsIT extends SharedCluster {
                 .isEqualTo(status == 0);
     }
 
+    @Test
+    void pinoElasticsearchResendsItemsWithStatus503() throws Exception {
+        HttpServer proxy = startFailingProxy(503, true, true);
+        try {
+            runLoggingScript("""
+                const stream = require("pino-elasticsearch")({ node: "http://127.0.0.1:%d", index: "unconfigured-pino" });
+                const logger = require("pino")(stream);
+                for (let number = 0; number < 200; number++) logger.info("short");
+                stream.end();
+                """.formatted(proxy.getAddress().getPort()));
+        } finally {
+            proxy.stop(0);
+        }
+
+        long lineCount = second.countDocuments("unconfigured-pino");
+        assertThat(lineCount).isPositive();
+        KnownBug.expectFailure("clients-2", () -> assertThat(lineCount).isEqualTo(200));
+    }
+
+    /** {@code retryLimit} only shortens the run: the default is 400. */
+    @Test
+    void winstonElasticsearchResendsOnlyFailedItems() throws Exception {
+        first.sendRequest("PUT /unconfigured-winston?wait_for_active_shards=all");
+        runLoggingScript("""
+            const { ElasticsearchTransport } = require("winston-elasticsearch");
+            const transport = new ElasticsearchTransport({ clientOpts: { node: "%s" }, index: "unconfigured-winston", retryLimit: 2 });
+            const logger = require("winston").createLogger({ transports: [transport] });
+            logger.on("error", console.error);
+            for (let number = 0; number < 20; number++) logger.info("short");
+            logger.info("rejected", { nested: JSON.parse("[".repeat(1500) + "]".repeat(1500)) });
+            """.formatted(first.client().getBaseUrl()));
+
+        long lineCount = second.countDocuments("unconfigured-winston");
+        assertThat(lineCount).isGreaterThanOrEqualTo(20);
+        KnownBug.expectFailure("clients-8", () -> assertThat(lineCount).isEqualTo(20));
+    }
+
+    private void runLoggingScript(String script) throws Exception {
+        runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", "--eval", script);
+    }
+
     /** The proxy refuses one pin as release 0.2.0 does, and loses the next response. */
     @Test
     void documentedPinoConfigurationResendsAnUnpinnedBulkWithoutAPin() throws Exception {
@@ -663,14 +704,11 @@ class ExternalClientsIT extends SharedCluster {
 
     private void runPino(HttpServer proxy, String index, int lineCount) throws Exception {
         try {
-            Path script = Files.writeString(
-                    directory.resolve("pino.cjs"),
-                    readExample("function storeItems")
-                                    .replace(":9200", ":" + proxy.getAddress().getPort())
-                            + readExample("new Writable").replace("logs-app-default", index)
-                            + "for (let number = 0; number < " + lineCount
-                            + "; number++) logger.info({ number }, 'a\\nb');");
-            runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", script.toString());
+            runLoggingScript(readExample("function storeItems")
+                            .replace(":9200", ":" + proxy.getAddress().getPort())
+                    + readExample("new Writable").replace("logs-app-default", index)
+                    + "for (let number = 0; number < " + lineCount
+                    + "; number++) logger.info({ number }, 'a\\nb');");
         } finally {
             proxy.stop(0);
         }

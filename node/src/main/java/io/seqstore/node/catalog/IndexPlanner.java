@@ -124,13 +124,23 @@ public final class IndexPlanner {
         appendBackingIndex(name, createBackingIndex(name, IndexDefinition.EMPTY));
     }
 
+    /** Returns what the current templates would give the index or backing index {@code indexName}. */
+    static IndexDefinition getTemplateDefinition(ClusterMetadata metadata, String indexName) {
+        if (indexName.startsWith(IndexNames.BACKING_INDEX_PREFIX)) {
+            return getDataStreamDefinition(metadata, IndexNames.getResourceName(indexName));
+        }
+        Templates.Match match = Templates.matchTemplates(metadata, indexName);
+        return match.target() == Templates.Target.INDEX ? match.definition() : IndexDefinition.EMPTY;
+    }
+
+    static IndexDefinition getDataStreamDefinition(ClusterMetadata metadata, String dataStreamName) {
+        return DATA_STREAM_DEFAULTS.withOverrides(Templates.matchTemplates(metadata, dataStreamName).definition());
+    }
+
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
     String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
         overrides.validateNewMappings(metadata);
-        IndexDefinition definition = DATA_STREAM_DEFAULTS
-                .withOverrides(
-                        Templates.matchTemplates(metadata, dataStreamName).definition())
-                .withOverrides(overrides);
+        IndexDefinition definition = getDataStreamDefinition(metadata, dataStreamName)                .withOverrides(overrides);
         if (!definition.aliases().isEmpty()) {
             throw StoreException.ofIllegalArgument(
                     "[aliases] are not supported on data stream [" + dataStreamName + "]");

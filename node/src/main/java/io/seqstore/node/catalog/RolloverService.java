@@ -9,9 +9,11 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.admin.AdminService;
+import io.seqstore.search.mapping.Mapping;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
@@ -23,13 +25,13 @@ import org.slf4j.LoggerFactory;
 /**
  * Replaces the write index of an alias or data stream in two transactions: the first creates the successor, and the second
  * switches to it once its shards accept writes. Ingest therefore never waits for shard allocation. A successor left by an
- * interrupted rollover is adopted by the next one that asks for the same index.
+ * interrupted rollover is adopted by the next one that asks for the same index, unless its templates have changed.
  */
 public final class RolloverService {
     /** Set on a successor to the id of the index that it replaces. */
     public static final String SOURCE_INDEX_ID_KEY = "index.lifecycle.rollover_source_id";
 
-    /** Set on a successor to {@code GROUP/NEW_INDEX_NAME/BODY_DIGEST} of the request that created it. It stays after the switch. */
+    /** Set on a successor to {@code GROUP/NEW_INDEX_NAME/BODY_DIGEST/TEMPLATE_DIGEST} of the request that created it. It stays after the switch. */
     public static final String REQUEST_KEY = "index.lifecycle.rollover_request";
 
     private static final Duration POLICY_SHARD_START_TIMEOUT = Duration.ofSeconds(30);
@@ -63,8 +65,7 @@ public final class RolloverService {
         }
 
         private String formatRequestKey() {
-            return formatTargetKey()
-                    + UUID.nameUUIDFromBytes(definition.toString().getBytes(UTF_8));
+            return formatTargetKey() + computeDigest(definition) + "/";
         }
     }
 
@@ -171,7 +172,7 @@ public final class RolloverService {
 
     private static Optional<String> findSuccessor(ClusterMetadata metadata, Request request, IndexMetadata source) {
         return metadata.getIndices().stream()
-                .filter(index -> isAdoptable(index, request, source))
+                .filter(index -> isAdoptable(index, request, source) && hasCurrentTemplates(metadata, index, request))
                 .map(IndexMetadata::name)
                 .findFirst();
     }
@@ -193,7 +194,31 @@ public final class RolloverService {
         return (hasSameSource || request.newIndexName != null)
                 && (request.definition.isEmpty()
                         ? requestKey.startsWith(request.formatTargetKey())
-                        : requestKey.equals(request.formatRequestKey()));
+                        : requestKey.startsWith(request.formatRequestKey()));
+    }
+
+    /** A pending successor belongs to no group, so it misses the updates that accompany a change of its templates. */
+    private static boolean hasCurrentTemplates(ClusterMetadata metadata, IndexMetadata successor, Request request) {
+        IndexDefinition templates = IndexPlanner.getTemplateDefinition(metadata, successor.name());
+        Map<String, String> settings = successor.settings().getValues();
+        String requestKey = settings.get(REQUEST_KEY);
+        if (requestKey != null) {
+            return requestKey.endsWith(computeDigest(templates));
+        }
+        // Release 0.2.0 recorded no digest.
+        IndexDefinition expected = templates.withOverrides(request.definition);
+        return Objects.equals(settings.get(LifecyclePolicy.POLICY_NAME_KEY), expected.settings().get(LifecyclePolicy.POLICY_NAME_KEY))
+                && Mapping.parse(successor.getMappingJson()).toJson().equals(Mapping.compose(expected.mappings()).toJson());
+    }
+
+    private static String computeDigest(IndexDefinition definition) {
+        return UUID.nameUUIDFromBytes(definition.toString().getBytes(UTF_8)).toString();
+    }
+
+    private static IndexDefinition defineSuccessor(Request request, IndexMetadata source, IndexDefinition templates) {
+        return request.definition
+                .withSetting(SOURCE_INDEX_ID_KEY, source.indexId())
+                .withSetting(REQUEST_KEY, request.formatRequestKey() + computeDigest(templates));
     }
 
     private static String getProvidedName(Request request, IndexMetadata source) {
@@ -212,15 +237,13 @@ public final class RolloverService {
                     isAllowed, existing.get(), requireNonNullElse(request.newIndexName, request.groupName));
             return existing.get();
         }
-        IndexDefinition definition = request.definition
-                .withSetting(SOURCE_INDEX_ID_KEY, source.indexId())
-                .withSetting(REQUEST_KEY, request.formatRequestKey());
         if (IndexGroup.isDataStream(planner.getMetadata(), request.groupName)) {
             if (request.newIndexName != null) {
                 throw StoreException.ofIllegalArgument(
                         "the new index of data stream [" + request.groupName + "] cannot be named");
             }
-            return planner.createBackingIndex(request.groupName, definition);
+            IndexDefinition templates = IndexPlanner.getDataStreamDefinition(planner.getMetadata(), request.groupName);
+            return planner.createBackingIndex(request.groupName, defineSuccessor(request, source, templates));
         }
         String name = getProvidedName(request, source);
         while (request.newIndexName == null
@@ -228,7 +251,8 @@ public final class RolloverService {
                         planner.getMetadata().findIndex(IndexNames.resolveDateMath(name)), request.groupName)) {
             name = IndexNames.incrementGeneration(name);
         }
-        String successorName = planner.createIndex(name, definition, isAllowed);
+        IndexDefinition templates = IndexPlanner.getTemplateDefinition(planner.getMetadata(), IndexNames.resolveDateMath(name));
+        String successorName = planner.createIndex(name, defineSuccessor(request, source, templates), isAllowed);
         if (planner.getGroup(request.groupName).findMember(successorName) != null) {
             throw StoreException.ofIllegalArgument("rollover alias [" + request.groupName
                     + "] must not be among the [aliases] of the new index or its template");
@@ -238,7 +262,7 @@ public final class RolloverService {
 
     private static boolean isPendingSuccessor(@Nullable IndexMetadata index, String groupName) {
         return index != null
-                && isCreatedFor(index, groupName)
+                && (isCreatedFor(index, groupName) || !index.settings().getValues().containsKey(REQUEST_KEY))
                 && index.settings().getValues().containsKey(SOURCE_INDEX_ID_KEY);
     }
 
@@ -254,7 +278,9 @@ public final class RolloverService {
         String groupName = request.groupName;
         IndexGroup group = requireWriteIndex(planner, groupName, source);
         IndexMetadata successor = planner.getMetadata().findIndex(successorName);
-        if (successor == null || !isAdoptable(successor, request, source)) {
+        // A named successor cannot be replaced, and this request has found its templates current.
+        if (successor == null || !isAdoptable(successor, request, source)
+                || (request.newIndexName == null && !hasCurrentTemplates(planner.getMetadata(), successor, request))) {
             throw new WriteIndexChangedException();
         }
         if (group.isDataStream()) {
@@ -263,7 +289,7 @@ public final class RolloverService {
             planner.rollOverAlias(groupName, successorName);
         }
         planner.addChange(
-                new MetadataChange.UpdateSettings(successor.indexId(), Map.of(), List.of(SOURCE_INDEX_ID_KEY)));
+                new MetadataChange.UpdateSettings(successor.indexId(), planner.createDateSettings(LifecyclePolicy.START_DATE), List.of(SOURCE_INDEX_ID_KEY)));
         Map<String, String> rolloverDate = planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE);
         planner.addChange(new MetadataChange.UpdateSettings(source.indexId(), rolloverDate, List.of()));
     }

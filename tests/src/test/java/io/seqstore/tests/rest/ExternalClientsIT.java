@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -493,6 +494,33 @@ class ExternalClientsIT extends SharedCluster {
             RestChecker node = new RestChecker(upgraded.getClient());
             node.checkStatus("PUT /_data_stream/long", 200);
             node.checkStatus("POST /long/_rollover", 200);
+        }
+    }
+
+    @Test
+    void rolloverAdoptsASuccessorOfThePreviousReleaseUnlessItsTemplateChanged() throws Exception {
+        try (TestCluster upgraded = TestCluster.builder(1)
+                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .start()) {
+            RestChecker node = new RestChecker(upgraded.getClient());
+            String template = "PUT /_template/%1$s {'index_patterns':'%1$s-*','settings':{'lifecycle.name':'%2$s'},'mappings':{'properties':{'a':{'type':'%3$s'}}}}";
+            List<String> aliases = List.of("unchanged", "retained", "retyped");
+            for (String alias : aliases) {
+                node.sendRequest(template.formatted(alias, "short", "long"));
+                node.sendRequest("PUT /%1$s-1 {'aliases':{'%1$s':{}}}".formatted(alias));
+                node.checkStatus("POST /" + alias + "/_rollover?timeout=10ms {'settings':{'number_of_replicas':2}}", 503);
+                node.sendRequest("PUT /" + alias + "-000002/_settings {'number_of_replicas':0}");
+            }
+            upgraded.stopNodes("node-1");
+            upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
+            upgraded.startNodes("node-1");
+            upgraded.waitForGreen();
+            node.sendRequest(template.formatted("retained", "long", "long"));
+            node.sendRequest(template.formatted("retyped", "short", "double"));
+
+            assertThat(aliases)
+                    .map(alias -> node.sendRequest("POST /" + alias + "/_rollover").required("new_index").asText())
+                    .containsExactly("unchanged-000002", "retained-000003", "retyped-000003");
         }
     }
 

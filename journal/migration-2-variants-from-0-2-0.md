@@ -1,10 +1,14 @@
-# migration-2: A copy from release 0.2.0 does not find values that differ from their field's dynamic type
+# migration-2: A copy from release 0.2.0 did not find values that differ from their field's dynamic type
 
-Found while fixing [shipper-2](shipper-2-migrated-seqstore-stream.md). The string `timeout` in a dynamic `long` field is in the copy's `_source`, but no query finds it.
+Found while fixing [shipper-2](shipper-2-migrated-seqstore-stream.md). The string `timeout` in a dynamic `long` field was in the copy's `_source`, but no query found it.
+Neither did a query find the members of a path that also had scalars.
 
-**Cause.** The mapping response of 0.2.0 does not tell dynamic fields from explicit ones, so all are explicit in the copy.
+**Cause.** The mapping response of 0.2.0 does not tell dynamic fields from explicit ones, so all were explicit in the copy.
 
-**Open.** An index that maps the field explicitly has the same mapping and documents, and does not find the value, so no rule on those two is right for both.
-Probing each field of the source with queries has not been tried. A source that is upgraded first lists its dynamic fields.
+**Fix.** A path with several types in `_field_caps` is dynamic, and `_mapping/field` has the members that `_mapping` omits. The script lists both as dynamic.
 
-**Test.** `ExternalClientsIT.documentedMigrationKeepsTheVariantsOfThePreviousRelease` expects the failure.
+**Wrong guess.** The bug first counted as unfixable without probing queries, because only the mapping and the documents were considered.
+
+**Cost.** 0.2.0 reports no earlier mappings. If `dynamic` was turned off above a field with variants, the script exits 1, and the source must be upgraded first.
+
+**Test.** `ExternalClientsIT.documentedMigrationKeepsTheVariantsOfThePreviousRelease`.

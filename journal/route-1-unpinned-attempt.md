@@ -6,7 +6,9 @@ Found by the independent check of the fix of leads-17. A node of 0.2.0 stored a 
 
 **Fix.** A bulk that was once sent without a pin stays without one.
 
-**Remains.** As in 0.2.0, a rollover between those attempts duplicates the bulk. Such a node cannot be told where to write, and both
-attempts to search the target for the ids failed (leads-17).
+**Remains.** As in 0.2.0, a rollover between those attempts duplicates the bulk. Both attempts to search the target for the ids failed (leads-17).
+
+**Wrong guess.** Such a node can be told where to write: 0.2.0 answers a `create` in a named old backing index with 201 or 409. That would be a partial fix, and was not built.
+The bulk that creates a stream has no index to name, and a write that names the index of an alias bypasses the check that it still has the alias.
 
 **Tests.** `LostResponseIT.ingestResendsAnUnpinnedBulkWithoutAPin`, and `ingestThroughAnOlderNodeStoresNoDuplicateAcrossARollover` as an expected failure.

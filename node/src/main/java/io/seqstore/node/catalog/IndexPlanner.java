@@ -134,13 +134,15 @@ public final class IndexPlanner {
     }
 
     static IndexDefinition getDataStreamDefinition(ClusterMetadata metadata, String dataStreamName) {
-        return DATA_STREAM_DEFAULTS.withOverrides(Templates.matchTemplates(metadata, dataStreamName).definition());
+        return DATA_STREAM_DEFAULTS.withOverrides(
+                Templates.matchTemplates(metadata, dataStreamName).definition());
     }
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
     String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
         overrides.validateNewMappings(metadata);
-        IndexDefinition definition = getDataStreamDefinition(metadata, dataStreamName)                .withOverrides(overrides);
+        IndexDefinition definition =
+                getDataStreamDefinition(metadata, dataStreamName).withOverrides(overrides);
         if (!definition.aliases().isEmpty()) {
             throw StoreException.ofIllegalArgument(
                     "[aliases] are not supported on data stream [" + dataStreamName + "]");

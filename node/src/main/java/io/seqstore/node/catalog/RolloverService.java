@@ -207,8 +207,12 @@ public final class RolloverService {
         }
         // Release 0.2.0 recorded no digest.
         IndexDefinition expected = templates.withOverrides(request.definition);
-        return Objects.equals(settings.get(LifecyclePolicy.POLICY_NAME_KEY), expected.settings().get(LifecyclePolicy.POLICY_NAME_KEY))
-                && Mapping.parse(successor.getMappingJson()).toJson().equals(Mapping.compose(expected.mappings()).toJson());
+        return Objects.equals(
+                        settings.get(LifecyclePolicy.POLICY_NAME_KEY),
+                        expected.settings().get(LifecyclePolicy.POLICY_NAME_KEY))
+                && Mapping.parse(successor.getMappingJson())
+                        .toJson()
+                        .equals(Mapping.compose(expected.mappings()).toJson());
     }
 
     private static String computeDigest(IndexDefinition definition) {
@@ -251,7 +255,8 @@ public final class RolloverService {
                         planner.getMetadata().findIndex(IndexNames.resolveDateMath(name)), request.groupName)) {
             name = IndexNames.incrementGeneration(name);
         }
-        IndexDefinition templates = IndexPlanner.getTemplateDefinition(planner.getMetadata(), IndexNames.resolveDateMath(name));
+        IndexDefinition templates =
+                IndexPlanner.getTemplateDefinition(planner.getMetadata(), IndexNames.resolveDateMath(name));
         String successorName = planner.createIndex(name, defineSuccessor(request, source, templates), isAllowed);
         if (planner.getGroup(request.groupName).findMember(successorName) != null) {
             throw StoreException.ofIllegalArgument("rollover alias [" + request.groupName
@@ -262,7 +267,8 @@ public final class RolloverService {
 
     private static boolean isPendingSuccessor(@Nullable IndexMetadata index, String groupName) {
         return index != null
-                && (isCreatedFor(index, groupName) || !index.settings().getValues().containsKey(REQUEST_KEY))
+                && (isCreatedFor(index, groupName)
+                        || !index.settings().getValues().containsKey(REQUEST_KEY))
                 && index.settings().getValues().containsKey(SOURCE_INDEX_ID_KEY);
     }
 
@@ -279,7 +285,8 @@ public final class RolloverService {
         IndexGroup group = requireWriteIndex(planner, groupName, source);
         IndexMetadata successor = planner.getMetadata().findIndex(successorName);
         // A named successor cannot be replaced, and this request has found its templates current.
-        if (successor == null || !isAdoptable(successor, request, source)
+        if (successor == null
+                || !isAdoptable(successor, request, source)
                 || (request.newIndexName == null && !hasCurrentTemplates(planner.getMetadata(), successor, request))) {
             throw new WriteIndexChangedException();
         }
@@ -288,8 +295,10 @@ public final class RolloverService {
         } else {
             planner.rollOverAlias(groupName, successorName);
         }
-        planner.addChange(
-                new MetadataChange.UpdateSettings(successor.indexId(), planner.createDateSettings(LifecyclePolicy.START_DATE), List.of(SOURCE_INDEX_ID_KEY)));
+        planner.addChange(new MetadataChange.UpdateSettings(
+                successor.indexId(),
+                planner.createDateSettings(LifecyclePolicy.START_DATE),
+                List.of(SOURCE_INDEX_ID_KEY)));
         Map<String, String> rolloverDate = planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE);
         planner.addChange(new MetadataChange.UpdateSettings(source.indexId(), rolloverDate, List.of()));
     }

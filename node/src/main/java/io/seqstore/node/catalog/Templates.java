@@ -107,7 +107,9 @@ public final class Templates {
         fields.getChoice("allow_auto_create", "true");
         fields.ignoreKeys("template", "ignore_missing_component_templates", "version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
-        IndexDefinition.parse("template", body.get("template")).rejectUnsupportedSettings();
+        IndexDefinition definition = IndexDefinition.parse("template", body.get("template"));
+        definition.rejectUnsupportedSettings();
+        definition.rejectUnenforceableExemptions(metadata);
         composeTemplate(body, component -> COMPONENTS.findValue(metadata, component))
                 .validate(metadata);
         rejectOverlaps(COMPOSABLE_HEADERS.getValues(metadata), name, patterns, priority);

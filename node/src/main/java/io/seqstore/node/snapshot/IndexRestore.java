@@ -62,15 +62,8 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         if (RestoreBlock.findSource(target) == null) {
             return false;
         }
-        if (RestorePlan.defersDynamicFields(source)) {
-            catalog.getMetadataAccess()
-                    .commitChanges(metadata -> FieldCatalogs.planRestore(
-                            metadata,
-                            metadata.getIndex(target.indexId()),
-                            source.mappingJson(),
-                            source.earlierMappings().isEmpty()
-                                    ? List.of(target.getMappingJson())
-                                    : source.earlierMappings()));
+        if (RestorePlan.defersDynamicFields(source, target)) {
+            restoreDynamicFields(source, target);
         }
         // After the dynamic fields, because a later mapping can redefine one.
         List<Integer> mappingVersions = source.earlierMappings().isEmpty()
@@ -88,6 +81,18 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         searchService.refreshShards(target.getShardIds()).join();
         openIndex(source, target);
         return true;
+    }
+
+    /** One at a time, so that each index can share the field set of an earlier one. */
+    private synchronized void restoreDynamicFields(Snapshot.Index source, IndexMetadata target) {
+        catalog.getMetadataAccess()
+                .commitChanges(metadata -> FieldCatalogs.planRestore(
+                        metadata,
+                        metadata.getIndex(target.indexId()),
+                        source.mappingJson(),
+                        source.earlierMappings().isEmpty()
+                                ? List.of(target.getMappingJson())
+                                : source.earlierMappings()));
     }
 
     /** Returns the result of {@link MappingHistory#translateVersions}. */

@@ -213,8 +213,9 @@ public record RestorePlan(
     }
 
     /** The dynamic fields of such an index are stored after its creation, in compressed form. */
-    static boolean defersDynamicFields(Snapshot.Index index) {
-        return !index.earlierMappings().isEmpty() || exceedsTransaction(index);
+    static boolean defersDynamicFields(Snapshot.Index source, IndexMetadata target) {
+        return !source.earlierMappings().isEmpty()
+                || !target.mappings().getFirst().mappingJson().equals(source.mappingJson());
     }
 
     private static boolean exceedsTransaction(Snapshot.Index index) {
@@ -237,7 +238,7 @@ public record RestorePlan(
         if (!index.earlierMappings().isEmpty() && !MappingHistory.allowsRollback(metadata)) {
             return index.earlierMappings().getFirst();
         }
-        return exceedsTransaction(index)
+        return exceedsTransaction(index) || !MappingHistory.allowsRollback(metadata)
                 ? Mapping.parse(index.mappingJson()).toJson().toString()
                 : index.mappingJson();
     }

@@ -220,7 +220,10 @@ public final class GetEndpoints {
 
     private static void discardResults(RestRequest request, ArrayDeque<CompletableFuture<Result>> results) {
         while (!results.isEmpty()) {
-            int byteCount = results.remove().thenApply(Result::estimateJsonBytes).exceptionally(_ -> 0).join();
+            int byteCount = results.remove()
+                    .thenApply(Result::estimateJsonBytes)
+                    .exceptionally(_ -> 0)
+                    .join();
             request.getBody().releaseMemory(COPIES_PER_RESULT * byteCount);
         }
     }

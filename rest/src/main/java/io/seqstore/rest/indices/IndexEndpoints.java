@@ -117,6 +117,7 @@ public final class IndexEndpoints {
         String providedName = request.getRequiredParameter("index");
         IndexDefinition definition = IndexDefinition.parse("create index", MappingBodies.parseBody(request));
         definition.rejectUnsupportedSettings();
+        UnsupportedSettings.rejectUnenforceableSkip(catalog.getMetadataAccess().getMetadata(), definition.settings());
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
         // Date math can give another name each time that it is resolved.
@@ -269,7 +270,8 @@ public final class IndexEndpoints {
         }
         UnsupportedSettings.rejectIndexSettings(values);
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
-        boolean isConfirmed = changeIndices(request, (_, index) -> {
+        boolean isConfirmed = changeIndices(request, (metadata, index) -> {
+            UnsupportedSettings.rejectUnenforceableSkip(metadata, values);
             removedKeys.forEach(key ->
                     UnsupportedSettings.rejectReset(index.settings().getValues().keySet(), key));
             UnsupportedSettings.rejectOversizedUpdate(index.settings().getValues(), values);

@@ -221,7 +221,8 @@ class ExternalClientsIT extends SharedCluster {
             first.sendRequest("PUT /_data_stream/logs-exact-default");
             runMigration(oldClient, "logs-exact-default").requireStatus(0);
             assertThat(second.countDocuments("logs-exact-default*")).isEqualTo(2);
-            assertThat(second.sendRequest("GET /logs-exact-default-old-000002/_ilm/explain").findValuesAsText("policy"))
+            assertThat(second.sendRequest("GET /logs-exact-default-old-000002/_ilm/explain")
+                            .findValuesAsText("policy"))
                     .containsExactly("logs");
 
             oldClient
@@ -400,7 +401,8 @@ class ExternalClientsIT extends SharedCluster {
         first.sendRequest("PUT /" + name + "/_doc/1?refresh {'status':200,'text':'started'}");
         first.sendRequest("PUT /" + name + "/_doc/2?refresh {'status':'timeout'}");
         first.sendRequest("PUT /" + name + "/_mapping {'properties':{'port':{'type':'long'}}}");
-        first.sendRequest("PUT /_template/%1$s {'index_patterns':'%1$s-copy','mappings':%2$s}".formatted(name, mapping));
+        first.sendRequest(
+                "PUT /_template/%1$s {'index_patterns':'%1$s-copy','mappings':%2$s}".formatted(name, mapping));
 
         assertThat(runMigration(first.client(), name, name + "-copy").requireStatus(1))
                 .contains("NEW_NAME");
@@ -503,12 +505,14 @@ class ExternalClientsIT extends SharedCluster {
                 .withClassPath(SearchUpgradeIT.getPreviousBuild())
                 .start()) {
             RestChecker node = new RestChecker(upgraded.getClient());
-            String template = "PUT /_template/%1$s {'index_patterns':'%1$s-*','settings':{'lifecycle.name':'%2$s'},'mappings':{'properties':{'a':{'type':'%3$s'}}}}";
+            String template =
+                    "PUT /_template/%1$s {'index_patterns':'%1$s-*','settings':{'lifecycle.name':'%2$s'},'mappings':{'properties':{'a':{'type':'%3$s'}}}}";
             List<String> aliases = List.of("unchanged", "retained", "retyped");
             for (String alias : aliases) {
                 node.sendRequest(template.formatted(alias, "short", "long"));
                 node.sendRequest("PUT /%1$s-1 {'aliases':{'%1$s':{}}}".formatted(alias));
-                node.checkStatus("POST /" + alias + "/_rollover?timeout=10ms {'settings':{'number_of_replicas':2}}", 503);
+                node.checkStatus(
+                        "POST /" + alias + "/_rollover?timeout=10ms {'settings':{'number_of_replicas':2}}", 503);
                 node.sendRequest("PUT /" + alias + "-000002/_settings {'number_of_replicas':0}");
             }
             upgraded.stopNodes("node-1");
@@ -519,8 +523,51 @@ class ExternalClientsIT extends SharedCluster {
             node.sendRequest(template.formatted("retyped", "short", "double"));
 
             assertThat(aliases)
-                    .map(alias -> node.sendRequest("POST /" + alias + "/_rollover").required("new_index").asText())
+                    .map(alias -> node.sendRequest("POST /" + alias + "/_rollover")
+                            .required("new_index")
+                            .asText())
                     .containsExactly("unchanged-000002", "retained-000003", "retyped-000003");
+        }
+    }
+
+    @Test
+    void exemptionFromAPolicyIsRefusedOrSurvivesARollback() throws Exception {
+        try (TestCluster upgraded = TestCluster.builder(1)
+                .withSetting("indices.lifecycle.poll_interval", "100ms")
+                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .start()) {
+            upgraded.stopNodes("node-1");
+            upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
+            upgraded.startNodes("node-1");
+            upgraded.waitForGreen();
+            RestChecker node = new RestChecker(upgraded.getClient());
+            node.sendRequest("PUT /_ilm/policy/expired {'policy':{'phases':{'delete':{'actions':{'delete':{}}}}}}");
+            node.sendRequest(
+                    "PUT /app-1 {'aliases':{'app':{'is_write_index':true}},'settings':{'lifecycle':{'name':'expired','skip':false}}}");
+
+            for (String request : List.of(
+                    "PUT /app-1/_settings {'lifecycle.skip':true}",
+                    "PUT /skipped {'settings':{'lifecycle.skip':true}}",
+                    "POST /app/_rollover {'settings':{'lifecycle.skip':true}}",
+                    "PUT /_template/a {'index_patterns':'a','settings':{'lifecycle.skip':true}}",
+                    "PUT /_index_template/a {'index_patterns':'a','template':{'settings':{'lifecycle.name':null}}}")) {
+                node.checkError(request, 400, "feature level 2");
+            }
+
+            upgraded.stopNodes("node-1");
+            upgraded.setClassPath("node-1", SearchUpgradeIT.getPreviousBuild());
+            upgraded.startNodes("node-1");
+            upgraded.waitForGreen();
+            // The second deletion follows a complete poll.
+            for (int count = 0; count < 2; count++) {
+                node.sendRequest("PUT /marker-" + count);
+                node.client().put("/marker-" + count + "/_settings", Map.of("lifecycle.name", "expired"));
+                Polling.waitUntil(
+                        "a lifecycle poll",
+                        () -> node.sendRequest("GET /marker-*/_settings").isEmpty());
+            }
+            int status = node.client().get("/app-1").status();
+            KnownBug.expectFailure("retention-6", () -> assertThat(status).isEqualTo(200));
         }
     }
 
@@ -543,7 +590,8 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(explanation.findValuesAsText("skip")).containsExactly("true", "false");
         assertThat(explanation.findValuesAsText("step")).containsExactly("complete", "complete");
         assertThat(explanation.findValue("lifecycle_date_millis").asLong())
-                .isGreaterThanOrEqualTo(explanation.findValue("index_creation_date_millis").asLong());
+                .isGreaterThanOrEqualTo(
+                        explanation.findValue("index_creation_date_millis").asLong());
     }
 
     private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {

@@ -154,16 +154,22 @@ class LifecycleApiIT extends SharedCluster {
     @ParameterizedTest
     @CsvSource({"unchanged,short", "changed,long"})
     void rollsOverToAnIndexWithTheCurrentTemplateAndDate(String name, String policyName) {
-        String template = "PUT /_index_template/%1$s {'index_patterns':'%1$s','data_stream':{},'template':{'settings':{'lifecycle.name':'%2$s'}}}";
+        String template =
+                "PUT /_index_template/%1$s {'index_patterns':'%1$s','data_stream':{},'template':{'settings':{'lifecycle.name':'%2$s'}}}";
         first.sendRequest(template.formatted(name, "absent-short"));
         first.sendRequest("PUT /_data_stream/" + name);
         first.checkStatus(
-                "POST /" + name + "/_rollover?timeout=10ms {'settings':{'number_of_replicas':4,'min_in_sync_copies':5}}", 503);
-        first.sendRequest("PUT /.ds-" + name + "-*-000002/_settings?expand_wildcards=all {'number_of_replicas':1,'min_in_sync_copies':1}");
+                "POST /" + name
+                        + "/_rollover?timeout=10ms {'settings':{'number_of_replicas':4,'min_in_sync_copies':5}}",
+                503);
+        first.sendRequest("PUT /.ds-" + name
+                + "-*-000002/_settings?expand_wildcards=all {'number_of_replicas':1,'min_in_sync_copies':1}");
         first.sendRequest(template.formatted(name, "absent-" + policyName));
         long startMillis = System.currentTimeMillis();
 
-        String indexName = first.sendRequest("POST /" + name + "/_rollover").required("new_index").asText();
+        String indexName = first.sendRequest("POST /" + name + "/_rollover")
+                .required("new_index")
+                .asText();
 
         JsonNode explanation = first.sendRequest("GET /" + indexName + "/_ilm/explain");
         assertThat(explanation.findValuesAsText("policy")).containsExactly("absent-" + policyName);

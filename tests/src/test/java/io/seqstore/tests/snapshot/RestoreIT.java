@@ -270,6 +270,33 @@ class RestoreIT {
                 .isEqualTo("events-000002");
     }
 
+    /** The paths have 13 MB, and the limit is 11 MB. */
+    @Test
+    void restoresDynamicFieldsThatFitTheMetadataOnlyCompressed() throws Exception {
+        cluster.close();
+        cluster = TestCluster.builder(1)
+                .withHeap("256m")
+                .withSetting("path.repo", sharedDirectory.toString())
+                .start();
+        client = cluster.getClient();
+        registerRepository(client).requireSuccess();
+        List<String> names =
+                IntStream.range(0, 26).mapToObj(number -> "app-" + number).toList();
+        for (String name : names) {
+            Map<String, Integer> document = IntStream.range(0, 1000)
+                    .boxed()
+                    .collect(Collectors.toMap(number -> "x".repeat(500) + name + "-" + number, number -> number));
+            client.put("/" + name + "/_doc/1?refresh", document).requireSuccess();
+        }
+        JsonNode expectedMapping = client.get("/app-0/_mapping").requireSuccess();
+        createSnapshot("first", "*");
+        client.delete("/" + String.join(",", names)).requireSuccess();
+
+        assertThat(restoreSnapshot("first", Map.of()).status()).isEqualTo(200);
+
+        assertThat(client.get("/app-0/_mapping").requireSuccess()).isEqualTo(expectedMapping);
+    }
+
     /** Each mapping fills a transaction, so the refusal comes after the first. */
     @ParameterizedTest
     @ValueSource(booleans = {true, false})

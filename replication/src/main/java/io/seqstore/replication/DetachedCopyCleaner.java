@@ -1,5 +1,7 @@
 package io.seqstore.replication;
 
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DeletedIndices;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.DetachedCopy;
@@ -27,33 +29,52 @@ final class DetachedCopyCleaner {
     }
 
     void deleteExpiredCopies() {
-        CopyStorage storage = host.getPorts().storage();
-        List<DetachedCopy> copies = storage.listDetachedCopies().stream()
+        boolean needsConfirmation = false;
+        for (DetachedCopy copy : listDeletableCopies(host.getMetadata())) {
+            if (DeletedIndices.containsIndex(host.getMetadata(), copy.shardId().indexId())) {
+                deleteCopy(copy);
+            } else {
+                needsConfirmation = true;
+            }
+        }
+        if (needsConfirmation) {
+            // The local metadata can be from before the loss of the shard's other copies.
+            host.getPorts()
+                    .controller()
+                    .fetchLatestMetadata(latest -> listDeletableCopies(latest).forEach(this::deleteCopy));
+        }
+    }
+
+    private List<DetachedCopy> listDeletableCopies(ClusterMetadata metadata) {
+        List<DetachedCopy> copies = host.getPorts().storage().listDetachedCopies().stream()
                 .filter(copy -> host.getConfig().ownsShard().test(copy.shardId()))
                 .toList();
         firstSeenMillis.keySet().retainAll(Set.copyOf(copies));
-        for (DetachedCopy copy : copies) {
-            long ageMillis = host.getNowMillis() - firstSeenMillis.computeIfAbsent(copy, _ -> host.getNowMillis());
-            if (CopyFilePolicy.mayDeleteFiles(
-                            host.getMetadata(),
-                            copy.shardId(),
-                            host.getConfig().nodeName(),
-                            copy.historyId(),
-                            ageMillis)
-                    && pendingDeletions.add(copy)) {
-                host.getPorts()
-                        .executor()
-                        .execute(
-                                () -> {
-                                    storage.deleteDetachedCopy(copy);
-                                    return copy;
-                                },
-                                pendingDeletions::remove,
-                                failure -> {
-                                    LOG.warn("cannot delete {}: {}", copy, failure.toString());
-                                    pendingDeletions.remove(copy);
-                                });
-            }
+        return copies.stream()
+                .filter(copy -> CopyFilePolicy.mayDeleteFiles(
+                        metadata,
+                        copy.shardId(),
+                        host.getConfig().nodeName(),
+                        copy.historyId(),
+                        host.getNowMillis() - firstSeenMillis.computeIfAbsent(copy, _ -> host.getNowMillis())))
+                .toList();
+    }
+
+    private void deleteCopy(DetachedCopy copy) {
+        if (pendingDeletions.add(copy)) {
+            CopyStorage storage = host.getPorts().storage();
+            host.getPorts()
+                    .executor()
+                    .execute(
+                            () -> {
+                                storage.deleteDetachedCopy(copy);
+                                return copy;
+                            },
+                            pendingDeletions::remove,
+                            failure -> {
+                                LOG.warn("cannot delete {}: {}", copy, failure.toString());
+                                pendingDeletions.remove(copy);
+                            });
         }
     }
 }

@@ -47,6 +47,17 @@ class DetachedCopyScenarioTest extends Scenario {
     }
 
     @Test
+    void unconfirmedMetadataDeletesNoDetachedFiles() {
+        SimulatedNode node = unassignReplica();
+        controller.setQuorum(false);
+
+        assertDetachedCountAfter(2 * RETENTION_MILLIS, node, 1);
+
+        controller.setQuorum(true);
+        assertDetachedCountAfter(10_000, node, 0);
+    }
+
+    @Test
     void diskThatNeedsSpaceDeletesFilesOnlyOfAGreenShard() {
         indexDocument("a");
         replicaA.getProcess().reportCorruption(shardId);

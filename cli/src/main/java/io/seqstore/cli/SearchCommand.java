@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
+import io.seqstore.client.ResponseException;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -134,6 +135,15 @@ final class SearchCommand implements Callable<Integer> {
         }
     }
 
+    private static JsonNode requestNextPage(RestClient client, ObjectNode scroll) throws IOException {
+        try {
+            return requestPage(client, "/_search/scroll", scroll.put("scroll", "1m"));
+        } catch (ResponseException failure) {
+            // A node has restarted or an index was deleted. Without a status or a cause, the poll is repeated.
+            throw failure.getStatus() == 404 ? new IOException(failure.getMessage()) : failure;
+        }
+    }
+
     /** Returns the number of hits. After a failure, {@link #seenDocuments} has lost nothing. */
     private int pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
         Set<String> polledDocuments = new HashSet<>();
@@ -154,7 +164,7 @@ final class SearchCommand implements Callable<Integer> {
                     newHitConsumer.accept(hit);
                 }
             }
-            page = requestPage(client, "/_search/scroll", scroll.put("scroll", "1m"));
+            page = requestNextPage(client, scroll);
         }
         seenDocuments = polledDocuments;
         return polledDocuments.size();
@@ -187,6 +197,10 @@ final class SearchCommand implements Callable<Integer> {
                 .put("order", order)
                 .put("unmapped_type", "date")
                 .put("format", "epoch_millis");
+        if (order.equals("desc")) {
+            // Ties otherwise come in the order of their writes.
+            body.withArray("/sort").addObject().put("_doc", order);
+        }
         body.withArray("/query/bool/filter")
                 .addObject()
                 .putObject("query_string")

@@ -68,6 +68,7 @@ public final class RestClient implements AutoCloseable {
     private final @Nullable String authorization;
     private final Bootstrap bootstrap;
     private final List<ChannelPool> pools = new ArrayList<>();
+    private volatile Duration responseTimeout = Duration.ofSeconds(RESPONSE_TIMEOUT_SECONDS);
 
     /** The idle connections of one event loop, which owns them. A request that starts on that loop changes no thread. */
     private record ChannelPool(EventLoop eventLoop, Deque<Channel> idleChannels) {}
@@ -116,6 +117,11 @@ public final class RestClient implements AutoCloseable {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("%2C", ",");
     }
 
+    /** Sets the timeout of the requests that take none. */
+    public void setResponseTimeout(Duration timeout) {
+        responseTimeout = timeout;
+    }
+
     public JsonNode getJson(String path) throws IOException {
         return requestJson("GET", path, "");
     }
@@ -140,7 +146,7 @@ public final class RestClient implements AutoCloseable {
                 path,
                 Unpooled.wrappedBuffer(body.toString().getBytes(UTF_8)),
                 false,
-                Duration.ofSeconds(RESPONSE_TIMEOUT_SECONDS));
+                responseTimeout);
     }
 
     /**

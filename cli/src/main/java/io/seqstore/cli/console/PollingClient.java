@@ -6,6 +6,7 @@ import io.seqstore.client.ResponseException;
 import io.seqstore.client.RestClient;
 import java.io.IOException;
 import java.security.cert.CertificateException;
+import java.time.Duration;
 import java.util.Set;
 
 /** Repeats the polls of a long-running command through restarts and failovers, on any URL that answers. */
@@ -14,6 +15,8 @@ public final class PollingClient implements AutoCloseable {
     public interface Poll<T> {
         T fetchResult(RestClient client) throws IOException;
     }
+
+    private static final Duration INITIAL_TIMEOUT = Duration.ofSeconds(20);
 
     private final ConnectionOptions connection;
     private RestClient client;
@@ -35,7 +38,9 @@ public final class PollingClient implements AutoCloseable {
     }
 
     public <T> T retryPoll(Poll<T> poll) throws IOException, InterruptedException {
-        while (true) {
+        // The timeout grows, so that a slow poll can still complete.
+        for (Duration timeout = INITIAL_TIMEOUT; ; timeout = timeout.plus(INITIAL_TIMEOUT)) {
+            client.setResponseTimeout(timeout);
             try {
                 return poll.fetchResult(client);
             } catch (IOException failure) {
@@ -53,8 +58,7 @@ public final class PollingClient implements AutoCloseable {
     private static boolean isTransient(Throwable failure) {
         return switch (failure) {
             case ResponseException response ->
-                Set.of(429, 502, 503, 504).contains(response.getStatus())
-                        || String.valueOf(response.getMessage()).contains("search_context_missing_exception");
+                Set.of(429, 502, 503, 504).contains(response.getStatus());
             case CertificateException _, NotSslRecordException _, JacksonException _ -> false;
             default -> failure.getCause() == null || isTransient(failure.getCause());
         };

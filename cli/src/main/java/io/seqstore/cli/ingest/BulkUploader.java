@@ -24,6 +24,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +83,7 @@ final class BulkUploader {
     private final String idPrefix = HexFormat.of().toHexDigits(new SecureRandom().nextLong());
     private final Semaphore permits = new Semaphore(CONCURRENT_BULK_COUNT);
     private final AtomicInteger nextClientIndex = new AtomicInteger();
+    private final Set<RestClient> failedClients = ConcurrentHashMap.newKeySet();
 
     /** The items of the bulks whose every item was stored or reported as rejected. */
     private final AtomicLong completedCount = new AtomicLong();
@@ -219,7 +223,23 @@ final class BulkUploader {
     }
 
     private RestClient selectClient() {
-        return clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()));
+        List<RestClient> answering = clients.stream().filter(client -> !failedClients.contains(client)).toList();
+        List<RestClient> candidates = answering.isEmpty() ? clients : answering;
+        return candidates.get(Math.floorMod(nextClientIndex.getAndIncrement(), candidates.size()));
+    }
+
+    /** Removes {@code client} from {@link #failedClients} once its node answers. */
+    private void scheduleProbe(RestClient client) {
+        CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(() -> {
+            var _ = client.startRequest("GET", "/_health/live", Unpooled.EMPTY_BUFFER, false, REQUEST_TIMEOUT)
+                    .whenComplete((_, probeFailure) -> {
+                        if (probeFailure == null) {
+                            failedClients.remove(client);
+                        } else {
+                            scheduleProbe(client);
+                        }
+                    });
+        });
     }
 
     private static ClientResponse sendRequest(RestClient client, String path, String body) throws IOException {
@@ -248,6 +268,9 @@ final class BulkUploader {
                 response = sendRequest(client, path, body.toString());
             }
         } catch (IOException e) {
+            if (failedClients.add(client)) {
+                scheduleProbe(client);
+            }
             return new Retry(String.valueOf(e.getMessage()), !(e instanceof ConnectException));
         }
         if (isRetryable(response.status())) {

@@ -28,7 +28,7 @@ final class LogFileReader {
 
     private static final int MAX_LINE_LENGTH = 16 << 20;
     private static final Pattern DEFAULT_TIMESTAMP = Pattern.compile("\\d+|\\d{4}-\\d\\d-\\d\\d(T.*)?");
-    private static final Pattern MULTILINE_JSON_START = Pattern.compile("[\\[{]|\\[\\s*\\{\\s*(\".*)?");
+    private static final Pattern MULTILINE_JSON_START = Pattern.compile("[\\[{]|\\[\\s*\\{\\s*(\".*)?", Pattern.DOTALL);
 
     /** How lines are interpreted. */
     enum LineFormat {

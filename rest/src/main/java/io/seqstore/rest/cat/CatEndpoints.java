@@ -154,7 +154,9 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
                 .handleBlocking(request -> ALLOCATION.renderRows(
                         request,
                         fetchNodeRows(request, member -> member.descriptor().hasDataRole())));
-        addTableRoute(router, Privilege.READ, "/_cat/count", "/_cat/count/{index}")
+        router.addRoute(Privilege.READ, "GET,POST", "/_cat/count", "/_cat/count/{index}")
+                .acceptParameters(CatTable.PARAMETERS)
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::renderCount);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/templates", "/_cat/templates/{name}")
                 .handleBlocking(this::renderTemplates);

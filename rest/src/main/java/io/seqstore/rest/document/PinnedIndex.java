@@ -8,6 +8,9 @@ import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.RestRequest;
 import java.util.concurrent.CompletableFuture;
+import java.time.Duration;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,8 +18,9 @@ import org.jspecify.annotations.Nullable;
  * must know where each attempt went.
  *
  * @param isResend whether the index may also be an earlier member of the alias or data stream
+ * @param lacksQuorum set once a check has failed, so that later slices of the request do not wait again
  */
-record PinnedIndex(String indexName, boolean isResend) {
+record PinnedIndex(String indexName, boolean isResend, AtomicBoolean lacksQuorum) {
     static @Nullable PinnedIndex parseParameters(RestRequest request) {
         String writeIndex = request.getParameter("write_index");
         String resendIndex = request.getParameter("resend_index");
@@ -24,7 +28,7 @@ record PinnedIndex(String indexName, boolean isResend) {
             throw StoreException.ofIllegalArgument("only one of [write_index] and [resend_index] is allowed");
         }
         String indexName = resendIndex != null ? resendIndex : writeIndex;
-        return indexName == null ? null : new PinnedIndex(indexName, resendIndex != null);
+        return indexName == null ? null : new PinnedIndex(indexName, resendIndex != null, new AtomicBoolean());
     }
 
     boolean isMemberOf(@Nullable IndexGroup group) {
@@ -47,11 +51,16 @@ record PinnedIndex(String indexName, boolean isResend) {
      * Fails a first attempt with status 429 if a shard is red. A wait would end with an unknown outcome, which pins the bulk to this
      * index even after a rollover. Only a controller quorum can tell: a shard that is red in old metadata may accept writes.
      */
-    CompletableFuture<?> requireWritable(MetadataAccess metadataAccess) {
-        if (isResend || !hasRedShard(metadataAccess.getMetadata())) {
+    CompletableFuture<?> requireWritable(MetadataAccess metadataAccess, @Nullable Duration timeout) {
+        if (isResend || lacksQuorum.get() || !hasRedShard(metadataAccess.getMetadata())) {
             return CompletableFuture.completedFuture(true);
         }
-        return metadataAccess.confirmQuorum().thenAccept(hasQuorum -> {
+        CompletableFuture<Boolean> confirmation = metadataAccess.confirmQuorum();
+        if (timeout != null) {
+            confirmation = confirmation.completeOnTimeout(false, timeout.toMillis() / 2, TimeUnit.MILLISECONDS);
+        }
+        return confirmation.thenAccept(hasQuorum -> {
+            lacksQuorum.set(!hasQuorum);
             if (hasQuorum && hasRedShard(metadataAccess.getMetadata())) {
                 throw StoreException.ofOverload("a shard of index [" + indexName + "] accepts no writes");
             }

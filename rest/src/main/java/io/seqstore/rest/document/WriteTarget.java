@@ -79,7 +79,7 @@ final class WriteTarget {
                 .thenCompose(_ -> pinnedIndex == null
                         ? CompletableFuture.completedFuture(true)
                         : pinnedIndex
-                                .requireWritable(catalog.getMetadataAccess())
+                                .requireWritable(catalog.getMetadataAccess(), timeout)
                                 .thenApply(_ -> true))
                 .exceptionally(error -> {
                     if (error.getCause() instanceof TimeoutException) {

@@ -74,6 +74,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                 .filter(name -> request.getParameter(name) != null)
                 .forEach(name -> requestBody.put(name, request.getParameter(name)));
         JsonFields fields = new JsonFields("delete_by_query", requestBody);
+        fields.ignoreKeys("_source");
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
                 .put("size", request.getIntParameter("scroll_size", 1000))

@@ -29,6 +29,7 @@ public record SourceFilter(List<String> includes, List<String> excludes) {
         SourceFilter filter = new SourceFilter(
                 fields.getStrings(definition.has("include") ? "include" : "includes"),
                 fields.getStrings(definition.has("exclude") ? "exclude" : "excludes"));
+        fields.getChoice("exclude_vectors", "false");
         fields.rejectUnreadKeys();
         return filter;
     }

@@ -109,6 +109,23 @@ class CommandLineIT {
     }
 
     @Test
+    void searchPrintsTheLastLinesOfOneTimestampInOrder() throws Exception {
+        for (String message : List.of("first", "second", "third")) {
+            client.post("/tied/_doc?refresh=true", Map.of("@timestamp", "2020-01-01", "message", message)).requireSuccess();
+        }
+
+        assertThat(runSeqstore("search", urlOption, "--index=tied", "--size=2").requireStatus(0))
+                .containsSubsequence("second", "third");
+    }
+
+    @Test
+    void ingestRefusesAnArrayWithALineSeparator() throws Exception {
+        Path file = Files.writeString(directory.resolve("app.json"), "[{\"message\":\"a\u2028b\"}]\n");
+
+        assertThat(runSeqstore("ingest", urlOption, "--index=array", file.toString()).requireStatus(1)).contains("JSON array");
+    }
+
+    @Test
     void verifyReportsCopiesThatItCannotCompare() throws Exception {
         client.put("/incomplete", Map.of("settings", Map.of("number_of_replicas", 3)))
                 .requireSuccess();

@@ -26,6 +26,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands behind a proxy that closes one connection instead of passing its response on. */
@@ -177,6 +180,23 @@ class LostResponseIT {
     }
 
     @Test
+    void ingestAvoidsAUrlThatDoesNotAnswer() throws Exception {
+        AtomicInteger bulkCount = new AtomicInteger();
+        proxy = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+            bulkCount.addAndGet(exchange.getRequestMethod().equals("POST") ? 1 : 0);
+            isResponseLost.set(true);
+            exchange.close();
+        });
+        proxy.start();
+        Path file = Files.writeString(directory.resolve("app.log"), "login\n".repeat(100_000));
+        String url = "--url=http://127.0.0.1:" + proxy.getAddress().getPort() + "," + client.getBaseUrl();
+
+        runSeqstore("ingest", url, "--index=avoided", file.toString()).requireStatus(0);
+
+        assertThat(bulkCount).as("one for each concurrent bulk").hasValueLessThanOrEqualTo(4);
+    }
+
+    @Test
     void statusWatchesThroughALostConnection() throws Exception {
         assertThat(runSeqstore("status", "--watch", startProxy(_ -> true)).requireStatus(0))
                 .contains("is green");
@@ -211,6 +231,44 @@ class LostResponseIT {
             assertThat(Files.readAllLines(output))
                     .containsExactly("2020-01-01T00:00:10Z", "2020-01-01T00:00:20Z", "2020-01-01T00:00:30Z");
         } finally {
+            process.destroy();
+        }
+    }
+
+    /** The fault follows the first page of a poll. */
+    @ParameterizedTest
+    @ValueSource(strings = {"context", "deletion", "pause"})
+    void followContinuesAfterAFaultWithinAPoll(String fault) throws Exception {
+        for (String suffix : List.of("-old", "-new")) {
+            client.post("/" + fault + suffix + "/_bulk?refresh", "{\"index\":{}}\n{\"@timestamp\":\"2020-01-01T00:00:10Z\"}\n".repeat(1500)).requireSuccess();
+        }
+        Path output = directory.resolve("output");
+        CompletableFuture<Boolean> resumption = new CompletableFuture<>();
+        String url = startProxy(request -> {
+            if (request.endsWith("scroll=1m") && contentOf(output.toFile()).contains("10Z")) {
+                switch (fault) {
+                    case "context" -> client.delete("/_search/scroll/_all");
+                    case "deletion" -> client.delete("/deletion-old");
+                    default -> {}
+                }
+                isResponseLost.set(true);
+                return fault.equals("pause") && resumption.join();
+            }
+            return false;
+        });
+        Process process = new ProcessBuilder(CommandResult.createSeqstoreCommand(
+                        "search", url + "," + client.getBaseUrl(), "--index=" + fault + "-*", "--size=2", "--follow"))
+                .redirectError(ProcessBuilder.Redirect.DISCARD)
+                .redirectOutput(output.toFile())
+                .start();
+        try {
+            waitUntil("the fault has happened", isResponseLost::get);
+            client.post("/" + fault + "-new/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:20Z")).requireSuccess();
+            waitUntil("the last line is printed", () -> !process.isAlive() || contentOf(output.toFile()).contains("20Z"));
+
+            assertThat(Files.readAllLines(output)).hasSize(3).endsWith("2020-01-01T00:00:20Z");
+        } finally {
+            resumption.complete(true);
             process.destroy();
         }
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a node concludes from its own metadata while it reaches no controller leader. */
@@ -105,6 +106,11 @@ class StaleMetadataIT {
                             .at("/items/0/create/status")
                             .asInt())
                     .isEqualTo(201);
+            waitUntil("a bulk with a timeout of 1 s does not wait 3 s for the quorum", () -> {
+                long startNanos = System.nanoTime();
+                return stale.post("/single/_bulk?write_index=single&timeout=1s", "{\"create\":{}}\n{}\n").isSuccessful()
+                        && System.nanoTime() - startNanos < Duration.ofSeconds(3).toNanos();
+            });
         }
     }
 

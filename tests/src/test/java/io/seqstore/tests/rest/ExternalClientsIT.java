@@ -39,6 +39,9 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import java.util.zip.GZIPInputStream;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the unmodified programs that {@code scripts/install-test-tools} installs. */
@@ -740,6 +743,71 @@ class ExternalClientsIT extends SharedCluster {
         runProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", "--eval", script);
     }
 
+    @ParameterizedTest
+    @CsvSource({"429,false", "503,false", "429,true", "503,true"})
+    void documentedJavaConfigurationStoresEachLineOnce(int status, boolean isItemStatus) throws Exception {
+        String index = "logs-java" + status + isItemStatus + "-default";
+        HttpServer proxy = startFailingProxy(status, isItemStatus, true);
+        try {
+            Path program = Files.writeString(directory.resolve("Shipper.java"), """
+                    import co.elastic.clients.elasticsearch.*;
+                    import co.elastic.clients.elasticsearch._helpers.bulk.*;
+                    import co.elastic.clients.elasticsearch.core.*;
+                    import co.elastic.clients.elasticsearch.core.bulk.*;
+                    import co.elastic.clients.json.jackson.*;
+                    import co.elastic.clients.transport.*;
+                    import co.elastic.clients.transport.rest_client.*;
+                    import org.elasticsearch.client.*;
+
+                    void main() throws Exception {
+                        var hosts = new org.apache.http.HttpHost("127.0.0.1", %d);
+                        %s
+                        ingester.add(operation -> operation.create(create -> create.index("%s").id("1").document(Map.of())));
+                        ingester.close();
+                        transport.close();
+                    }
+                    """.formatted(proxy.getAddress().getPort(), readExample("BulkIngester.of"), index));
+            runProgram(System.getProperty("java.home") + "/bin/java", "-cp", System.getProperty("java.class.path"), program.toString());
+        } finally {
+            proxy.stop(0);
+        }
+
+        assertThat(second.countDocuments(index + "*")).isOne();
+    }
+
+    /** syslog-ng reads only the status of the request, and ends a batch with the line that exceeds its size. */
+    @Test
+    void documentedSyslogNgBatchGoesToOneShardAndOutlastsItsRetries() throws Exception {
+        Matcher options = Pattern.compile("timeout\\((\\d+)\\) batch-bytes\\((\\d+)\\)").matcher(readExample("elasticsearch-http"));
+        assertThat(options.find()).isTrue();
+        String item = "{'index':{}}\n{'a':'" + "x".repeat(65_536) + "'}\n";
+        first.sendRequest("PUT /syslog-batch {'settings':{'number_of_shards':4}}");
+
+        first.sendRequest("POST /syslog-batch/_bulk?refresh " + item.repeat(Integer.parseInt(options.group(2)) / item.length() + 1));
+
+        assertThat(first.sendRequest("GET /_cat/shards/syslog-batch?format=json").valueStream()
+                        .filter(copy -> copy.path("docs").asInt() > 0).map(copy -> copy.path("shard")).distinct())
+                .hasSize(1);
+        assertThat(Integer.parseInt(options.group(1))).isGreaterThan(30);
+    }
+
+    @Test
+    void pythonDocumentClassSearchesAndDeletes() throws Exception {
+        first.sendRequest("PUT /dsl-lines/_doc/1?refresh {}");
+
+        runProgram(TOOLS + "/python-9/bin/python", "-c", """
+                import sys
+                from elasticsearch import dsl
+                client = dsl.connections.create_connection(hosts=sys.argv[1])
+                class Line(dsl.Document):
+                    pass
+                search = Line.search(index="dsl-lines").query("match_all")
+                assert len(search.execute()) == 1
+                assert client.cat.count(index="dsl-lines", format="json")[0]["count"] == "1"
+                assert search.delete().deleted == 1
+                """, first.client().getBaseUrl());
+    }
+
     /** The proxy refuses one pin as release 0.2.0 does, and loses the next response. */
     @Test
     void documentedPinoConfigurationResendsAnUnpinnedBulkWithoutAPin() throws Exception {
@@ -775,7 +843,8 @@ class ExternalClientsIT extends SharedCluster {
     private static String readProxiedRequest(HttpExchange exchange) throws IOException {
         exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
         exchange.getResponseHeaders().add("Content-Type", "application/json");
-        return new String(exchange.getRequestBody().readAllBytes(), UTF_8);
+        boolean isCompressed = "gzip".equals(exchange.getRequestHeaders().getFirst("Content-Encoding"));
+        return new String((isCompressed ? new GZIPInputStream(exchange.getRequestBody()) : exchange.getRequestBody()).readAllBytes(), UTF_8);
     }
 
     private void runPino(HttpServer proxy, String index, int lineCount) throws Exception {
@@ -830,10 +899,10 @@ class ExternalClientsIT extends SharedCluster {
                         }
                         if (isFailing && isItemStatus) {
                             List<String> items = Collections.nCopies(
-                                    (int) body.lines().count() / 2, "{\"create\":{\"status\":" + status + "}}");
+                                    (int) body.lines().count() / 2, "{\"create\":{\"_index\":\"a\",\"error\":{\"type\":\"a\"},\"status\":" + status + "}}");
                             exchange.sendResponseHeaders(200, 0);
                             exchange.getResponseBody()
-                                    .write(("{\"errors\":true,\"items\":" + items + "}").getBytes(UTF_8));
+                                    .write(("{\"took\":0,\"errors\":true,\"items\":" + items + "}").getBytes(UTF_8));
                             return;
                         }
                         if (isFailing && status != 0) {

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.cli.console.PollingClient;
 import io.seqstore.cli.console.Terminal;
+import io.seqstore.client.ResponseException;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
 import io.seqstore.common.settings.Quantities;
@@ -25,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import io.seqstore.client.ResponseException;
 import picocli.CommandLine.Parameters;
 
 @Command(

@@ -142,11 +142,7 @@ public final class RestClient implements AutoCloseable {
 
     public ClientResponse sendRequest(String method, String path, Object body) throws IOException {
         return sendRequest(
-                method,
-                path,
-                Unpooled.wrappedBuffer(body.toString().getBytes(UTF_8)),
-                false,
-                responseTimeout);
+                method, path, Unpooled.wrappedBuffer(body.toString().getBytes(UTF_8)), false, responseTimeout);
     }
 
     /**

@@ -57,8 +57,7 @@ public final class PollingClient implements AutoCloseable {
 
     private static boolean isTransient(Throwable failure) {
         return switch (failure) {
-            case ResponseException response ->
-                Set.of(429, 502, 503, 504).contains(response.getStatus());
+            case ResponseException response -> Set.of(429, 502, 503, 504).contains(response.getStatus());
             case CertificateException _, NotSslRecordException _, JacksonException _ -> false;
             default -> failure.getCause() == null || isTransient(failure.getCause());
         };

@@ -19,14 +19,14 @@ import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -223,7 +223,9 @@ final class BulkUploader {
     }
 
     private RestClient selectClient() {
-        List<RestClient> answering = clients.stream().filter(client -> !failedClients.contains(client)).toList();
+        List<RestClient> answering = clients.stream()
+                .filter(client -> !failedClients.contains(client))
+                .toList();
         List<RestClient> candidates = answering.isEmpty() ? clients : answering;
         return candidates.get(Math.floorMod(nextClientIndex.getAndIncrement(), candidates.size()));
     }

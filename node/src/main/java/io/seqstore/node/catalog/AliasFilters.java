@@ -86,7 +86,7 @@ public record AliasFilters(Map<String, Set<String>> filtersByIndex) {
         }
     }
 
-    private static JsonNode parseFilter(String json) {
+    static JsonNode parseFilter(String json) {
         try {
             return Json.MAPPER.readTree(json);
         } catch (IOException e) {

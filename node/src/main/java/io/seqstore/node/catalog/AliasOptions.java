@@ -22,11 +22,17 @@ public record AliasOptions(
         Optional<Boolean> isWriteIndex = options.getParsed(
                 "is_write_index", Optional.empty(), text -> Optional.of(Quantities.parseBoolean(text)));
         JsonNode filter = options.getNode("filter");
-        if (filter != null) {
-            SearchSource.parse(Json.MAPPER.createObjectNode().set("query", filter), FaultPoints.getWallClockMillis());
-        }
         options.getChoice("is_hidden", "false");
         options.rejectUnreadKeys();
         return new AliasOptions(isWriteIndex.orElse(null), filter == null ? null : filter.toString());
+    }
+
+    /** Throws a status 400 error. Only for new input: a template of an earlier release can have a filter that this one refuses. */
+    public void validateFilter() {
+        if (filterJson != null) {
+            SearchSource.parse(
+                    Json.MAPPER.createObjectNode().set("query", AliasFilters.parseFilter(filterJson)),
+                    FaultPoints.getWallClockMillis());
+        }
     }
 }

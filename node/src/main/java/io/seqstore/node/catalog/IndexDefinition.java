@@ -161,8 +161,9 @@ public record IndexDefinition(
         return new IndexDefinition(mergedSettings, resetKeys, mappings, aliases);
     }
 
-    /** Throws a status 400 error for a setting or reset that a client may not send. */
+    /** Throws a status 400 error for a setting, reset or alias filter that a client may not send. */
     public void rejectUnsupportedSettings() {
+        aliases.values().forEach(AliasOptions::validateFilter);
         UnsupportedSettings.rejectIndexSettings(settings);
         resetKeys.forEach(key -> UnsupportedSettings.rejectReset(Set.of(), key));
     }

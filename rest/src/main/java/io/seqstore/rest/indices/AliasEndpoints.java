@@ -131,6 +131,7 @@ public record AliasEndpoints(Catalog catalog) {
         List<String> aliases = requireNames(fields, "alias", "aliases");
         if (type.equals("add")) {
             AliasOptions options = AliasOptions.readFrom(fields);
+            options.validateFilter();
             for (String providedAlias : aliases) {
                 String alias = IndexResolver.resolveAllowedName(request::isIndexAllowed, providedAlias);
                 indices.forEach(index -> planner.addAlias(alias, index.name(), options));

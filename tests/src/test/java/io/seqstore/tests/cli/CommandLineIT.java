@@ -111,7 +111,8 @@ class CommandLineIT {
     @Test
     void searchPrintsTheLastLinesOfOneTimestampInOrder() throws Exception {
         for (String message : List.of("first", "second", "third")) {
-            client.post("/tied/_doc?refresh=true", Map.of("@timestamp", "2020-01-01", "message", message)).requireSuccess();
+            client.post("/tied/_doc?refresh=true", Map.of("@timestamp", "2020-01-01", "message", message))
+                    .requireSuccess();
         }
 
         assertThat(runSeqstore("search", urlOption, "--index=tied", "--size=2").requireStatus(0))
@@ -122,7 +123,9 @@ class CommandLineIT {
     void ingestRefusesAnArrayWithALineSeparator() throws Exception {
         Path file = Files.writeString(directory.resolve("app.json"), "[{\"message\":\"a\u2028b\"}]\n");
 
-        assertThat(runSeqstore("ingest", urlOption, "--index=array", file.toString()).requireStatus(1)).contains("JSON array");
+        assertThat(runSeqstore("ingest", urlOption, "--index=array", file.toString())
+                        .requireStatus(1))
+                .contains("JSON array");
     }
 
     @Test

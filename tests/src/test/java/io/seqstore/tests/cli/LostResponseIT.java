@@ -16,8 +16,11 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -26,9 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands behind a proxy that closes one connection instead of passing its response on. */
@@ -240,7 +240,10 @@ class LostResponseIT {
     @ValueSource(strings = {"context", "deletion", "pause"})
     void followContinuesAfterAFaultWithinAPoll(String fault) throws Exception {
         for (String suffix : List.of("-old", "-new")) {
-            client.post("/" + fault + suffix + "/_bulk?refresh", "{\"index\":{}}\n{\"@timestamp\":\"2020-01-01T00:00:10Z\"}\n".repeat(1500)).requireSuccess();
+            client.post(
+                            "/" + fault + suffix + "/_bulk?refresh",
+                            "{\"index\":{}}\n{\"@timestamp\":\"2020-01-01T00:00:10Z\"}\n".repeat(1500))
+                    .requireSuccess();
         }
         Path output = directory.resolve("output");
         CompletableFuture<Boolean> resumption = new CompletableFuture<>();
@@ -263,8 +266,11 @@ class LostResponseIT {
                 .start();
         try {
             waitUntil("the fault has happened", isResponseLost::get);
-            client.post("/" + fault + "-new/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:20Z")).requireSuccess();
-            waitUntil("the last line is printed", () -> !process.isAlive() || contentOf(output.toFile()).contains("20Z"));
+            client.post("/" + fault + "-new/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:20Z"))
+                    .requireSuccess();
+            waitUntil(
+                    "the last line is printed",
+                    () -> !process.isAlive() || contentOf(output.toFile()).contains("20Z"));
 
             assertThat(Files.readAllLines(output)).hasSize(3).endsWith("2020-01-01T00:00:20Z");
         } finally {

@@ -8,11 +8,11 @@ import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import java.time.Duration;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a node concludes from its own metadata while it reaches no controller leader. */
@@ -108,8 +108,10 @@ class StaleMetadataIT {
                     .isEqualTo(201);
             waitUntil("a bulk with a timeout of 1 s does not wait 3 s for the quorum", () -> {
                 long startNanos = System.nanoTime();
-                return stale.post("/single/_bulk?write_index=single&timeout=1s", "{\"create\":{}}\n{}\n").isSuccessful()
-                        && System.nanoTime() - startNanos < Duration.ofSeconds(3).toNanos();
+                return stale.post("/single/_bulk?write_index=single&timeout=1s", "{\"create\":{}}\n{}\n")
+                                .isSuccessful()
+                        && System.nanoTime() - startNanos
+                                < Duration.ofSeconds(3).toNanos();
             });
         }
     }

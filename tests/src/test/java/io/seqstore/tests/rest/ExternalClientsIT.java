@@ -29,9 +29,12 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -39,9 +42,6 @@ import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import java.util.zip.GZIPInputStream;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs the unmodified programs that {@code scripts/install-test-tools} installs. */
@@ -491,6 +491,9 @@ class ExternalClientsIT extends SharedCluster {
                     .sendRequest(
                             "PUT /_index_template/long {'index_patterns':'long','data_stream':{},'template':{'mappings':{'properties':{'a':{'type':'date','format':'uuuu%s'}}}}}"
                                     .formatted("[-]".repeat(400)));
+            new RestChecker(upgraded.getClient())
+                    .sendRequest(
+                            "PUT /_template/fuzzy {'index_patterns':'fuzzy','aliases':{'a':{'filter':{'fuzzy':{'a':{'value':'b','max_expansions':10}}}}}}");
             upgraded.stopNodes("node-1");
             upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
             upgraded.startNodes("node-1");
@@ -499,6 +502,9 @@ class ExternalClientsIT extends SharedCluster {
             RestChecker node = new RestChecker(upgraded.getClient());
             node.checkStatus("PUT /_data_stream/long", 200);
             node.checkStatus("POST /long/_rollover", 200);
+            node.checkStatus("POST /fuzzy/_doc {}", 201);
+            node.checkStatus("GET /_template", 200);
+            node.checkError("PUT /invalid {'aliases':{'b':{'filter':{'unknown':{}}}}}", 400, "unknown");
         }
     }
 
@@ -766,8 +772,13 @@ class ExternalClientsIT extends SharedCluster {
                         ingester.close();
                         transport.close();
                     }
-                    """.formatted(proxy.getAddress().getPort(), readExample("BulkIngester.of"), index));
-            runProgram(System.getProperty("java.home") + "/bin/java", "-cp", System.getProperty("java.class.path"), program.toString());
+                    """.formatted(
+                            proxy.getAddress().getPort(), readExample("BulkIngester.of"), index));
+            runProgram(
+                    System.getProperty("java.home") + "/bin/java",
+                    "-cp",
+                    System.getProperty("java.class.path"),
+                    program.toString());
         } finally {
             proxy.stop(0);
         }
@@ -778,15 +789,20 @@ class ExternalClientsIT extends SharedCluster {
     /** syslog-ng reads only the status of the request, and ends a batch with the line that exceeds its size. */
     @Test
     void documentedSyslogNgBatchGoesToOneShardAndOutlastsItsRetries() throws Exception {
-        Matcher options = Pattern.compile("timeout\\((\\d+)\\) batch-bytes\\((\\d+)\\)").matcher(readExample("elasticsearch-http"));
+        Matcher options = Pattern.compile("timeout\\((\\d+)\\) batch-bytes\\((\\d+)\\)")
+                .matcher(readExample("elasticsearch-http"));
         assertThat(options.find()).isTrue();
         String item = "{'index':{}}\n{'a':'" + "x".repeat(65_536) + "'}\n";
         first.sendRequest("PUT /syslog-batch {'settings':{'number_of_shards':4}}");
 
-        first.sendRequest("POST /syslog-batch/_bulk?refresh " + item.repeat(Integer.parseInt(options.group(2)) / item.length() + 1));
+        first.sendRequest("POST /syslog-batch/_bulk?refresh "
+                + item.repeat(Integer.parseInt(options.group(2)) / item.length() + 1));
 
-        assertThat(first.sendRequest("GET /_cat/shards/syslog-batch?format=json").valueStream()
-                        .filter(copy -> copy.path("docs").asInt() > 0).map(copy -> copy.path("shard")).distinct())
+        assertThat(first.sendRequest("GET /_cat/shards/syslog-batch?format=json")
+                        .valueStream()
+                        .filter(copy -> copy.path("docs").asInt() > 0)
+                        .map(copy -> copy.path("shard"))
+                        .distinct())
                 .hasSize(1);
         assertThat(Integer.parseInt(options.group(1))).isGreaterThan(30);
     }
@@ -844,7 +860,10 @@ class ExternalClientsIT extends SharedCluster {
         exchange.getResponseHeaders().add("X-Elastic-Product", "Elasticsearch");
         exchange.getResponseHeaders().add("Content-Type", "application/json");
         boolean isCompressed = "gzip".equals(exchange.getRequestHeaders().getFirst("Content-Encoding"));
-        return new String((isCompressed ? new GZIPInputStream(exchange.getRequestBody()) : exchange.getRequestBody()).readAllBytes(), UTF_8);
+        return new String(
+                (isCompressed ? new GZIPInputStream(exchange.getRequestBody()) : exchange.getRequestBody())
+                        .readAllBytes(),
+                UTF_8);
     }
 
     private void runPino(HttpServer proxy, String index, int lineCount) throws Exception {
@@ -899,7 +918,9 @@ class ExternalClientsIT extends SharedCluster {
                         }
                         if (isFailing && isItemStatus) {
                             List<String> items = Collections.nCopies(
-                                    (int) body.lines().count() / 2, "{\"create\":{\"_index\":\"a\",\"error\":{\"type\":\"a\"},\"status\":" + status + "}}");
+                                    (int) body.lines().count() / 2,
+                                    "{\"create\":{\"_index\":\"a\",\"error\":{\"type\":\"a\"},\"status\":" + status
+                                            + "}}");
                             exchange.sendResponseHeaders(200, 0);
                             exchange.getResponseBody()
                                     .write(("{\"took\":0,\"errors\":true,\"items\":" + items + "}").getBytes(UTF_8));

@@ -83,7 +83,7 @@ final class LogPositionRecord implements Closeable {
         List<Long> ids = Stream.concat(Stream.of(processId), earlierIds.stream())
                 .limit(MAX_PROCESS_COUNT)
                 .toList();
-        try {
+        try (var _ = acquireLock()) {
             Files.move(
                     writeNewFile(new WireWriter().writeCollection(ids, (id, writer) -> writer.writeLong(id))),
                     path,

@@ -3,6 +3,7 @@ package io.seqstore.node.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.controller.protocol.RuntimeFile;
+import io.seqstore.controller.state.Command;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +51,18 @@ class LogPositionRecordTest {
         record.updatePosition(4);
         record.close();
         assertThat(openRecord().readFinalPosition().logPosition()).isEqualTo(4);
+    }
+
+    @Test
+    void registrationOfACloneKeepsTheRecordOfTheRunningProcess() throws IOException {
+        LogPositionRecord record = openRecord();
+        record.beginIncarnation(7, 8, 3);
+
+        openRecord().beginRegistration(1);
+        record.updatePosition(4);
+        record.close();
+
+        assertThat(openRecord().readFinalPosition()).isEqualTo(new Command.RecordFinalPosition("a", 7, "8", 4));
     }
 
     private LogPositionRecord openRecord() {

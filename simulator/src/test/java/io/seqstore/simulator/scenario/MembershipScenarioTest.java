@@ -18,6 +18,8 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipScenarioTest extends Scenario {
     @Test
@@ -238,6 +240,31 @@ class MembershipScenarioTest extends Scenario {
         scheduler.runFor(10_000);
 
         assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsOnly(replicaA, replicaB);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
+    void resignationsThatFindNoFastLinkEndAtTheFirstPrimary(int healthyIndex, int recoveringIndex) {
+        SimulatedNode healthy = cluster.getNodes().get(healthyIndex);
+        SimulatedNode recovering = cluster.getNodes().get(recoveringIndex);
+        SimulatedNode slow = cluster.getNodes().get(3 - healthyIndex - recoveringIndex);
+        if (!healthy.equals(primary)) {
+            promoteCopy(healthy);
+            cluster.runUntilConverged();
+        }
+        impairLinks(healthy, recovering);
+        scheduler.runFor(3_000);
+        impairLinks(healthy, recovering, slow);
+        scheduler.runFor(5_000);
+        impairLinks(slow, healthy, recovering);
+        impairLinks(recovering, healthy, slow);
+        scheduler.runFor(10_000);
+
+        impairLinks(healthy, slow);
+        impairLinks(recovering, slow);
+        scheduler.runFor(10_000);
+
+        assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsOnly(healthy, recovering);
     }
 
     @Test

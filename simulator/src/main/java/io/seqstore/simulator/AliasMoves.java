@@ -8,6 +8,8 @@ import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.replication.primary.PrimaryConfirmation;
@@ -26,6 +28,7 @@ import java.util.stream.Collectors;
  */
 final class AliasMoves {
     private static final long CONFIRMATION_POLL_MILLIS = 10;
+    private static final String LOCK_KIND = "alias_move_lock";
     private static final int MAX_POLL_COUNT = 300;
 
     private final SimulatedCluster cluster;
@@ -70,10 +73,17 @@ final class AliasMoves {
         }
     }
 
+    /** Like the catalog, it makes the transaction conditional, because a delayed one would otherwise lower the epoch. */
     private void startMove(IndexMetadata index) {
+        MetadataEntry lock = cluster.getController().getMetadata().findEntry(LOCK_KIND, index.name());
+        MetadataChange lockChange = new MetadataChange.PutEntry(
+                LOCK_KIND,
+                index.name(),
+                Long.toString(AliasFence.getEpoch(index)),
+                lock == null ? MetadataEntry.ABSENT : lock.version());
         cluster.getController()
                 .submitCommand(new Command.Transaction(
-                        scheduler.getRandom().nextLong(), List.of(AliasFence.createEpochChange(index))));
+                        scheduler.getRandom().nextLong(), List.of(lockChange, AliasFence.createEpochChange(index))));
         pollConfirmation(index.indexId(), AliasFence.getEpoch(index) + 1, MAX_POLL_COUNT);
     }
 

@@ -5,7 +5,7 @@ The independent test of durability found it; 0.2.0 has it too. `must_not` of a `
 **Cause.** The text variant accepted the operand, which excused the error of the `long`, and that type then matched nothing.
 
 **Fix.** A type that cannot read the whole operand matches its words, under the same operator. The error still counts if nothing accepts the operand, and a lenient query is unchanged, as in Elasticsearch.
-The check of the fix added brackets, quotes and bars as separators. `404,500` stays one word, as in text, because `1,000` must not match 1.
+See [selection-5](selection-5-separators-between-numbers.md) for the separators.
 Rejected: keeping the 400, which would refuse a search for the stored string `retry 3`.
 
 **Cost.** A `match` for `5 ms` also finds the number 5, as it finds the string `"5"`. `KeyedFieldsTest.matchesEachWordThatFitsTheType` shows it.

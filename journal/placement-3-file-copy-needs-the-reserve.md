@@ -8,7 +8,7 @@ detached, because the shard lacked its minimum of copies, and the check of space
 
 **Fix.** A file copy continues if it ends within the reserve. Detached files count as free only if the flood stage would delete them.
 
-**Failed attempt.** Allowing only half of the reserve left the same outage for larger copies, as the independent test of capacity showed (capacity-3).
+**Failed attempt.** Allowing only half of the reserve left the same outage for larger copies, as the independent test of capacity showed ([capacity-3](capacity-3-file-copy-needs-most-of-the-reserve.md)).
 
 **Second fix.** The copy still raced with the controller's record of the flood stage, at which the primary ended the session and the replica detached its files. On a busy machine the shard
 stayed red in 5 of 6 runs. Now the primary keeps a session that is copying files. The replica gives up its files only if it may delete them, or if the file copy is aborted, has no space for a

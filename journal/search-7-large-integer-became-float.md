@@ -10,9 +10,9 @@ two releases exchange no segments.
 No fix is possible: an index whose first value was 0.5, since deleted, has the same type and live documents, and there the rounding is right. Copy the documents into a new index.
 `SearchUpgradeIT.matchesLargeIntegersThatThePreviousReleaseIndexed` is expected to fail.
 
-**Upgrade and restore can differ.** The independent test of maintenance saw an index of 0.1.0 upgrade to `unsigned_long`, while its snapshot restored as `float`.
+**Upgrade and restore differed.** The independent test of maintenance saw an index of 0.1.0 upgrade to `unsigned_long`, while its snapshot restored as `float`.
 The snapshot has the type that 0.1.0 reported. The upgrade found no commit of the search index, so it parsed the operations under the new rule; after a flush and 70 s it also gave `float`.
-Parsing under the old rule was rejected, because both would then round. `FieldTypeUpgradeIT.matchesLargeIntegersInASnapshotOfTheRelease` is expected to fail.
+Parsing under the old rule was at first rejected, because both then round, but the new rule [truncated fractions](numeric-2-upgrade-truncates-fractions.md). `FieldTypeUpgradeIT.matchesLargeIntegersInASnapshotOfTheRelease` is expected to fail.
 
 **Refuted.** An explicit `unsigned_long` that a mixed 0.2.0 and 0.3.0 cluster wrote was suspected of matching no value from 2^63. In four runs every copy matched exactly through every node:
 while mixed, after a rollback and after the upgrade. Only 0.1.0 omitted those values.

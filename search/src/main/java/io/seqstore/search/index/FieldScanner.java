@@ -68,7 +68,7 @@ public final class FieldScanner {
             decidedSeqNo = -1;
         }
         wasLimitReached = fields.isLimitReached();
-        OperationParser parser = createParser(source::getMapping, fields);
+        OperationParser parser = createParser(source::getMapping, new TypeSelector(fields, true));
         long coveredSeqNo = Math.max(decidedSeqNo, lastSeqNo - MAX_OPERATION_COUNT);
         if (view != null) {
             view.runGuarded(() -> parseFirstUntypedValues(view, fields, parser));
@@ -98,7 +98,8 @@ public final class FieldScanner {
             int mappingCount = source.getReleaseMappingCount();
             new OperationCursor(source, coveredSeqNo + 1, lastSeqNo)
                     .parseRemainingOperations(createParser(
-                            version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING, fields));
+                            version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING,
+                            TypeSelector.ofFirstRelease(fields)));
             recordedFields = fields.getProposals();
         }
         return recordedFields;
@@ -147,7 +148,7 @@ public final class FieldScanner {
         }
     }
 
-    private static OperationParser createParser(LongFunction<Mapping> mappings, DynamicFieldsBuilder fields) {
-        return new OperationParser(mappings, new TypeSelector(fields, true), DISCARDING_SINK, _ -> {});
+    private static OperationParser createParser(LongFunction<Mapping> mappings, TypeSelector types) {
+        return new OperationParser(mappings, types, DISCARDING_SINK, _ -> {});
     }
 }

@@ -277,6 +277,27 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits("{'match':{'v':7}}")).isEqualTo(analyzer.equals("standard") ? 2 : 1);
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            {'range':{'v':{'gt':400}}} | 1
+            {'range':{'v':{'lt':-400}}} | 1
+            {'range':{'v':{'gte':1,'lte':2}}} | 0
+            {'range':{'v':{'gt':1180591620717411303424}}} | 0
+            {'query_string':{'query':'>400'}} | 1
+            {'query_string':{'query':'1180591620717411303424'}} | 1
+            {'term':{'v':1180591620717411303424}} | 1
+            {'terms':{'v':[0,-1180591620717411303425]}} | 1
+            {'exists':{'field':'v'}} | 2
+            """)
+    void comparesIntegersBeyond64BitsAsNumbers(String query, long expectedCount) throws IOException {
+        for (int fieldLimit : new int[] {1, 0}) {
+            addShard("{'v':1180591620717411303424}", "{'v':-1180591620717411303425}")
+                    .getHistory()
+                    .setFieldLimit(fieldLimit);
+            assertThat(countHits(query)).as("fieldLimit=%d", fieldLimit).isEqualTo(expectedCount * shards.size());
+        }
+    }
+
     private void addFlattenedShard() throws IOException {
         TestIndex shard = addShard();
         shard.getHistory().addMapping(Mapping.parse("{\"properties\":{\"labels\":{\"type\":\"flattened\"}}}"));

@@ -67,6 +67,8 @@ class PipelineTest extends LocalSearchTestBase {
             Math.signum(-params.n)                 | -1
             Math.hypot(3, 4) + Math.cbrt(8)        | 7
             Math.log(params.n) + Math.log1p(0)     | 0
+            Math.cos(Math.PI * params.n)           | -1
+            Math.log(Math.E) + Math.E / 2 * 0      | 1
             """)
     void evaluatesTheFunctionsOfMath(String script, double expected) throws IOException {
         JsonNode result = runPipelines("""

@@ -19,4 +19,16 @@ class FieldScannerTest {
                 .extracting(proposal -> proposal.field().name())
                 .containsExactly("earlier");
     }
+
+    /** An integer type would truncate the fractions that release 0.1.0 matched. */
+    @Test
+    void recordsTheFloatThatTheReleaseChoseForALargeInteger(@TempDir Path directory) {
+        MemoryOperationSource history = new MemoryOperationSource("{}");
+        history.appendOperation("large", "{\"a\":10000000000000000000,\"b\":100000000000000000000,\"c\":1}");
+        long lastSeqNo = history.appendOperation("fraction", "{\"a\":0.5,\"b\":0.5,\"c\":0.5}");
+
+        assertThat(new FieldScanner(history).readRecordedFields(directory, new byte[0], -1, lastSeqNo))
+                .extracting(proposal -> proposal.field().typeName())
+                .containsExactly("float", "float", "long");
+    }
 }

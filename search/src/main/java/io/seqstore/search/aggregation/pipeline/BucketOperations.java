@@ -156,7 +156,12 @@ final class BucketOperations {
     private static Expression compileScript(String source) {
         try {
             return JavascriptCompiler.compile(
-                    source.strip().replaceAll("^return\\b|;$", "").replace("Math.", ""), FUNCTIONS);
+                    source.strip()
+                            .replaceAll("^return\\b|;$", "")
+                            .replaceAll("\\bMath\\.PI\\b", Double.toString(Math.PI))
+                            .replaceAll("\\bMath\\.E\\b", Double.toString(Math.E))
+                            .replace("Math.", ""),
+                    FUNCTIONS);
         } catch (ParseException | IllegalArgumentException | IllegalStateException e) {
             throw new StoreException(
                     400,

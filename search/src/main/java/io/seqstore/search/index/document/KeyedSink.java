@@ -76,6 +76,11 @@ final class KeyedSink implements DocumentSink {
         };
     }
 
+    /** Gives the path the numeric kind of {@code field}, by a term without a value, which no comparison matches. */
+    void recordKind(FieldMapping field) {
+        addPrefix(KeyedFields.computePresencePrefix(field), KeyedFields.VALUES).accept(number, 0, 0);
+    }
+
     @Override
     public void finishDocument() {
         target.finishDocument();

@@ -1,10 +1,13 @@
 package io.seqstore.search.index.document;
 
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
+import io.seqstore.search.mapping.DynamicRules;
+import io.seqstore.search.mapping.DynamicRules.ValueType;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.FieldProposal;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,13 +17,24 @@ import org.jspecify.annotations.Nullable;
 public final class TypeSelector {
     private final DynamicFieldsBuilder fields;
     private final boolean proposing;
+    private final Function<String, ValueType> numberDetector;
     private long timestampMillis;
     private boolean foundUntypedValue;
 
     /** @param proposing false to index a value as untyped if it needs an undecided field */
     public TypeSelector(DynamicFieldsBuilder fields, boolean proposing) {
+        this(fields, proposing, DynamicRules::detectNumberType);
+    }
+
+    private TypeSelector(DynamicFieldsBuilder fields, boolean proposing, Function<String, ValueType> numberDetector) {
         this.fields = fields;
         this.proposing = proposing;
+        this.numberDetector = numberDetector;
+    }
+
+    /** Returns a selector of the types that release 0.1.0 chose, to which every number other than a long was a decimal. */
+    public static TypeSelector ofFirstRelease(DynamicFieldsBuilder fields) {
+        return new TypeSelector(fields, true, _ -> ValueType.DOUBLE);
     }
 
     public List<FieldProposal> getProposals() {
@@ -34,6 +48,11 @@ public final class TypeSelector {
     /** Within a shard, sequence order has precedence over the clocks of the coordinating nodes. */
     void startOperation(long operationMillis) {
         timestampMillis = Math.max(timestampMillis, operationMillis);
+    }
+
+    /** Returns the type of a JSON number that is not a long. */
+    ValueType detectNumberType(String number) {
+        return numberDetector.apply(number);
     }
 
     List<FieldMapping> getContainers() {

@@ -152,7 +152,7 @@ final class ValueIndexer {
     private @Nullable ValueType detectType(PathNode node, JsonScalar value) {
         return switch (value.type) {
             case INTEGER -> ValueType.LONG;
-            case DECIMAL -> DynamicRules.detectNumberType(value.getText());
+            case DECIMAL -> types.detectNumberType(value.getText());
             case BOOLEAN -> ValueType.BOOLEAN;
             case STRING -> rules.detectType(value.getText());
             case NULL ->
@@ -182,7 +182,18 @@ final class ValueIndexer {
                 recordUndecidedObject(node.path);
             }
         }
-        if (fallback.encoder == null || !encodeWithMultiFields(fallback.encoder, value)) {
+        if (fallback.encoder == null) {
+            return false;
+        }
+        if (!encodeWithMultiFields(fallback.encoder, value)) {
+            // The number becomes a string, which queries compare as a number only if the path has a numeric kind.
+            FieldKind kind = fallback.encoder.field.kind();
+            if (fallback.untyped
+                    && !node.hiddenByNesting
+                    && (valueType.equals(ValueType.LONG) || valueType.equals(ValueType.DOUBLE))
+                    && (kind.isInteger() || kind.isFloatingPoint())) {
+                keyedSink.recordKind(fallback.encoder.field);
+            }
             return false;
         }
         if (fallback.untyped && !node.hiddenByNesting) {

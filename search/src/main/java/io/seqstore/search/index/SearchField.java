@@ -89,6 +89,12 @@ public final class SearchField {
         return keyedTerms == null ? value : keyedTerms.addPrefix(value);
     }
 
+    /** Returns the field in which a query on all fields searches the values of this untyped path. */
+    public SearchField getCommonField() {
+        FieldMapping common = KeyedFields.getCommonField(mapping);
+        return common.equals(KeyedFields.UNTYPED_TEXT) ? new SearchField(common) : ofUntypedPath(common);
+    }
+
     /** Returns whether the field has the markers that {@link NumericStrings} describes. */
     public boolean hasNumericMarkers() {
         return getKind() == FieldKind.TEXT && (untyped || mapping.pathKind() != null);

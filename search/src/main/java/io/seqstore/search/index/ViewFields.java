@@ -40,9 +40,12 @@ public record ViewFields(
         if (name.equals(KeyedFields.UNTYPED_NAME)) {
             return List.of(new SearchField(KeyedFields.UNTYPED_TEXT));
         }
-        FieldMapping commonField = KeyedFields.findCommonField(name);
-        if (commonField != null) {
-            return hasUntypedValues(commonField) ? List.of(SearchField.ofUntypedPath(commonField)) : List.of();
+        if (KeyedFields.isCommonName(name)) {
+            FieldMapping commonField =
+                    catalog.getMapping().getDynamicRules().getCommonFields().get(name);
+            return commonField != null && hasUntypedValues(commonField)
+                    ? List.of(SearchField.ofUntypedPath(commonField))
+                    : List.of();
         }
         List<SearchField> variants = new ArrayList<>();
         catalog.getVariants(name).forEach(field -> variants.add(new SearchField(field)));

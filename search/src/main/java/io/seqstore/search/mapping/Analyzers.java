@@ -2,6 +2,7 @@ package io.seqstore.search.mapping;
 
 import io.seqstore.common.StoreException;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeSet;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
@@ -25,12 +26,16 @@ public final class Analyzers {
 
     private Analyzers() {}
 
+    static Set<String> listNames() {
+        return new TreeSet<>(ANALYZERS.keySet());
+    }
+
     /** Throws a status 400 error for an unknown {@code name}. */
     public static Analyzer getAnalyzer(String name) {
         Analyzer analyzer = ANALYZERS.get(name);
         if (analyzer == null) {
             throw StoreException.ofIllegalArgument(
-                    "analyzer [" + name + "] is not supported, expected one of " + new TreeSet<>(ANALYZERS.keySet()));
+                    "analyzer [" + name + "] is not supported, expected one of " + listNames());
         }
         return analyzer;
     }

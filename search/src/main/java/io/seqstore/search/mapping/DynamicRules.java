@@ -8,7 +8,9 @@ import io.seqstore.common.Wildcards;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -37,6 +39,7 @@ public final class DynamicRules {
     private final boolean numericDetection;
     private final List<DateFormat> dateFormats;
     private final List<Template> templates = new ArrayList<>();
+    private volatile @Nullable Map<String, FieldMapping> commonFields;
 
     DynamicRules(JsonNode root) {
         numericDetection = root.path("numeric_detection").asBoolean(false);
@@ -136,8 +139,31 @@ public final class DynamicRules {
 
     /** Returns the mapping for a value of {@code valueType} at the unmapped {@code path}. */
     public FieldMapping createField(String path, ValueType valueType) {
+        return createField(path, valueType, findDefinition(path, valueType));
+    }
+
+    /** Returns, by name, the keyed fields in which a query on all fields can find untyped values. */
+    public Map<String, FieldMapping> getCommonFields() {
+        Map<String, FieldMapping> fields = commonFields;
+        if (fields == null) {
+            Stream<FieldMapping> dateFields = templates.stream()
+                    .map(Template::mapping)
+                    .filter(mapping -> mapping.findValue("format") != null || mapping.findValue("locale") != null)
+                    .flatMap(mapping -> listValueTypes().stream().map(type -> createField("template", type, mapping)))
+                    .flatMap(field -> Stream.concat(Stream.of(field), field.multiFields().stream()))
+                    .filter(field -> field.kind().isDate())
+                    .flatMap(field -> Stream.of(field, addDateFormats(field)))
+                    .map(KeyedFields::createCommonDate);
+            fields = Stream.concat(KeyedFields.COMMON_FIELDS.stream(), dateFields)
+                    .collect(Collectors.toMap(
+                            FieldMapping::name, field -> field, (first, _) -> first, LinkedHashMap::new));
+            commonFields = fields;
+        }
+        return fields;
+    }
+
+    private static FieldMapping createField(String path, ValueType valueType, @Nullable ObjectNode templateDefinition) {
         ObjectNode definition = createDefinition(valueType);
-        ObjectNode templateDefinition = findDefinition(path, valueType);
         if (templateDefinition != null) {
             if (!templateDefinition.path("type").asText("date").startsWith("date")) {
                 definition.remove("format");

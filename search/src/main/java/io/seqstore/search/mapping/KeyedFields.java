@@ -1,14 +1,12 @@
 package io.seqstore.search.mapping;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The fixed set of segment fields that holds the values of any number of paths: the keys of flattened fields, and
@@ -28,7 +26,7 @@ public final class KeyedFields {
 
     public static final FieldMapping UNTYPED_PATHS = FieldCatalog.createField(UNTYPED_NAME, "keyword");
 
-    /** Every untyped text without a prefix, for queries on all fields. */
+    /** Every untyped text of the standard analyzer, without a prefix, for queries on all fields. */
     public static final FieldMapping UNTYPED_TEXT = FieldCatalog.createField(UNTYPED_NAME, "text");
 
     /** The paths of the objects that a dynamic template would define, but for the field limit or a missing quorum. */
@@ -43,21 +41,25 @@ public final class KeyedFields {
     /** The same segment field as {@link #TOKENS}, with the position gap that separates two texts. */
     public static final FieldMapping TEXT_STARTS = createTokenField(100);
 
-    public static final FieldMapping COMMON_LOWERCASE_KEYWORDS = FieldCatalog.createField(
-                    UNTYPED_NAME + "#all#lowercase", "keyword")
+    private static final String COMMON_NAME_PREFIX = UNTYPED_NAME + "#all#";
+
+    private static final FieldMapping COMMON_LOWERCASE_KEYWORDS = FieldCatalog.createField(
+                    COMMON_NAME_PREFIX + "lowercase", "keyword")
             .withParameter("normalizer", "lowercase");
 
-    /** As {@link #UNTYPED_TEXT}, for each other kind: a keyed field with the untyped values of all paths. */
-    public static final List<FieldMapping> COMMON_FIELDS = Stream.concat(
+    /** As {@link #UNTYPED_TEXT}, for each other kind and pair of analyzers: a keyed field with the untyped values of all paths. */
+    public static final List<FieldMapping> COMMON_FIELDS = Stream.of(
                     Stream.of(FieldKind.values())
                             .filter(kind -> kind != FieldKind.TEXT && kind != FieldKind.UNINDEXED)
                             .map(kind -> kind.name().toLowerCase(Locale.ROOT))
-                            .map(typeName -> FieldCatalog.createField(UNTYPED_NAME + "#all#" + typeName, typeName)),
-                    Stream.of(COMMON_LOWERCASE_KEYWORDS))
+                            .map(typeName -> FieldCatalog.createField(COMMON_NAME_PREFIX + typeName, typeName)),
+                    Stream.of(COMMON_LOWERCASE_KEYWORDS),
+                    Analyzers.listNames().stream()
+                            .flatMap(name -> Analyzers.listNames().stream()
+                                    .map(searchName -> createCommonText(name, searchName)))
+                            .filter(field -> !field.equals(UNTYPED_TEXT)))
+            .flatMap(fields -> fields)
             .toList();
-
-    private static final Map<String, FieldMapping> COMMON_FIELDS_BY_NAME =
-            COMMON_FIELDS.stream().collect(Collectors.toMap(FieldMapping::name, field -> field));
 
     private KeyedFields() {}
 
@@ -68,8 +70,35 @@ public final class KeyedFields {
                 .orElseThrow();
     }
 
-    public static @Nullable FieldMapping findCommonField(String name) {
-        return COMMON_FIELDS_BY_NAME.get(name);
+    /** Returns the field in which a query on all fields finds the untyped values of the searchable {@code field}. */
+    public static FieldMapping getCommonField(FieldMapping field) {
+        if (field.kind() == FieldKind.TEXT) {
+            return createCommonText(field.getAnalyzerName(), field.getSearchAnalyzerName());
+        }
+        return field.kind() == FieldKind.KEYWORD && field.isLowercased()
+                ? COMMON_LOWERCASE_KEYWORDS
+                : getCommonField(field.kind());
+    }
+
+    private static FieldMapping createCommonText(String analyzerName, String searchAnalyzerName) {
+        return analyzerName.equals(Analyzers.STANDARD) && searchAnalyzerName.equals(Analyzers.STANDARD)
+                ? UNTYPED_TEXT
+                : FieldCatalog.createField(COMMON_NAME_PREFIX + analyzerName + "#" + searchAnalyzerName, "text")
+                        .withParameter("analyzer", analyzerName)
+                        .withParameter("search_analyzer", searchAnalyzerName);
+    }
+
+    /** Returns a further common field for the dates of one format and locale, in which it reads the operand of a query. */
+    public static FieldMapping createCommonDate(FieldMapping dateField) {
+        ObjectNode definition = Json.MAPPER.createObjectNode();
+        Stream.of("type", "format", "locale")
+                .filter(dateField.definition()::has)
+                .forEach(key -> definition.set(key, dateField.definition().get(key)));
+        return FieldMapping.parse(COMMON_NAME_PREFIX + definition, definition);
+    }
+
+    public static boolean isCommonName(String name) {
+        return name.startsWith(COMMON_NAME_PREFIX);
     }
 
     /** Returns the prefix of the terms of {@code field}. It is ASCII, so a term with a UTF-8 value is valid UTF-8. */

@@ -33,7 +33,7 @@ record FieldPatterns(List<String> patterns) {
         }
         Float untypedBoost = boosts.get(KeyedFields.UNTYPED_NAME);
         if (untypedBoost != null) {
-            KeyedFields.COMMON_FIELDS.stream()
+            context.getView().getCatalog().getMapping().getDynamicRules().getCommonFields().values().stream()
                     .filter(field -> context.getView().getField(field.name()) != null)
                     .forEach(field -> boosts.put(field.name(), untypedBoost));
         }

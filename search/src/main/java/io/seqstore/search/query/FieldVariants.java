@@ -30,7 +30,7 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
         return new FieldVariants(
                 context,
                 name,
-                !fields.isEmpty() && fields.getFirst().isUntyped() && KeyedFields.findCommonField(name) == null
+                !fields.isEmpty() && fields.getFirst().isUntyped() && !KeyedFields.isCommonName(name)
                         ? listUntypedVariants(context, fields)
                         : fields);
     }

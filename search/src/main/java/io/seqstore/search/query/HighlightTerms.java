@@ -3,7 +3,6 @@ package io.seqstore.search.query;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.TermIntervalQuery;
 import io.seqstore.search.mapping.FieldKind;
-import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -103,16 +102,20 @@ public final class HighlightTerms {
 
     public HighlightTerms selectField(SearchField field, boolean requiresFieldMatch) {
         HighlightTerms selection = new HighlightTerms();
+        List<SearchField> searchedFields = field.isUntyped() && field.getKind() == FieldKind.TEXT
+                ? List.of(field, field.getCommonField())
+                : List.of(field);
         for (Clause clause : clauses) {
-            if (clause.field.equals(field.getIndexedName())) {
+            List<SearchField> fields = searchedFields.stream()
+                    .filter(searched -> searched.getIndexedName().equals(clause.field))
+                    .toList();
+            if (!fields.isEmpty()) {
                 List<Predicate<BytesRef>> matchers = clause.terms.stream()
-                        .<Predicate<BytesRef>>map(matcher -> term -> matcher.test(field.toIndexedTerm(term)))
+                        .<Predicate<BytesRef>>map(matcher -> term ->
+                                fields.stream().anyMatch(searched -> matcher.test(searched.toIndexedTerm(term))))
                         .toList();
                 selection.clauses.add(new Clause(clause.field, matchers, clause.positions, clause.slop));
-            } else if (!requiresFieldMatch
-                    || (field.isUntyped()
-                            && field.getKind() == FieldKind.TEXT
-                            && clause.field.equals(KeyedFields.UNTYPED_TEXT.getIndexedName()))) {
+            } else if (!requiresFieldMatch) {
                 selection.clauses.add(clause);
             }
         }

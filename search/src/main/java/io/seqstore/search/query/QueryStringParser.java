@@ -154,7 +154,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             if (hasNumberOrDate && path.equals(KeyedFields.UNTYPED_NAME)) {
                 return matchUntypedPaths(factory);
             }
-            return hasNumberOrDate && KeyedFields.findCommonField(path) != null ? Queries.NONE : factory.apply(path);
+            return hasNumberOrDate && KeyedFields.isCommonName(path) ? Queries.NONE : factory.apply(path);
         });
     }
 

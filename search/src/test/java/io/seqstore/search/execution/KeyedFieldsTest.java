@@ -2,7 +2,6 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
@@ -227,26 +226,34 @@ class KeyedFieldsTest extends LocalSearchTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            'type':'text','analyzer':'whitespace' | Abc      | abc        | 0
-            'type':'date','format':'d-M-yyyy'     | 8-1-2027 | 08-01-2027 | 1
+            'analyzer':'whitespace'                                       | Abc          | abc          | 0
+            'analyzer':'whitespace'                                       | Abc a-b      | Abc          | 1
+            'analyzer':'whitespace'                                       | Abc a-b      | b            | 0
+            'analyzer':'whitespace'                                       | Abc          | Ab*          | 1
+            'analyzer':'english'                                          | failed runs  | running      | 1
+            'analyzer':'english'                                          | failed runs  | \\"fail run\\" | 1
+            'analyzer':'english'                                          | failed runs  | \\"run fail\\" | 0
+            'analyzer':'standard','search_analyzer':'whitespace'          | Abc          | Abc          | 0
+            'fields':{'stem':{'type':'text','analyzer':'english'}}        | runs         | running      | 1
+            'type':'keyword','fields':{'lower':{'type':'keyword','normalizer':'lowercase'}} | Abc | ABC | 1
+            'type':'date','format':'d-M-yyyy'                             | 8-1-2027     | 08-01-2027   | 1
+            'type':'date','format':'d-M-yyyy'                             | 8-1-2027     | 09-01-2027   | 0
+            'type':'date_nanos','format':'d-M-yyyy'                       | 2027-01-08   | 08-01-2027   | 1
+            'type':'date','format':'d-MMMM-yyyy','locale':'de'            | 8-Mai-2027   | 08-Mai-2027  | 1
+            'fields':{'day':{'type':'date','format':'d.M.yyyy'}}          | 8.1.2027     | 08.01.2027   | 1
             """)
     void allFieldsReadTheOperandByTheTemplateOfAnUntypedPath(
             String definition, String value, String operand, int expectedCount) throws IOException {
         TestIndex shard = addShard();
+        String type = definition.startsWith("'type'") ? "" : "'type':'text',";
         shard.getHistory()
-                .addMapping(
-                        Mapping.parse(("{'dynamic_templates':[{'all':{'match':'*','mapping':{" + definition + "}}}]}")
+                .addMapping(Mapping.parse(
+                        ("{'dynamic_templates':[{'all':{'match':'*','mapping':{" + type + definition + "}}}]}")
                                 .replace('\'', '"')));
         shard.getHistory().setFieldLimit(0);
         shard.index("id", "{\"v\":\"" + value + "\"}");
-        assertThat(countHits("{'query_string':{'query':'v:" + operand + "'}}")).isEqualTo(expectedCount);
 
-        long hitCount = countHits("{'query_string':{'query':'" + operand + "'}}");
-
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(hitCount).isEqualTo(expectedCount),
-                "known bug capacity-4 no longer shows");
+        assertThat(countHits("{'query_string':{'query':'" + operand + "'}}")).isEqualTo(expectedCount);
     }
 
     @Test

@@ -109,8 +109,19 @@ class HitRendererTest {
                 .hasMessageContaining("search.memory_limit");
     }
 
+    @Test
+    void highlightsAnUntypedPathByItsOwnAnalyzerInAQueryOnAllFields() throws IOException {
+        JsonNode hit = renderHit(
+                "{'spaced':'Abc abc'}", "{'query_string':{'query':'Abc'}}", "{'highlight':{'fields':{'*':{}}}}");
+
+        assertThat(hit.path("highlight")).isEqualTo(parseJson("{'spaced':['<em>Abc</em> abc']}"));
+    }
+
     private JsonNode renderHit(String source, String query, String options) throws IOException {
-        try (TestIndex shard = new TestIndex(directory, "{\"properties\":{\"labels\":{\"type\":\"flattened\"}}}")) {
+        String mapping = """
+                {"properties": {"labels": {"type": "flattened"}},
+                 "dynamic_templates": [{"spaced": {"match": "spaced", "mapping": {"type": "text", "analyzer": "whitespace"}}}]}""";
+        try (TestIndex shard = new TestIndex(directory, mapping)) {
             shard.getHistory().setFieldLimit(0);
             shard.index("id", source.replace('\'', '"'));
             StoredDocument document = new StoredDocument(

@@ -11,6 +11,7 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,8 +26,17 @@ final class ValueIndexer {
     private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
 
-    private static final List<String> ENCODING_PARAMETERS =
-            List.of("type", "format", "locale", "scaling_factor", "normalizer", "ignore_above", "coerce", "null_value");
+    private static final List<String> ENCODING_PARAMETERS = List.of(
+            "type",
+            "format",
+            "locale",
+            "scaling_factor",
+            "normalizer",
+            "ignore_above",
+            "coerce",
+            "null_value",
+            "analyzer",
+            "search_analyzer");
 
     /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
     record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {
@@ -42,7 +52,6 @@ final class ValueIndexer {
     private final ValueEncoder ignoredPaths;
     private final ValueEncoder flattenedPaths;
     private final ValueEncoder untypedPaths;
-    private final ValueEncoder untypedText;
     private final ValueEncoder undecidedObjects;
     private final Map<JsonNode, List<ValueEncoder>> commonEncoders = new HashMap<>();
     private @Nullable String lastUndecidedObject;
@@ -59,7 +68,6 @@ final class ValueIndexer {
         ignoredPaths = new ValueEncoder(FieldCatalog.IGNORED, sink);
         flattenedPaths = new ValueEncoder(KeyedFields.FLATTENED_PATHS, sink);
         untypedPaths = new ValueEncoder(KeyedFields.UNTYPED_PATHS, sink);
-        untypedText = new ValueEncoder(KeyedFields.UNTYPED_TEXT, sink);
         undecidedObjects = new ValueEncoder(KeyedFields.UNDECIDED_OBJECTS, sink);
     }
 
@@ -197,7 +205,7 @@ final class ValueIndexer {
             return false;
         }
         if (fallback.untyped && !node.hiddenByNesting) {
-            indexCommonValue(fallback.encoder, value);
+            indexCommonValue(fallback.encoder, value, List.of());
         }
         if (node.encoder == null) {
             node.copyTargets = fallback.encoder.field.getCopyTargets().toArray(String[]::new);
@@ -205,43 +213,52 @@ final class ValueIndexer {
         return true;
     }
 
-    /** Indexes an untyped value for queries on all fields, under each kind of {@code encoder}. */
-    private void indexCommonValue(ValueEncoder encoder, JsonScalar value) {
+    /** Indexes an untyped value for queries on all fields, unless {@code parentEncoders} have done the same. */
+    private void indexCommonValue(ValueEncoder encoder, JsonScalar value, List<ValueEncoder> parentEncoders) {
         FieldMapping field = encoder.field;
-        if (field.isSearchable() && !isDocumentFull()) {
-            if (field.kind() == FieldKind.TEXT) {
-                encodeWithinLimit(untypedText, value);
-            }
-            if (encoder.commonEncoders == null) {
-                encoder.commonEncoders = commonEncoders.computeIfAbsent(
-                        field.definition().<ObjectNode>deepCopy().retain(ENCODING_PARAMETERS),
-                        definition -> createCommonEncoders(field, definition));
-            }
-            var _ = encoder.commonEncoders.stream().allMatch(common -> common.encodeValue(value));
+        List<ValueEncoder> encoders = encoder.commonEncoders;
+        if (encoders == null) {
+            encoders = !field.isSearchable()
+                    ? List.of()
+                    : commonEncoders.computeIfAbsent(
+                            field.definition().<ObjectNode>deepCopy().retain(ENCODING_PARAMETERS),
+                            definition -> createCommonEncoders(field, definition));
+            encoder.commonEncoders = encoders;
+        }
+        if (!isDocumentFull() && !encoders.equals(parentEncoders)) {
+            var _ = encoders.stream()
+                    .allMatch(common -> field.kind() == FieldKind.TEXT
+                            ? encodeWithinLimit(common, value)
+                            : common.encodeValue(value));
         }
         for (ValueEncoder multiField : encoder.multiFields) {
-            if (multiField.field.kind() != field.kind()) {
-                indexCommonValue(multiField, value);
-            }
+            indexCommonValue(multiField, value, encoders);
         }
     }
 
     /** Each encoder after the first receives only what that accepts. */
     private List<ValueEncoder> createCommonEncoders(FieldMapping field, JsonNode definition) {
+        FieldMapping common = KeyedFields.getCommonField(field);
         if (field.kind() == FieldKind.TEXT) {
-            return List.of();
+            return List.of(new ValueEncoder(common, common.equals(KeyedFields.UNTYPED_TEXT) ? sink : keyedSink));
         }
-        FieldMapping common = field.kind() == FieldKind.KEYWORD && field.isLowercased()
-                ? KeyedFields.COMMON_LOWERCASE_KEYWORDS
-                : KeyedFields.getCommonField(field.kind());
-        ValueEncoder encoder = new ValueEncoder(FieldMapping.parse(common.name(), definition), keyedSink, false);
-        // A query knows neither the date format nor the rounding of a template, so it finds the literal as a keyword.
+        List<ValueEncoder> encoders = new ArrayList<>();
+        encoders.add(new ValueEncoder(FieldMapping.parse(common.name(), definition), keyedSink, false));
+        if (field.kind().isDate()) {
+            String name = KeyedFields.createCommonDate(field).name();
+            if (rules.getCommonFields().containsKey(name)) {
+                encoders.add(new ValueEncoder(FieldMapping.parse(name, definition), keyedSink, false));
+            }
+        }
+        // A query knows neither the date format of a replaced template nor any rounding, so it finds the literal as a
+        // keyword.
         boolean needsLiteral = field.kind().isDate()
                 ? !splitDateFormats(rules.addDateFormats(common)).containsAll(splitDateFormats(field))
                 : field.kind().isFloatingPoint() && !field.typeName().equals(common.typeName());
-        return needsLiteral
-                ? List.of(encoder, new ValueEncoder(KeyedFields.getCommonField(FieldKind.KEYWORD), keyedSink))
-                : List.of(encoder);
+        if (needsLiteral) {
+            encoders.add(new ValueEncoder(KeyedFields.getCommonField(FieldKind.KEYWORD), keyedSink));
+        }
+        return encoders;
     }
 
     private static List<String> splitDateFormats(FieldMapping field) {

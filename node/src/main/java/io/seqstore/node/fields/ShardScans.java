@@ -10,6 +10,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.transport.Lane;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Gatherers;
 
 /** Asks the primaries of an index for the undecided fields that they have not indexed under a type. Thread-safe. */
 final class ShardScans {
@@ -25,6 +27,9 @@ final class ShardScans {
 
     /** A shard whose search index was lost parses its whole history. */
     private static final Duration UPGRADE_TIMEOUT = Duration.ofMinutes(1);
+
+    /** The shards together can have recorded far more fields than their index keeps. */
+    private static final int MAX_CONCURRENT_UPGRADE_REQUESTS = 4;
 
     private final Peers peers;
 
@@ -40,13 +45,19 @@ final class ShardScans {
                 metadata.getShards(index), shard -> sendRequest(shard, MessageTypes.SCAN_FIELDS, SCAN_TIMEOUT)));
     }
 
-    /** Returns the fields of release 0.1.0 in shard order, and fails unless every shard answers. Blocks. */
+    /** Returns the fields of release 0.1.0 that the index keeps, in shard order, and fails unless every shard answers. Blocks. */
     List<FieldProposal> collectRecordedFields(ClusterMetadata metadata, IndexMetadata index) {
         // The caller retries while a shard is down, which must not load the other shards.
         requireAllPrimaries(metadata, index);
-        return concatenateLists(Futures.collectResults(
-                metadata.getShards(index),
-                shard -> sendRequest(shard, MessageTypes.READ_RECORDED_FIELDS, UPGRADE_TIMEOUT)));
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(FieldCatalogs.getCatalog(metadata, index));
+        metadata.getShards(index).stream()
+                .gather(Gatherers.mapConcurrent(
+                        MAX_CONCURRENT_UPGRADE_REQUESTS,
+                        shard -> sendRequest(shard, MessageTypes.READ_RECORDED_FIELDS, UPGRADE_TIMEOUT)
+                                .join()))
+                .flatMap(Collection::stream)
+                .forEachOrdered(recorded -> fields.addRecordedField(recorded.field()));
+        return fields.getProposals();
     }
 
     /** Throws status 503 if {@link #collectRecordedFields} cannot succeed. */

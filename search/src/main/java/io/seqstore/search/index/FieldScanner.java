@@ -13,6 +13,7 @@ import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.List;
@@ -50,7 +51,8 @@ public final class FieldScanner {
 
     private boolean wasLimitReached;
 
-    private @Nullable List<FieldProposal> recordedFields;
+    /** Saves a retried request from parsing the history again. The heap may not hold the lists of all shards. */
+    private SoftReference<List<FieldProposal>> cachedRecordedFields = new SoftReference<>(null);
 
     public FieldScanner(OperationSource source) {
         this.source = source;
@@ -89,6 +91,7 @@ public final class FieldScanner {
      */
     public synchronized List<FieldProposal> readRecordedFields(
             Path indexDirectory, byte[] summary, long compactedSeqNo, long lastSeqNo) {
+        List<FieldProposal> recordedFields = cachedRecordedFields.get();
         if (recordedFields == null) {
             DynamicFieldsBuilder fields = new DynamicFieldsBuilder(source.getCatalog());
             if (summary.length > 0) {
@@ -101,6 +104,7 @@ public final class FieldScanner {
                             version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING,
                             TypeSelector.ofFirstRelease(fields)));
             recordedFields = fields.getProposals();
+            cachedRecordedFields = new SoftReference<>(recordedFields);
         }
         return recordedFields;
     }

@@ -3,13 +3,17 @@ package io.seqstore.tests.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.nio.file.FileSystems;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.commons.io.file.PathUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -117,6 +121,39 @@ class FieldTypeUpgradeIT {
             assertThat(countMatches(client, "id:10000000000000000000")).isOne();
             int matchCount = countMatches(client, "id:10000000000000000001");
             KnownBug.expectFailure("search-7", () -> assertThat(matchCount).isZero());
+        }
+    }
+
+    @Test
+    @Tag("external")
+    void upgradesAnIndexWhoseShardsRecordedMoreFieldsThanTheHeapHolds(@TempDir Path directory) throws Exception {
+        // The larger heap stands for the several nodes whose fields one node collects.
+        Path optionsFile = Files.writeString(directory.resolve("jvm.options"), "-Xmx1g");
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withJvmOption("-XX:VMOptionsFile=" + optionsFile)
+                .create()) {
+            ReleaseBuild.selectRelease(cluster, "node-1");
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));
+            int shardCount = 200;
+            client.put("/logs", Map.of("settings", Map.of("number_of_shards", shardCount)))
+                    .requireSuccess();
+            cluster.waitForGreen();
+            Map<Integer, Integer> members =
+                    IntStream.range(0, 1000).boxed().collect(Collectors.toMap(number -> number, _ -> 1));
+            for (int id = 0; id < 2 * shardCount; id++) {
+                client.put("/logs/_doc/" + id, Map.of(id + "x".repeat(900), members))
+                        .requireSuccess();
+            }
+            cluster.killNodes("node-1");
+            Files.writeString(optionsFile, "-Xmx256m");
+            ReleaseBuild.selectThisBuild(cluster, "node-1");
+            cluster.startAllNodes();
+
+            assertThat(Polling.retryUntilSuccess(
+                            "the index is searchable", Duration.ofMinutes(4), () -> countMatches(client, "*:*")))
+                    .isEqualTo(2 * shardCount);
         }
     }
 

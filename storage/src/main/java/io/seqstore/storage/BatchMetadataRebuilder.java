@@ -45,7 +45,7 @@ record BatchMetadataRebuilder(CopyDirectory directory, SegmentInfo segmentInfo, 
                     return rebuildBatch(content, location, locations);
                 }
             }
-        } catch (IOException | CorruptDataException e) {
+        } catch (IOException | CorruptDataException | InternalError e) { // A mapped read fails with InternalError.
             // The segment index or the id index is damaged too, so the caller reports the batch as lost.
         }
         return false;

@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
@@ -16,9 +17,12 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -311,6 +315,34 @@ class CopySalvageTest {
 
         assertThat(salvageOperations("copies/1-1")).isEmpty();
         assertThat(sourcesWithoutIds).hasSize(3);
+    }
+
+    @Test
+    void readErrorInAMappedIndexLosesNoIntactBatch() throws IOException {
+        invertBytes(test.findFiles(".seg").getFirst(), 10, 50);
+        Disk disk = (Disk) Proxy.newProxyInstance(
+                Disk.class.getClassLoader(), new Class<?>[] {Disk.class}, (_, method, arguments) -> {
+                    if (method.getName().equals("mapFile")) {
+                        throw new InternalError("a fault occurred in an unsafe memory access operation");
+                    }
+                    try {
+                        return method.invoke(test.disk, arguments);
+                    } catch (InvocationTargetException e) {
+                        throw e.getCause();
+                    }
+                });
+        List<String> operations = new ArrayList<>();
+
+        assertThatCode(() -> CopySalvage.readOperations(
+                        disk,
+                        test.copy.getDirectory(),
+                        0,
+                        stored -> operations.add(formatOperation(stored)),
+                        _ -> {},
+                        _ -> {}))
+                .doesNotThrowAnyException();
+
+        assertThat(operations).isNotEmpty().isEqualTo(salvageOperations());
     }
 
     @Test

@@ -20,9 +20,19 @@ import org.slf4j.LoggerFactory;
 final class DetachedCopyCleaner {
     private static final Logger LOG = LoggerFactory.getLogger(DetachedCopyCleaner.class);
 
+    /** A confirmation that takes longer shows that the controllers were unavailable. */
+    private static final long MAX_CONFIRMATION_MILLIS = 5_000;
+
+    /** Controllers that return confirm their old metadata until they have detected the nodes that failed meanwhile. */
+    private static final long FAILURE_DETECTION_MILLIS = 60_000;
+
+    private static final long NOT_WAITING = Long.MAX_VALUE;
+
     private final HostContext host;
     private final Map<DetachedCopy, Long> firstSeenMillis = new HashMap<>();
     private final Set<DetachedCopy> pendingDeletions = new HashSet<>();
+    private long waitingSinceMillis = NOT_WAITING;
+    private long earliestDeletionMillis = Long.MIN_VALUE;
 
     DetachedCopyCleaner(HostContext host) {
         this.host = host;
@@ -37,11 +47,20 @@ final class DetachedCopyCleaner {
                 needsConfirmation = true;
             }
         }
+        waitingSinceMillis = needsConfirmation ? Math.min(waitingSinceMillis, host.getNowMillis()) : NOT_WAITING;
         if (needsConfirmation) {
             // The local metadata can be from before the loss of the shard's other copies.
-            host.getPorts()
-                    .controller()
-                    .fetchLatestMetadata(latest -> listDeletableCopies(latest).forEach(this::deleteCopy));
+            host.getPorts().controller().fetchLatestMetadata(this::onMetadataConfirmed);
+        }
+    }
+
+    private void onMetadataConfirmed(ClusterMetadata metadata) {
+        if (waitingSinceMillis < host.getNowMillis() - MAX_CONFIRMATION_MILLIS) {
+            earliestDeletionMillis = host.getNowMillis() + FAILURE_DETECTION_MILLIS;
+        }
+        waitingSinceMillis = NOT_WAITING;
+        if (host.getNowMillis() >= earliestDeletionMillis) {
+            listDeletableCopies(metadata).forEach(this::deleteCopy);
         }
     }
 

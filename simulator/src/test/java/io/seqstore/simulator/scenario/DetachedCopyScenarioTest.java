@@ -54,7 +54,20 @@ class DetachedCopyScenarioTest extends Scenario {
         assertDetachedCountAfter(2 * RETENTION_MILLIS, node, 1);
 
         controller.setQuorum(true);
-        assertDetachedCountAfter(10_000, node, 0);
+        assertDetachedCountAfter(70_000, node, 0);
+    }
+
+    @Test
+    void returningQuorumHasTimeToNoticeThatTheOtherCopiesAreLost() {
+        SimulatedNode node = unassignReplica();
+        controller.setQuorum(false);
+        scheduler.runFor(2 * RETENTION_MILLIS);
+
+        controller.setQuorum(true);
+        scheduler.runFor(6_000);
+        cluster.getNodes().stream().filter(this::isInSyncSet).toList().forEach(SimulatedNode::cutPower);
+
+        assertDetachedCountAfter(4 * RETENTION_MILLIS, node, 1);
     }
 
     @Test

@@ -24,4 +24,4 @@ The second maps it in version 0, and its version 1 adds only the `_meta` that th
 A restore also uses the latest mapping while a node of 0.2.0 is in the cluster, because its primaries cannot write under another version.
 
 **Tests.** `RestoreIT.restoredIndexMatchesWhatTheOriginalDid` and `restoresMappingVersionsLargerThanATransaction`.
-`SnapshotUpgradeIT` restores before the finalization and after a rollback, and expects the failure for a snapshot of 0.2.0.
+`SnapshotUpgradeIT` restores before the finalization and after a rollback, and expects the failure for a snapshot of 0.2.0 and for a restore beside a node of 0.2.0.

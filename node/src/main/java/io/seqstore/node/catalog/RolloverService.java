@@ -165,6 +165,12 @@ public final class RolloverService {
                 isAllowed);
     }
 
+    /** Returns whether {@code index} names {@code alias} as its rollover alias, or a rollover of that has created it. */
+    public static boolean hasRolloverAlias(IndexMetadata index, String alias) {
+        return alias.equals(index.settings().getValues().get(LifecycleService.ROLLOVER_ALIAS_KEY))
+                || isCreatedFor(index, alias);
+    }
+
     /** Returns whether a rollover of {@code groupName} has created {@code index}. */
     static boolean isCreatedFor(IndexMetadata index, String groupName) {
         return index.settings().getValues().getOrDefault(REQUEST_KEY, "").startsWith(groupName + "/");

@@ -114,18 +114,21 @@ public final class Templates {
                 .validate(metadata);
         rejectOverlaps(COMPOSABLE_HEADERS.getValues(metadata), name, patterns, priority);
         rejectDetachedDataStreams(
-                metadata, name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null));
+                metadata, Map.of(name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null)));
         return body;
     }
 
-    /** Throws a 400 if one of the composable templates in {@code jsonByName} overlaps a stored one that they do not replace. */
-    public static void rejectOverlapsWithStored(ClusterMetadata metadata, Map<String, String> jsonByName) {
+    /**
+     * Throws a 400 if one of the composable templates in {@code jsonByName} overlaps a stored one that they do not replace, or
+     * leaves a data stream without its template.
+     */
+    public static void rejectConflictsWithStored(ClusterMetadata metadata, Map<String, String> jsonByName) {
         Map<String, Header> remaining = COMPOSABLE_HEADERS.getValues(metadata);
         remaining.keySet().removeAll(jsonByName.keySet());
-        jsonByName.forEach((name, json) -> {
-            Header header = COMPOSABLE_HEADERS.parseValue(json);
-            rejectOverlaps(remaining, name, header.patterns, header.priority);
-        });
+        Map<String, Header> headers = new TreeMap<>();
+        jsonByName.forEach((name, json) -> headers.put(name, COMPOSABLE_HEADERS.parseValue(json)));
+        headers.forEach((name, header) -> rejectOverlaps(remaining, name, header.patterns, header.priority));
+        rejectDetachedDataStreams(metadata, headers);
     }
 
     private static void rejectOverlaps(Map<String, Header> others, String name, List<String> patterns, long priority) {
@@ -141,14 +144,18 @@ public final class Templates {
         });
     }
 
-    private static void rejectDetachedDataStreams(ClusterMetadata metadata, String name, Header header) {
+    private static void rejectDetachedDataStreams(ClusterMetadata metadata, Map<String, Header> newHeaders) {
         Map<String, Header> before = COMPOSABLE_HEADERS.getValues(metadata);
         Map<String, Header> after = new TreeMap<>(before);
-        after.put(name, header);
+        after.putAll(newHeaders);
         IndexGroup.ENTRIES.getValues(metadata).forEach((groupName, group) -> {
             if (group.isDataStream()
                     && hasDataStreamTemplate(before, groupName)
                     && !hasDataStreamTemplate(after, groupName)) {
+                String previousName = listMatches(before, groupName).getLast().getKey();
+                String name = newHeaders.containsKey(previousName)
+                        ? previousName
+                        : listMatches(after, groupName).getLast().getKey();
                 throw StoreException.ofIllegalArgument("index template [" + name + "] would leave data stream ["
                         + groupName + "] without a template with [data_stream]");
             }

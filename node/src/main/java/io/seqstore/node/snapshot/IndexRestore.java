@@ -57,11 +57,42 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         return metadata;
     }
 
-    /** Fills {@code target}, removes its block and returns true, unless an earlier attempt did. */
+    /** Fills {@code target}, removes its block and returns true, unless another request did. */
     boolean restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
         if (RestoreBlock.findSource(target) == null) {
             return false;
         }
+        try {
+            fillIndex(repository, source, target);
+            openIndex(source, target);
+            return true;
+        } catch (RuntimeException failure) {
+            if (isComplete(target)) {
+                return false;
+            }
+            // Status 400 would mean that the restore left no index.
+            StoreException cause = StoreException.from(failure);
+            throw cause.getStatus() == 400
+                    ? new StoreException(
+                            500,
+                            "snapshot_restore_exception",
+                            "index [" + target.name() + "] is incomplete: " + cause.getReason(),
+                            cause)
+                    : failure;
+        }
+    }
+
+    /** The node of a task can learn before this one that another request has completed {@code target}. */
+    private boolean isComplete(IndexMetadata target) {
+        IndexMetadata current = catalog.getMetadataAccess()
+                .fetchConfirmedMetadata()
+                .exceptionally(_ -> catalog.getMetadataAccess().getMetadata())
+                .join()
+                .findIndex(target.indexId());
+        return current != null && RestoreBlock.findSource(current) == null;
+    }
+
+    private void fillIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
         if (RestorePlan.defersDynamicFields(source, target)) {
             restoreDynamicFields(source, target);
         }
@@ -79,8 +110,6 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
                 .join();
         // A request for the mapping may have opened a view of the incomplete index.
         searchService.refreshShards(target.getShardIds()).join();
-        openIndex(source, target);
-        return true;
     }
 
     /** One at a time, so that each index can share the field set of an earlier one. */
@@ -98,23 +127,11 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
     /** Returns the result of {@link MappingHistory#translateVersions}. */
     private synchronized List<Integer> restoreMappingVersions(Snapshot.Index source, IndexMetadata target) {
         ClusterMetadata current;
-        try {
-            do {
-                current = catalog.getMetadataAccess()
-                        .commitChanges(metadata -> MappingHistory.planNextVersions(source, metadata, target.indexId()));
-            } while (!MappingHistory.planNextVersions(source, current, target.indexId())
-                    .isEmpty());
-        } catch (RuntimeException failure) {
-            // Status 400 would mean that the restore left no index.
-            StoreException cause = StoreException.from(failure);
-            throw cause.getStatus() == 400
-                    ? new StoreException(
-                            500,
-                            "snapshot_restore_exception",
-                            "index [" + target.name() + "] is incomplete: " + cause.getReason(),
-                            cause)
-                    : failure;
-        }
+        do {
+            current = catalog.getMetadataAccess()
+                    .commitChanges(metadata -> MappingHistory.planNextVersions(source, metadata, target.indexId()));
+        } while (!MappingHistory.planNextVersions(source, current, target.indexId())
+                .isEmpty());
         return MappingHistory.translateVersions(source, current.getIndex(target.indexId()));
     }
 

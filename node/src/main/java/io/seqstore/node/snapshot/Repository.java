@@ -183,7 +183,7 @@ public final class Repository {
     }
 
     /**
-     * Deletes a snapshot, then the increments that no other snapshot needs. The others come from a listing that shows this
+     * Deletes the increments that no other snapshot needs, then the snapshot. The others come from a listing that shows this
      * snapshot too, and each must be readable, so a failed look-up never passes for an empty repository.
      *
      * @param restoredUuidsSupplier gives the snapshots whose restore in this cluster is incomplete
@@ -205,12 +205,26 @@ public final class Repository {
                             "concurrent_snapshot_execution_exception",
                             "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
                 }
-                Files.delete(resolveSnapshot(name));
+                recordDeletion(name);
+                deleteUnusedIncrements(otherNames);
+                Files.deleteIfExists(resolveSnapshot(name));
                 Files.deleteIfExists(resolveSnapshotLock(name));
                 DISK.syncDirectory(getSnapshotDirectory());
-                return deleteUnusedIncrements(otherNames);
+                return name;
             }
         });
+    }
+
+    /** Makes the snapshot unrestorable but keeps it listed, so that an interrupted deletion can be repeated. */
+    private void recordDeletion(String name) throws IOException {
+        try {
+            writeSnapshot(describeFailure(name, "its deletion is incomplete; if that was interrupted, repeat it"));
+        } catch (IOException failure) {
+            // A deletion must also work in a full repository.
+            LOGGER.warn("cannot record the deletion of snapshot [{}]: {}", name, failure.toString());
+            Files.delete(resolveSnapshot(name));
+            DISK.syncDirectory(getSnapshotDirectory());
+        }
     }
 
     /** Keeps {@code snapshot} from being deleted, by any cluster, until the result is closed or the process ends. */
@@ -276,6 +290,7 @@ public final class Repository {
                 Files.deleteIfExists(file);
             }
         }
+        DISK.syncDirectory(getIncrementDirectory());
         return true;
     }
 
@@ -332,16 +347,20 @@ public final class Repository {
         try {
             return readSnapshotFile(name);
         } catch (CorruptDataException failure) {
-            return new Snapshot(
-                    name,
-                    "",
-                    "",
-                    0,
-                    new Snapshot.Outcome(Snapshot.State.FAILED, 0, 0, failure.getReason()),
-                    List.of(),
-                    Map.of(),
-                    Map.of());
+            return describeFailure(name, failure.getReason());
         }
+    }
+
+    private static Snapshot describeFailure(String name, String reason) {
+        return new Snapshot(
+                name,
+                "",
+                "",
+                0,
+                new Snapshot.Outcome(Snapshot.State.FAILED, 0, 0, reason),
+                List.of(),
+                Map.of(),
+                Map.of());
     }
 
     public Snapshot readSnapshot(String name) throws IOException {

@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.node.catalog.AliasOptions;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
@@ -121,7 +122,7 @@ public record RestorePlan(
             }
             plannedBytes += indexBytes;
             addIndex(planner, entry.getKey(), index);
-            membersByAlias.forEach((alias, member) -> planner.addAlias(alias, index.name(), member.toOptions()));
+            membersByAlias.forEach((alias, member) -> addAliasMember(planner, alias, member));
         }
         if (!missingIndices.isEmpty()) {
             snapshot.groups().forEach((name, group) -> addDataStream(planner, name, group));
@@ -129,10 +130,10 @@ public record RestorePlan(
         return true;
     }
 
-    /** Throws status 400 if the restore would leave overlapping templates with the same priority. */
+    /** Throws status 400 if the restore would leave overlapping templates with the same priority, or a data stream without its template. */
     void checkGlobalState(ClusterMetadata metadata) {
         if (includeGlobalState) {
-            Templates.rejectOverlapsWithStored(
+            Templates.rejectConflictsWithStored(
                     metadata, snapshot.globalEntries().getOrDefault(Templates.COMPOSABLE.getKind(), Map.of()));
         }
     }
@@ -310,6 +311,40 @@ public record RestorePlan(
                 .toList();
     }
 
+    /** A further member would take the write role from the only index of a rollover alias, which a policy could then delete. */
+    private void addAliasMember(IndexPlanner planner, String alias, IndexGroup.Member member) {
+        planner.addAlias(alias, member.indexName(), member.toOptions());
+        IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), alias);
+        IndexGroup.Member writeMember = existing == null ? null : existing.findWriteMember();
+        if (writeMember == null || writeMember.isWriteIndex() != null) {
+            return;
+        }
+        IndexMetadata writeIndex = planner.getMetadata().getIndex(writeMember.indexName());
+        if (isIncomplete(writeIndex) || !RolloverService.hasRolloverAlias(writeIndex, alias)) {
+            return;
+        }
+        IndexGroup restored = requireNonNull(snapshot.groups().get(alias));
+        if (restored.findMember(writeIndex.name()) != null
+                && selectMembers(restored).stream()
+                        .anyMatch(selected -> Boolean.TRUE.equals(selected.isWriteIndex()))) {
+            // The index had the role only while the explicit write index was absent.
+            restartAge(planner, writeIndex.name());
+            return;
+        }
+        planner.addAlias(alias, writeIndex.name(), new AliasOptions(true, writeMember.filterJson()));
+        if (Boolean.TRUE.equals(member.isWriteIndex())) {
+            planner.addAlias(alias, member.indexName(), new AliasOptions(false, member.filterJson()));
+        }
+    }
+
+    /** As after a rollover, the age of a previous write index counts from its last write. */
+    private static void restartAge(IndexPlanner planner, String indexName) {
+        planner.addChange(new MetadataChange.UpdateSettings(
+                planner.getMetadata().getIndex(indexName).indexId(),
+                planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE),
+                List.of()));
+    }
+
     private void addDataStream(IndexPlanner planner, String name, IndexGroup group) {
         List<IndexGroup.Member> members = new ArrayList<>(selectMembers(group));
         if (group.isDataStream() && !members.isEmpty()) {
@@ -325,11 +360,7 @@ public record RestorePlan(
                 members.subList(0, members.size() - (hasRolledOver(planner.getMetadata(), writeIndexName) ? 0 : 1))
                         .sort(Comparator.comparing(IndexGroup.Member::indexName));
                 if (!members.getLast().indexName().equals(writeIndexName)) {
-                    // As after a rollover, the age of the previous write index counts from its last write.
-                    planner.addChange(new MetadataChange.UpdateSettings(
-                            planner.getMetadata().getIndex(writeIndexName).indexId(),
-                            planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE),
-                            List.of()));
+                    restartAge(planner, writeIndexName);
                 }
             }
             planner.addChange(new MetadataChange.RequireIndexAbsent(name));

@@ -24,19 +24,21 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
-import java.util.function.Supplier;
 
 /** Runs the snapshot or the restore of each shard on a node that holds a copy of it. */
 final class ShardTasks {
     static final Duration TASK_TIMEOUT = Duration.ofHours(24);
     private static final long LIVENESS_CHECK_MILLIS = 5000;
     private static final int CONCURRENT_TASK_COUNT = 2;
+    private static final String OTHER_CAUSE = "";
 
     /** Increments are reused until they total this multiple of the copy's size; the excess is superseded versions. */
     private static final int MAX_SIZE_RATIO = 2;
@@ -91,36 +93,48 @@ final class ShardTasks {
                 MessageTypes.RESTORE_SHARD, new Task(repository.getLocation(), shardId, shard, false, mappingVersions));
     }
 
-    /** Both tasks can be repeated. The router's retry period may be over when a long task fails, so it gets a second one. */
     private CompletableFuture<Snapshot.Shard> sendTask(int messageType, Task task) {
-        Map<String, StoreException> repositoryFailures = new ConcurrentHashMap<>();
-        Supplier<CompletableFuture<WireReader>> attempt =
-                () -> new ReadRouter(peers).routeRead(task.shardId, null, nodeName -> {
-                    StoreException earlierFailure = repositoryFailures.get(nodeName);
-                    if (earlierFailure != null) {
-                        return CompletableFuture.failedFuture(earlierFailure);
-                    }
-                    CompletableFuture<WireReader> response =
-                            peers.sendRequest(nodeName, Lane.SEARCH, messageType, encodeJson(task), TASK_TIMEOUT);
-                    watchResponse(response, () -> {
-                        if (!peers.isReachable(nodeName)) {
-                            throw StoreException.ofUnavailableShard("node [" + nodeName + "] left the cluster");
-                        }
-                        return true;
-                    });
-                    return response.exceptionally(failure -> {
-                        StoreException cause = StoreException.from(failure);
-                        if (cause.getStatus() == 503 && cause.getType().equals("repository_exception")) {
-                            repositoryFailures.put(nodeName, cause);
-                        }
-                        throw cause;
-                    });
-                });
-        return attempt.get()
-                .exceptionallyCompose(failure -> StoreException.from(failure).getStatus() == 503
-                        ? attempt.get()
-                        : CompletableFuture.failedFuture(failure))
+        return routeTask(messageType, task, new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet())
                 .thenApply(response -> decodeJson(response, Snapshot.Shard.class));
+    }
+
+    /**
+     * Both tasks can be repeated. The router's retry period may be over when a long task fails, so the task gets a further
+     * one for each node that becomes unavailable, as in a rolling restart, and one for all other failures.
+     *
+     * @param retriedCauses the unavailable node with which each earlier period ended, or {@link #OTHER_CAUSE}
+     */
+    private CompletableFuture<WireReader> routeTask(
+            int messageType, Task task, Map<String, StoreException> repositoryFailures, Set<String> retriedCauses) {
+        AtomicReference<String> lastCause = new AtomicReference<>(OTHER_CAUSE);
+        CompletableFuture<WireReader> attempt = new ReadRouter(peers).routeRead(task.shardId, null, nodeName -> {
+            lastCause.set(OTHER_CAUSE);
+            StoreException earlierFailure = repositoryFailures.get(nodeName);
+            if (earlierFailure != null) {
+                return CompletableFuture.failedFuture(earlierFailure);
+            }
+            CompletableFuture<WireReader> response =
+                    peers.sendRequest(nodeName, Lane.SEARCH, messageType, encodeJson(task), TASK_TIMEOUT);
+            watchResponse(response, () -> {
+                if (!peers.isReachable(nodeName)) {
+                    throw StoreException.ofUnavailableShard("node [" + nodeName + "] left the cluster");
+                }
+                return true;
+            });
+            return response.exceptionally(failure -> {
+                StoreException cause = StoreException.from(failure);
+                if (cause.getStatus() == 503 && cause.getType().equals("repository_exception")) {
+                    repositoryFailures.put(nodeName, cause);
+                } else if (cause.getStatus() == 503) {
+                    lastCause.set(nodeName);
+                }
+                throw cause;
+            });
+        });
+        return attempt.exceptionallyCompose(
+                failure -> StoreException.from(failure).getStatus() == 503 && retriedCauses.add(lastCause.get())
+                        ? routeTask(messageType, task, repositoryFailures, retriedCauses)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     /** Repeats {@code check}, which may block, until {@code response} is done, and fails that if the check does. */

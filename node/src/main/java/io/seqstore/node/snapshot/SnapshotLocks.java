@@ -3,12 +3,15 @@ package io.seqstore.node.snapshot;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.seqstore.common.FileLookups;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +20,8 @@ import org.jspecify.annotations.Nullable;
  * file once, because closing any descriptor releases its lock. Thread-safe; blocks.
  */
 final class SnapshotLocks {
-    private static final Map<Path, SnapshotLocks> LOCKS = new ConcurrentHashMap<>();
+    /** By device and inode, because links and mounts give one file several paths. */
+    private static final Map<Object, SnapshotLocks> LOCKS = new ConcurrentHashMap<>();
 
     private @Nullable FileChannel channel;
     private boolean isShared;
@@ -27,7 +31,12 @@ final class SnapshotLocks {
 
     /** Returns null if a conflicting lock is held. An absent {@code file} excludes nobody. */
     static @Nullable Closeable tryAcquire(Path file, boolean shared) throws IOException {
-        return LOCKS.computeIfAbsent(file, _ -> new SnapshotLocks()).addHolder(file, shared);
+        BasicFileAttributes attributes = FileLookups.findAttributes(file);
+        if (attributes == null) {
+            return () -> {};
+        }
+        return LOCKS.computeIfAbsent(Objects.requireNonNullElse(attributes.fileKey(), file), _ -> new SnapshotLocks())
+                .addHolder(file, shared);
     }
 
     private synchronized @Nullable Closeable addHolder(Path file, boolean shared) throws IOException {

@@ -53,6 +53,35 @@ class RepositoryLockIT {
     }
 
     @Test
+    void requestThroughASymbolicLinkKeepsTheLockOfARestore() throws Exception {
+        try (TestCluster source = startCluster(1);
+                TestCluster target = startCluster(1)) {
+            source.getClient().put("/logs/_doc/1", "{}").requireSuccess();
+            source.getClient().put("/empty", null).requireSuccess();
+            source.getClient()
+                    .put(REPOSITORY + "/first" + WAIT, Map.of("indices", "logs"))
+                    .requireSuccess();
+            Path increment = findIncrement();
+            source.getClient().put(REPOSITORY + "/second" + WAIT, null).requireSuccess();
+            Files.delete(increment);
+            CommandResult.runCommand(List.of("mkfifo", increment.toString())).requireStatus(0);
+            Files.createSymbolicLink(sharedDirectory.resolve("link"), Path.of("cluster"));
+            JsonClient client = target.getClient();
+            client.put("/_snapshot/link", Map.of("type", "fs", "settings", Map.of("location", "link")))
+                    .requireSuccess();
+            client.post(REPOSITORY + "/second/_restore", Map.of("indices", "logs"))
+                    .requireSuccess();
+
+            assertThat(List.of(
+                            client.post("/_snapshot/link/second/_restore" + WAIT, Map.of("indices", "empty"))
+                                    .status(),
+                            client.delete("/_snapshot/link/second").status(),
+                            source.getClient().delete(REPOSITORY + "/second").status()))
+                    .containsExactly(200, 503, 503);
+        }
+    }
+
+    @Test
     void restartWithinTheProcessReleasesTheLock(@TempDir Path dataDirectory) throws Exception {
         Settings settings = new Settings(Map.of(
                 "path.data",

@@ -10,8 +10,10 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -541,6 +543,122 @@ class RestoreIT {
         client.delete("/_index_template/new").requireSuccess();
         client.put("/_index_template/old", template).requireSuccess();
         restoreSnapshot("templates", Map.of("include_global_state", true)).requireSuccess();
+    }
+
+    @Test
+    void refusesATemplateThatDetachesADataStream() {
+        client.put("/_index_template/daily", Map.of("index_patterns", "app-*", "priority", 200))
+                .requireSuccess();
+        createSnapshot("templates", "*");
+        client.delete("/_index_template/daily").requireSuccess();
+        client.put("/_index_template/streams", Map.of("index_patterns", "app-*", "data_stream", Map.of()))
+                .requireSuccess();
+        client.put("/_data_stream/app-audit", null).requireSuccess();
+
+        assertThat(restoreSnapshot("templates", Map.of("include_global_state", true))
+                        .text())
+                .contains("would leave data stream [app-audit]");
+        assertThat(client.get("/_index_template/daily").status()).isEqualTo(404);
+        client.delete("/_data_stream/app-audit").requireSuccess();
+        restoreSnapshot("templates", Map.of("include_global_state", true)).requireSuccess();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rolloverAliasKeepsItsWriteIndex(boolean wasExplicit) {
+        client.put("/app-1", Map.of("aliases", Map.of("app", wasExplicit ? Map.of("is_write_index", true) : Map.of())))
+                .requireSuccess();
+        client.put("/app/_doc/old", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        client.post("/app/_rollover").requireSuccess();
+        client.delete("/app-1").requireSuccess();
+        client.put("/app-000002/_alias/app", null).requireSuccess();
+
+        restoreSnapshot("first", Map.of()).requireSuccess();
+
+        assertThat(client.put("/app/_doc/new?refresh", "{}").text()).contains("app-000002");
+        assertThat(client.get("/app/_count").requireSuccess().path("count").asInt())
+                .isEqualTo(2);
+        assertThat(client.post("/app/_rollover").text()).contains("app-000003");
+    }
+
+    @Test
+    void restoredWriteIndexRestartsTheAgeOfItsSubstitute() {
+        client.put(
+                        "/app-1",
+                        Map.of(
+                                "aliases",
+                                Map.of("app", Map.of()),
+                                "settings",
+                                Map.of("lifecycle.rollover_alias", "app")))
+                .requireSuccess();
+        client.put("/app-2", Map.of("aliases", Map.of("app", Map.of("is_write_index", true))))
+                .requireSuccess();
+        createSnapshot("first", "*");
+        client.delete("/app-2").requireSuccess();
+        client.put("/app/_doc/1", "{}").requireSuccess();
+        long writeMillis = System.currentTimeMillis();
+
+        restoreSnapshot("first", Map.of("indices", "app-2")).requireSuccess();
+
+        assertThat(client.put("/app/_doc/2", "{}").text()).contains("app-2");
+        assertThat(client.get("/app-1/_settings")
+                        .requireSuccess()
+                        .findPath("rollover_date")
+                        .asLong())
+                .isGreaterThanOrEqualTo(writeMillis);
+    }
+
+    @Test
+    void interruptedDeletionCanBeRepeated() throws Exception {
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        Path unreadable = Files.createSymbolicLink(
+                sharedDirectory.resolve("cluster/snapshots/other.snapshot"), Path.of("absent"));
+        assertThat(client.delete(REPOSITORY + "/first").status()).isEqualTo(500);
+        Files.delete(unreadable);
+
+        assertThat(client.get(REPOSITORY + "/first").text()).contains("FAILED", "deletion");
+        assertThat(restoreSnapshot("first", Map.of()).text()).contains("state=FAILED");
+        assertThat(client.delete(REPOSITORY + "/first").status()).isEqualTo(200);
+        assertThat(listIncrements()).isEmpty();
+        assertThat(sharedDirectory.resolve("cluster/snapshots")).isEmptyDirectory();
+    }
+
+    /** The tasks of each location have two threads, so those of the first request wait behind two named pipes. */
+    @Test
+    void restoreSucceedsIfAnotherRequestCompletesIt() throws Exception {
+        client.put("/blocked-1/_doc/1", "{}").requireSuccess();
+        client.put("/blocked-2/_doc/1", "{}").requireSuccess();
+        createSnapshot("blocked", "*");
+        List<Path> pipes = listIncrements();
+        client.put("/logs/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "logs");
+        client.delete("/blocked-1,blocked-2,logs").requireSuccess();
+        for (Path pipe : pipes) {
+            Files.delete(pipe);
+            CommandResult.runCommand(List.of("mkfifo", pipe.toString())).requireStatus(0);
+        }
+        Files.createSymbolicLink(sharedDirectory.resolve("link"), Path.of("cluster"));
+        client.put("/_snapshot/link", Map.of("type", "fs", "settings", Map.of("location", "link")))
+                .requireSuccess();
+        client.post(REPOSITORY + "/blocked/_restore").requireSuccess();
+        cluster.waitForGreen();
+        var restore =
+                CompletableFuture.supplyAsync(() -> restoreSnapshot("first", Map.of()), Thread::startVirtualThread);
+        Polling.waitUntil(
+                "the index exists", () -> client.get("/logs/_settings").isSuccessful());
+        client.post("/_snapshot/link/first/_restore" + WAIT);
+        client.delete("/logs/_doc/1").requireSuccess();
+
+        for (Path pipe : pipes) {
+            try (var _ = FileChannel.open(pipe, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+                Files.delete(pipe);
+            }
+        }
+
+        assertThat(restore.join().status()).as(restore.join().text()).isEqualTo(200);
+        assertThat(client.get("/logs/_doc/1").status()).isEqualTo(404);
     }
 
     private List<String> createSnapshot(String name, String indices) {

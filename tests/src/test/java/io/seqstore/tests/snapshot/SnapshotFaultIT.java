@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -207,6 +209,42 @@ class SnapshotFaultIT {
                             .required("count")
                             .asInt())
                     .isZero();
+        }
+    }
+
+    /** A named pipe blocks the task on each node for longer than the 10 s in which a read is retried. */
+    @Test
+    void longTaskSurvivesARestartOfEachCopy() throws Exception {
+        try (TestCluster cluster = startCluster(3)) {
+            JsonClient client = cluster.getClient("node-1");
+            client.put("/logs", Map.of("settings", Map.of("number_of_replicas", 1, "min_in_sync_copies", 1)))
+                    .requireSuccess();
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            createSnapshot(client, "first");
+            client.delete("/logs").requireSuccess();
+            Path increment;
+            try (Stream<Path> files = Files.list(sharedDirectory.resolve("cluster/increments"))) {
+                increment = files.findAny().orElseThrow();
+            }
+            Path original = Files.move(increment, sharedDirectory.resolve("original"));
+            CommandResult.runCommand(List.of("mkfifo", increment.toString())).requireStatus(0);
+            client.put("/_cluster/drain/node-1", null).requireSuccess();
+            client.post(REPOSITORY + "/first/_restore").requireSuccess();
+            cluster.waitForGreen();
+            String firstNode = cluster.findPrimaryNode("logs", 0);
+            String secondNode = firstNode.equals("node-2") ? "node-3" : "node-2";
+
+            Thread.sleep(10_500);
+            cluster.killNodes(firstNode);
+            Thread.sleep(10_500);
+            Files.move(original, increment, StandardCopyOption.ATOMIC_MOVE);
+            cluster.startNodes(firstNode);
+            cluster.waitForGreen();
+            cluster.killNodes(secondNode);
+            cluster.startNodes(secondNode);
+
+            Polling.waitUntil(
+                    "the restore is complete", () -> client.get("/logs/_doc/1").isSuccessful());
         }
     }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,35 @@ class SnapshotUpgradeIT {
             cluster.getClient().put("/_cluster/feature_level/2", null).requireSuccess();
             assertThat(countMatches(restoreIndex("current"))).isOne();
             int matchCount = countMatches(restoreIndex("previous"));
+            KnownBug.expectFailure("known-27", () -> assertThat(matchCount).isOne());
+        }
+    }
+
+    @Test
+    void restoresMappingVersionsBesideThePreviousRelease(@TempDir Path repository) throws Exception {
+        try (TestCluster started = TestCluster.builder(3)
+                .withSetting("path.repo", repository.toString())
+                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .start()) {
+            cluster = started;
+            putJson("/logs/_doc/1?refresh", "{'message':'ok'}");
+            putJson("/logs/_mapping", "{'properties':{'message':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}");
+            putJson("/logs/_doc/2?refresh", "{'message':'ok'}");
+            assertThat(countMatches("logs")).isOne();
+            restartNode(CURRENT_BUILD);
+            JsonClient client = cluster.getClient("node-1");
+            client.put("/_snapshot/backup", Map.of("type", "fs", "settings", Map.of("location", "backup")))
+                    .requireSuccess();
+            client.put("/_snapshot/backup/current?wait_for_completion=true", null)
+                    .requireSuccess();
+
+            client.post(
+                            "/_snapshot/backup/current/_restore?wait_for_completion=true",
+                            Map.of("rename_pattern", "logs", "rename_replacement", "restored"))
+                    .requireSuccess();
+
+            int matchCount = countMatches("restored");
+            assertThat(matchCount).isPositive();
             KnownBug.expectFailure("known-27", () -> assertThat(matchCount).isOne());
         }
     }

@@ -373,7 +373,7 @@ class ExternalClientsIT extends SharedCluster {
             node.sendRequest("PUT /previous/_doc/1?refresh {'status':200,'error':{'rate':0.5}}");
             node.sendRequest("PUT /previous/_doc/2?refresh {'status':'timeout','port':'none','error':'refused'}");
             node.sendRequest("PUT /previous/_doc/1?refresh {'status':200,'error':{'rate':0}}");
-            node.sendRequest("PUT /previous/_doc/3?refresh {'error':{'rate':0.5,'text':'reset'}}");
+            node.sendRequest("PUT /previous/_doc/3?refresh {'error':{'rate':0.5,'text':'reset'},'No.':1}");
 
             for (int pass = 0; pass < 2; pass++) {
                 runMigration(node.client(), "previous").requireStatus(0);

@@ -48,6 +48,9 @@ final class RequestWriter {
     /** The part of the reservation that the next bulk replaces with its compressed size. */
     private long estimatedBytes;
 
+    /** The failure of a redirect's request for the metadata, for which later slices must not wait again. */
+    private volatile @Nullable StoreException metadataFailure;
+
     /** @param refresher makes the acknowledged writes of some shards visible to searches */
     record Services(
             Catalog catalog,
@@ -106,7 +109,13 @@ final class RequestWriter {
         if (itemIndices.length == 0) {
             return CompletableFuture.completedFuture(results);
         }
+        StoreException earlierFailure = metadataFailure;
+        if (earlierFailure != null) {
+            results.failItems(itemIndices, earlierFailure);
+            return CompletableFuture.completedFuture(results);
+        }
         return fetchMetadataWithinTimeout()
+                .whenComplete((_, failure) -> metadataFailure = failure == null ? null : StoreException.from(failure))
                 .thenComposeAsync(
                         metadata -> resolveAndWrite(items.renewTargets(itemIndices), metadata), services.workers)
                 .handle((repeated, failure) -> {

@@ -93,8 +93,9 @@ class MetadataChangeIT {
 
     @Test
     void writeThroughAMovedAliasEndsWithItsTimeoutWithoutTheControllers() throws Exception {
-        try (FaultScenario scenario =
-                FaultScenario.start(TestCluster.builder(4).withDedicatedControllers(), new WorkloadOptions())) {
+        try (FaultScenario scenario = FaultScenario.start(
+                TestCluster.builder(4).withDedicatedControllers().withSetting("http.max_in_flight_bytes", "10mb"),
+                new WorkloadOptions())) {
             scenario.stopWorkload();
             JsonClient current = scenario.cluster.getClient("node-1");
             JsonClient stale = scenario.cluster.getClient("node-4");
@@ -112,6 +113,13 @@ class MetadataChangeIT {
             // The request for the metadata has its own timeout of 5 s, and another error.
             assertThat(response.text()).containsPattern("write to .* timed out");
             assertThat(response.status()).isEqualTo(503);
+
+            // Each of over 30 slices would wait 2 s.
+            long startNanos = System.nanoTime();
+            var bulkResponse = stale.withTimeout(Duration.ofMinutes(3))
+                    .post("/app/_bulk?timeout=2s", "{\"index\":{}}\n{}\n".repeat(200_000));
+            assertThat(Duration.ofNanos(System.nanoTime() - startNanos)).isLessThan(Duration.ofSeconds(55));
+            assertThat(bulkResponse.text().contains("timed out, not applied")).isTrue();
         }
     }
 

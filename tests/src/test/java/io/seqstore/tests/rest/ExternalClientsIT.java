@@ -363,25 +363,27 @@ class ExternalClientsIT extends SharedCluster {
         }
     }
 
-    @Test
-    void documentedMigrationKeepsTheVariantsOfThePreviousRelease() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void documentedMigrationKeepsTheVariantsOfThePreviousRelease(String release) throws Exception {
         try (TestCluster previous = TestCluster.builder(1)
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(TOOLS + "/seqstore-" + release + "/cli/target/lib/*")
                 .start()) {
             RestChecker node = new RestChecker(previous.getClient());
-            node.sendRequest("PUT /previous {'mappings':{'properties':{'port':{'type':'long'}}}}");
-            node.sendRequest("PUT /previous/_doc/1?refresh {'status':200,'error':{'rate':0.5}}");
-            node.sendRequest("PUT /previous/_doc/2?refresh {'status':'timeout','port':'none','error':'refused'}");
-            node.sendRequest("PUT /previous/_doc/1?refresh {'status':200,'error':{'rate':0}}");
-            node.sendRequest("PUT /previous/_doc/3?refresh {'error':{'rate':0.5,'text':'reset'},'No.':1}");
+            String name = "previous-" + release;
+            node.sendRequest("PUT /" + name + " {'mappings':{'properties':{'port':{'type':'long'}}}}");
+            node.sendRequest("PUT /" + name + "/_doc/1?refresh {'status':200,'error':{'rate':0.5}}");
+            node.sendRequest("PUT /" + name + "/_doc/2?refresh {'status':'timeout','port':'none','error':'refused'}");
+            node.sendRequest("PUT /" + name + "/_doc/1?refresh {'status':200,'error':{'rate':0}}");
+            node.sendRequest("PUT /" + name + "/_doc/3?refresh {'error':{'rate':0.5,'text':'reset'},'No.':1}");
 
             for (int pass = 0; pass < 2; pass++) {
-                runMigration(node.client(), "previous").requireStatus(0);
+                runMigration(node.client(), name).requireStatus(0);
 
-                assertThat(second.countDocuments("previous")).isEqualTo(3);
+                assertThat(second.countDocuments(name)).isEqualTo(3);
                 for (RestChecker checker : List.of(node, second)) {
                     assertThat(Stream.of("timeout", "none", "error:refused", "error.text:reset", "error.rate:0")
-                                    .map(query -> checker.sendRequest("GET /previous/_count?q=" + query)
+                                    .map(query -> checker.sendRequest("GET /" + name + "/_count?q=" + query)
                                             .required("count")
                                             .asInt()))
                             .containsExactly(1, 0, 1, 1, 1);

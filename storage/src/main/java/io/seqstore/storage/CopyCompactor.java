@@ -9,17 +9,21 @@ import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunMerger;
 import io.seqstore.storage.io.CopyDirectory;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** Decides when to merge a copy's id runs or compact it, and does so while appends and flushes continue. */
 final class CopyCompactor {
     private static final long RECENT_COMPACTION_MILLIS = 60_000;
+
+    private static final long RESERVATION_POLL_NANOS = 20_000_000;
 
     /** A plan reads the metadata of every segment, so the interval between plans grows with their number. */
     private static final long PLAN_INTERVAL_MILLIS_PER_SEGMENT = 15_000;
@@ -50,6 +54,7 @@ final class CopyCompactor {
     private long plannedLastSeqNo = -1;
     private boolean lacksSpace;
     private long requiredFreeBytes;
+    private long reservedBytes;
     private long lastCompactionMillis = -RECENT_COMPACTION_MILLIS;
 
     CopyCompactor(
@@ -124,7 +129,7 @@ final class CopyCompactor {
             long previousBytes;
             do {
                 previousBytes = history.getFiles().getSizeBytes();
-                guard.runMutation(() -> runCompaction(nowMillis));
+                runMutation(() -> runCompaction(nowMillis, /* waitsForOthers= */ true));
             } while (history.getFiles().hasUnfinishedCompaction()
                     && history.getFiles().getSizeBytes() < previousBytes);
             if (lacksSpace || history.getFiles().hasUnfinishedCompaction()) {
@@ -176,7 +181,7 @@ final class CopyCompactor {
                     || canDropOperations(files, limitSeqNo, threshold)
                     || (planDue
                             && canReleaseBytes(files, limitSeqNo, files.getSizeBytes() * thirdCount / 3, nowMillis))) {
-                runCompaction(nowMillis);
+                runCompaction(nowMillis, /* waitsForOthers= */ false);
             }
         });
     }
@@ -228,7 +233,7 @@ final class CopyCompactor {
         return directory.disk().getUsableBytes(directory.path()) >= requiredFreeBytes;
     }
 
-    private void runCompaction(long nowMillis) throws IOException {
+    private void runCompaction(long nowMillis, boolean waitsForOthers) throws IOException {
         resetScan();
         planMillis = nowMillis;
         lacksSpace = false;
@@ -236,6 +241,15 @@ final class CopyCompactor {
             writer.flush();
             return;
         }
+        long maxOutputBytes = history.getFiles().getSizeBytes() + history.getHeapBytes();
+        while (!context.compactionReservations.tryReserve(maxOutputBytes, getMaxOutputBytes())) {
+            if (!waitsForOthers) {
+                return;
+            }
+            checkNotCancelled();
+            LockSupport.parkNanos(RESERVATION_POLL_NANOS);
+        }
+        reservedBytes = maxOutputBytes;
         if (!checkFreeSpace(history.getHeapBytes())) {
             return;
         }
@@ -259,7 +273,7 @@ final class CopyCompactor {
         }
         Compaction compaction =
                 new Compaction(input.files(), plan, limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
-        if (!compaction.writeFiles(directory, context.config.segmentBytes(), nowMillis, context.earliestClock)) {
+        if (!writeOutput(compaction, nowMillis)) {
             return;
         }
         FaultPoints.hit("compaction.before_manifest");
@@ -274,6 +288,29 @@ final class CopyCompactor {
         if (!plan.isPartial()) {
             lastCompactionMillis = nowMillis;
             context.compactionCount.increment();
+        }
+    }
+
+    /** Deletes the output after a failure, because a node restarts itself only once its disk has free space. */
+    private boolean writeOutput(Compaction compaction, long nowMillis) throws IOException {
+        Set<String> namePrefixes = new HashSet<>();
+        try {
+            return compaction.writeFiles(
+                    directory.withAllocationListener(fileNumber -> namePrefixes.add(fileNumber + ".")),
+                    context.config.segmentBytes(),
+                    nowMillis,
+                    context.earliestClock);
+        } catch (IOException | UncheckedIOException failure) {
+            try {
+                for (String name : directory.disk().listNames(directory.path())) {
+                    if (namePrefixes.contains(name.substring(0, name.indexOf('.') + 1))) {
+                        directory.disk().deleteRecursively(directory.path().resolve(name));
+                    }
+                }
+            } catch (IOException e) {
+                failure.addSuppressed(e);
+            }
+            throw failure;
         }
     }
 
@@ -306,10 +343,20 @@ final class CopyCompactor {
     private void runIfUnlocked(CopyGuard.IoAction action) {
         if (rewriteLock.tryLock()) {
             try {
-                guard.runMutation(action);
+                runMutation(action);
             } finally {
                 rewriteLock.unlock();
             }
+        }
+    }
+
+    /** Keeps a reservation until the mutation has ended, which deletes the replaced files. */
+    private void runMutation(CopyGuard.IoAction action) {
+        try {
+            guard.runMutation(action);
+        } finally {
+            context.compactionReservations.releaseBytes(reservedBytes);
+            reservedBytes = 0;
         }
     }
 

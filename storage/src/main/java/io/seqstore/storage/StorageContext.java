@@ -24,6 +24,7 @@ final class StorageContext {
     final DetachedCopies detachedCopies;
     final OperationCache operationCache;
     final AtomicLong heapBytes = new AtomicLong();
+    final CompactionReservations compactionReservations = new CompactionReservations();
     final LongAdder flushCount = new LongAdder();
     final LongAdder compactionCount = new LongAdder();
     final LongAdder scrubbedBytes = new LongAdder();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
@@ -12,6 +13,7 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -152,6 +154,48 @@ class DiskSpaceTest {
             model.verifyHistory(test.copy);
         }
         assertThat(unfinishedCount).isPositive();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compactionsRunTogetherOnlyIfBothFit(boolean bothFit) throws IOException {
+        overwriteLargeDocument();
+        StoredCopy first = test.copy;
+        test.copy = test.storage.createCopy(new ShardId(1, 1), CopyModel.createEmptyState());
+        overwriteLargeDocument();
+        test.disk.setUsableBytes(bothFit ? Long.MAX_VALUE : 2L * LARGE_SOURCE_BYTES);
+        test.disk.setFaultHook((operation, path) -> {
+            if (operation.equals("sync")
+                    && path.startsWith(first.getDirectory())
+                    && path.toString().endsWith(".ids")) {
+                test.copy.compactor.compactIfDue(0);
+            }
+        });
+
+        first.compact();
+
+        assertThat(test.storage.getStatistics().compactionCount()).isEqualTo(bothFit ? 2 : 1);
+        test.storage.runMaintenance(0);
+        assertThat(test.storage.getStatistics().compactionCount()).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {".seg", ".ids"})
+    void failedCompactionDeletesItsOutput(String failingSuffix) throws IOException {
+        test.writeDocuments(10, "large", "survivor");
+        overwriteLargeDocument();
+        List<Path> inputFiles = test.disk.listFiles();
+        test.disk.setFaultHook((operation, path) -> {
+            if (operation.equals("sync")
+                    && !inputFiles.contains(path)
+                    && path.toString().endsWith(failingSuffix)) {
+                throw new IOException("No space left on device");
+            }
+        });
+
+        assertThatThrownBy(test.copy::compact).hasMessageContaining("No space left");
+
+        assertThat(test.disk.listFiles()).isEqualTo(inputFiles);
     }
 
     @Test

@@ -6,6 +6,6 @@ A failure of `ImpairedLinkIT.nodeBehindSlowLinksLeavesEveryInSyncSetUntilTheyRec
 
 **Fix.** The links to removed copies count too. Those to all in-sync replicas must still be impaired.
 
-**Not explained.** In that run the primary's node judged both delayed links fast several times.
+In that run the primary's node also judged both delayed links fast several times, which is [detector-1](detector-1-one-fast-ping-clears-a-link.md).
 
 **Test.** `MembershipScenarioTest.primaryThatDetectsItsImpairedLinksOneByOneIsReplacedAndRemoved`. The integration test is unchanged.

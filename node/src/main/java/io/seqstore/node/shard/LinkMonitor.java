@@ -11,7 +11,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** Pings each watched node until one answer is fast, so a healthy cluster sends no pings. Not thread-safe. */
+/** Pings each watched node until its link has proven fast, so a healthy cluster sends no pings. Not thread-safe. */
 final class LinkMonitor {
     private static final long IMPAIRMENT_MILLIS = 3_000;
 
@@ -19,23 +19,29 @@ final class LinkMonitor {
     private static final int MIN_SLOW_PING_COUNT = 3;
 
     private static final class Link {
-        final long startMillis;
+        long evaluationMillis;
+
+        /** The time that slow pings have taken, each counted from the previous evaluation. */
+        long slowMillis;
+
         int slowPingCount;
+        boolean wasLastPingSlow;
 
         /** Completes with whether the answer was fast. */
         @Nullable
         CompletableFuture<Boolean> ping;
 
         Link(long startMillis) {
-            this.startMillis = startMillis;
+            evaluationMillis = startMillis;
         }
     }
 
-    private final Function<String, CompletableFuture<?>> pingSender;
+    private final Function<String, CompletableFuture<Long>> pingSender;
     private final LongSupplier clockMillis;
     private final Map<String, Link> linksByNode = new HashMap<>();
 
-    LinkMonitor(Function<String, CompletableFuture<?>> pingSender, LongSupplier clockMillis) {
+    /** The future of {@code pingSender} completes with the round trip in milliseconds. */
+    LinkMonitor(Function<String, CompletableFuture<Long>> pingSender, LongSupplier clockMillis) {
         this.pingSender = pingSender;
         this.clockMillis = clockMillis;
     }
@@ -56,7 +62,7 @@ final class LinkMonitor {
 
     Set<String> getImpairedPeers() {
         return findPeers(link -> link.slowPingCount >= MIN_SLOW_PING_COUNT
-                && clockMillis.getAsLong() - link.startMillis >= IMPAIRMENT_MILLIS);
+                && link.slowMillis >= IMPAIRMENT_MILLIS);
     }
 
     /** Returns false once the link has proven fast. */
@@ -64,15 +70,22 @@ final class LinkMonitor {
         if (link.ping != null) {
             if (!link.ping.isDone()) {
                 return true;
-            } else if (link.ping.join()) {
+            }
+            long nowMillis = clockMillis.getAsLong();
+            boolean isSlow = !link.ping.join();
+            if (isSlow) {
+                link.slowPingCount++;
+                link.slowMillis += nowMillis - link.evaluationMillis;
+            } else if (!link.wasLastPingSlow) {
+                // A link with jitter, or one that delivers in bursts, is slow although single answers are fast.
                 return false;
             }
-            link.slowPingCount++;
+            link.wasLastPingSlow = isSlow;
+            link.evaluationMillis = nowMillis;
         }
-        long sendMillis = clockMillis.getAsLong();
         link.ping = pingSender
                 .apply(nodeName)
-                .handle((_, failure) -> failure == null && clockMillis.getAsLong() - sendMillis <= Timeouts.LAG_MILLIS);
+                .handle((roundTripMillis, failure) -> failure == null && roundTripMillis <= Timeouts.LAG_MILLIS);
         return true;
     }
 

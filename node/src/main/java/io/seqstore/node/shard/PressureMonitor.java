@@ -29,6 +29,7 @@ public final class PressureMonitor {
     private final AtomicBoolean pollScheduled = new AtomicBoolean();
 
     private final Map<String, NodePressure> peerPressures = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<Long>> lastPollsByNode = new ConcurrentHashMap<>();
     private volatile DoubleSupplier backlogRatio = () -> 0;
     private volatile @Nullable String floodStageReason;
     private volatile boolean cpuStarved;
@@ -170,12 +171,22 @@ public final class PressureMonitor {
         peerPressures.keySet().forEach(this::pollPeer);
     }
 
+    /**
+     * Completes with the round trip in milliseconds. Callers share a pending poll, because a link that delivers in bursts would answer
+     * a second one together with the first, and so appear fast.
+     */
+    CompletableFuture<Long> pollPeer(String nodeName) {
+        return lastPollsByNode.compute(nodeName, (_, poll) -> poll == null || poll.isDone() ? sendPoll(nodeName) : poll);
+    }
+
     /** Uses the CONTROL lane, which has its own connection and thread, so the round trip includes no queueing of writes. */
-    CompletableFuture<NodePressure> pollPeer(String nodeName) {
+    private CompletableFuture<Long> sendPoll(String nodeName) {
+        long sendMillis = ShardLoop.getMonotonicMillis();
         return peers.sendRequest(nodeName, Lane.CONTROL, MessageTypes.PRESSURE, new WireWriter(0), POLL_TIMEOUT)
                 .thenApply(NodePressure::readFrom)
                 .whenComplete((pressure, failure) ->
-                        recordPeerPressure(nodeName, failure == null ? pressure : NodePressure.NONE));
+                        recordPeerPressure(nodeName, failure == null ? pressure : NodePressure.NONE))
+                .thenApply(_ -> ShardLoop.getMonotonicMillis() - sendMillis);
     }
 
     /** Returns the highest pressure among this node and all its peers. */

@@ -10,7 +10,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class LinkMonitorTest {
-    private final List<CompletableFuture<String>> pings = new ArrayList<>();
+    private final List<CompletableFuture<Long>> pings = new ArrayList<>();
     private long nowMillis;
     private final LinkMonitor monitor = new LinkMonitor(
             _ -> {
@@ -26,17 +26,37 @@ class LinkMonitorTest {
     }
 
     @Test
-    void slowLinkIsImpairedUntilOneAnswerIsFast() {
+    void slowLinkIsImpairedUntilTwoAnswersAreFast() {
         answerPings(14, 200);
         assertThat(monitor.getSlowPeers()).containsExactly("peer");
         assertThat(monitor.getImpairedPeers()).isEmpty();
         answerPings(1, 200);
         assertThat(monitor.getImpairedPeers()).containsExactly("peer");
 
-        answerPings(1, 100);
+        answerPings(2, 100);
         assertThat(monitor.getSlowPeers()).isEmpty();
         assertThat(monitor.getImpairedPeers()).isEmpty();
         assertThat(pings).allMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void isolatedFastAnswersDoNotHideASlowLink() {
+        for (int round = 1; round <= 12; round++) {
+            answerPings(2, 250);
+            answerPings(1, 100);
+            assertThat(monitor.getSlowPeers()).containsExactly("peer");
+            assertThat(monitor.getImpairedPeers()).hasSize(round < 6 ? 0 : 1);
+        }
+    }
+
+    @Test
+    void mostlyFastLinkIsNeverImpaired() {
+        for (int round = 0; round < 20; round++) {
+            answerPings(1, 1_000);
+            assertThat(monitor.getImpairedPeers()).isEmpty();
+            answerPings(2, 100);
+            sendFirstPing();
+        }
     }
 
     @Test
@@ -61,7 +81,7 @@ class LinkMonitorTest {
     private void answerPings(int pingCount, long roundTripMillis) {
         for (int pingNumber = 0; pingNumber < pingCount; pingNumber++) {
             nowMillis += roundTripMillis;
-            pings.getLast().complete("");
+            pings.getLast().complete(roundTripMillis);
             monitor.pingNodes(_ -> true);
         }
     }

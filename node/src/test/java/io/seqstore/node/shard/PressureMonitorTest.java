@@ -1,5 +1,7 @@
 package io.seqstore.node.shard;
 
+import io.seqstore.common.wire.WireWriter;
+import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Endpoint;
@@ -39,8 +41,32 @@ class PressureMonitorTest {
         }
     }
 
+    @Test
+    void overlappingPollsReportTheRoundTripOfTheFirst() throws Exception {
+        Settings settings = Settings.EMPTY.withValue("transport.port", 0).withValue("node.processors", 1);
+        try (Transport transport = Transport.start(settings.withValue("node.name", "sender"), null);
+                Transport peer = Transport.start(settings.withValue("node.name", "local"), null)) {
+            var delivery = new CompletableFuture<Boolean>();
+            peer.registerHandler(MessageTypes.PRESSURE,
+                    message -> message.respondWhenComplete(delivery.thenApply(_ -> NodePressure.NONE.writeTo(new WireWriter()))));
+            ClusterMetadata metadata = createMetadata(ShardMetadata.createUnassigned(new ShardId(1, 0)), peer.getLocalEndpoint());
+            var monitor = new PressureMonitor(new Peers("sender", transport, () -> metadata));
+
+            var _ = monitor.pollPeer("local");
+            Thread.sleep(200);
+            CompletableFuture<Long> roundTripMillis = monitor.pollPeer("local");
+            delivery.complete(true);
+
+            // A timeout counts as slow too.
+            assertThat(roundTripMillis.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThanOrEqualTo(200);
+        }
+    }
+
     private static ClusterMetadata createMetadata(ShardMetadata shard) {
-        Endpoint endpoint = new Endpoint("host", 9300);
+        return createMetadata(shard, new Endpoint("host", 9300));
+    }
+
+    private static ClusterMetadata createMetadata(ShardMetadata shard, Endpoint endpoint) {
         var descriptor = new NodeDescriptor("local", "rack", "host", endpoint, endpoint, false, true);
         var node = new NodeMetadata(descriptor, 1, 1, 1, NodeState.LIVE, 0, false, DiskState.AT_FLOOD_STAGE, false);
         var index =

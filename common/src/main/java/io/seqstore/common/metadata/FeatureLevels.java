@@ -23,6 +23,12 @@ public final class FeatureLevels {
         return entry == null ? FIRST_LEVEL : Integer.parseInt(entry.json());
     }
 
+    /** Returns whether {@code nodeName} last registered with a release that has {@code level}, which need not be finalized. */
+    public static boolean isSupportedByNode(ClusterMetadata metadata, String nodeName, int level) {
+        NodeMetadata node = metadata.findNode(nodeName);
+        return node != null && node.descriptor().release().maxFeatureLevel() >= level;
+    }
+
     /** Returns whether every node that can lead runs a release with {@code level}, which need not be finalized. */
     public static boolean isSupportedByControllers(ClusterMetadata metadata, int level) {
         return metadata.getNodes().stream()

@@ -1,7 +1,10 @@
 package io.seqstore.controller.client;
 
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.Messenger;
@@ -33,9 +36,14 @@ public final class VoterLinks {
 
     /**
      * Returns the most votes that one of {@code voters} could get from them. One that does not answer is no candidate. One that
-     * refuses the request, like release 0.2.0, is assumed to reach all.
+     * runs release 0.2.0 cannot be asked, and is assumed to reach all.
      */
-    public CompletableFuture<Integer> countMaxVotes(List<NodeAddress> voters) {
+    public CompletableFuture<Integer> countMaxVotes(ClusterMetadata metadata, List<NodeAddress> voters) {
+        if (!voters.stream()
+                .allMatch(voter ->
+                        FeatureLevels.isSupportedByNode(metadata, voter.name(), Release.FEATURE_LEVEL_0_3_0))) {
+            return CompletableFuture.completedFuture(voters.size());
+        }
         return voters.stream()
                 .map(voter -> messenger
                         .request(

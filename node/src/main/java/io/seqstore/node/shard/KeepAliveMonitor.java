@@ -2,6 +2,8 @@ package io.seqstore.node.shard;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
+import io.seqstore.common.Release;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
@@ -97,6 +99,8 @@ final class KeepAliveMonitor {
             sourceNodes.add(liveNodes.get(Math.floorMod(localIndex - distance, liveNodes.size())));
         }
         List.of(targetNodes, sourceNodes, replicaNodes).forEach(nodeNames -> nodeNames.remove(localNode));
+        targetNodes.removeIf(nodeName ->
+                !FeatureLevels.isSupportedByNode(peers.getMetadata(), nodeName, Release.FEATURE_LEVEL_0_3_0));
         targetNodes.forEach(
                 nodeName -> peers.sendMessage(nodeName, Lane.CONTROL, MessageTypes.KEEP_ALIVE, new WireWriter(0)));
         lastReceiptMillisByNode.keySet().retainAll(sourceNodes);

@@ -61,8 +61,7 @@ final class LinkMonitor {
     }
 
     Set<String> getImpairedPeers() {
-        return findPeers(link -> link.slowPingCount >= MIN_SLOW_PING_COUNT
-                && link.slowMillis >= IMPAIRMENT_MILLIS);
+        return findPeers(link -> link.slowPingCount >= MIN_SLOW_PING_COUNT && link.slowMillis >= IMPAIRMENT_MILLIS);
     }
 
     /** Returns false once the link has proven fast. */

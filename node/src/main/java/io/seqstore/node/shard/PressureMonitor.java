@@ -176,7 +176,8 @@ public final class PressureMonitor {
      * a second one together with the first, and so appear fast.
      */
     CompletableFuture<Long> pollPeer(String nodeName) {
-        return lastPollsByNode.compute(nodeName, (_, poll) -> poll == null || poll.isDone() ? sendPoll(nodeName) : poll);
+        return lastPollsByNode.compute(
+                nodeName, (_, poll) -> poll == null || poll.isDone() ? sendPoll(nodeName) : poll);
     }
 
     /** Uses the CONTROL lane, which has its own connection and thread, so the round trip includes no queueing of writes. */

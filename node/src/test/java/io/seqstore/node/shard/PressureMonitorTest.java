@@ -1,7 +1,5 @@
 package io.seqstore.node.shard;
 
-import io.seqstore.common.wire.WireWriter;
-import java.util.concurrent.CompletableFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Endpoint;
@@ -18,10 +16,12 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -47,9 +47,12 @@ class PressureMonitorTest {
         try (Transport transport = Transport.start(settings.withValue("node.name", "sender"), null);
                 Transport peer = Transport.start(settings.withValue("node.name", "local"), null)) {
             var delivery = new CompletableFuture<Boolean>();
-            peer.registerHandler(MessageTypes.PRESSURE,
-                    message -> message.respondWhenComplete(delivery.thenApply(_ -> NodePressure.NONE.writeTo(new WireWriter()))));
-            ClusterMetadata metadata = createMetadata(ShardMetadata.createUnassigned(new ShardId(1, 0)), peer.getLocalEndpoint());
+            peer.registerHandler(
+                    MessageTypes.PRESSURE,
+                    message -> message.respondWhenComplete(
+                            delivery.thenApply(_ -> NodePressure.NONE.writeTo(new WireWriter()))));
+            ClusterMetadata metadata =
+                    createMetadata(ShardMetadata.createUnassigned(new ShardId(1, 0)), peer.getLocalEndpoint());
             var monitor = new PressureMonitor(new Peers("sender", transport, () -> metadata));
 
             var _ = monitor.pollPeer("local");
@@ -58,7 +61,8 @@ class PressureMonitorTest {
             delivery.complete(true);
 
             // A timeout counts as slow too.
-            assertThat(roundTripMillis.exceptionally(_ -> Long.MAX_VALUE).join()).isGreaterThanOrEqualTo(200);
+            assertThat(roundTripMillis.exceptionally(_ -> Long.MAX_VALUE).join())
+                    .isGreaterThanOrEqualTo(200);
         }
     }
 

@@ -4,10 +4,18 @@ import io.seqstore.common.FaultInjector;
 import io.seqstore.tests.Polling;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.MessageRoute;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Applies the current fault at the server's named fault points. */
 public final class NodeFaultInjector implements FaultInjector {
+    /** If this system property is true, the node logs the first message of each type, lane and destination. */
+    public static final String LOG_ROUTES_PROPERTY = "seqstore.test.logRoutes";
+
+    private final boolean logsRoutes = Boolean.getBoolean(LOG_ROUTES_PROPERTY);
+    private final Set<Object> loggedRoutes = ConcurrentHashMap.newKeySet();
+
     @Override
     public void onFaultPoint(String name) {
         while (ActiveFault.getCurrent().fault() instanceof Fault.StallAtStage(String stage) && stage.equals(name)) {
@@ -22,6 +30,10 @@ public final class NodeFaultInjector implements FaultInjector {
 
     @Override
     public boolean shouldDrop(String name, Object subject) {
+        if (logsRoutes && subject instanceof MessageRoute route && loggedRoutes.add(route)) {
+            System.err.println("sent messageType=" + route.messageType() + " to "
+                    + route.destination().name());
+        }
         ActiveFault active = ActiveFault.getCurrent();
         int maxDropCount = switch (active.fault()) {
             case Fault.MessageLoss(double probability, int maxCount)

@@ -257,6 +257,20 @@ class KeyedFieldsTest extends LocalSearchTestBase {
     }
 
     @Test
+    void indexesAnUntypedTextWithTheKeywordAnalyzer() throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse("""
+                {"dynamic_templates": [{"all": {"match": "*", "mapping": {"type": "text", "analyzer": "keyword"}}}]}"""));
+        shard.getHistory().setFieldLimit(0);
+        shard.index("id", "{\"v\":[\"\",\"-7\",\"" + "x".repeat(70_000) + "\",\"Disk full\"]}");
+
+        assertThat(countHits("{'match':{'v':'Disk full'}}")).isOne();
+        assertThat(countHits("{'match':{'v':'Disk'}}")).isZero();
+        assertThat(countHits("{'multi_match':{'query':'Disk full'}}")).isOne();
+        assertThat(countHits("{'multi_match':{'query':'Disk'}}")).isZero();
+    }
+
+    @Test
     void matchesAWordBesideANegativeNumberInAVariant() throws IOException {
         addShard("{'v':true}", "{'v':['-7','hello']}");
         assertThat(countHits("{'terms':{'v':[7,'hello']}}")).isOne();

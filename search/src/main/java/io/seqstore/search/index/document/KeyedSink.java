@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.core.KeywordAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
 import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.util.ArrayUtil;
@@ -23,6 +24,9 @@ import org.apache.lucene.util.NumericUtils;
 
 /** Passes the values of any field to the {@link KeyedFields} of another sink, and keeps no state per field. */
 final class KeyedSink implements DocumentSink {
+    /** The target runs the shared keyword analyzer on each token, and an analyzer has one token stream per thread. */
+    private static final Analyzer KEYWORD_ANALYZER = new KeywordAnalyzer();
+
     private final DocumentSink target;
     private final byte[] number = new byte[Long.BYTES];
     private byte[] term = new byte[0];
@@ -45,7 +49,7 @@ final class KeyedSink implements DocumentSink {
         if (field.kind() != FieldKind.TEXT) {
             return addPrefix(KeyedFields.computePrefix(field), KeyedFields.VALUES);
         }
-        Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
+        Analyzer analyzer = selectAnalyzer(field);
         byte[] marker = KeyedFields.computePresencePrefix(field);
         BytesConsumer textStarts = addPrefix(marker, KeyedFields.TEXT_STARTS);
         BytesConsumer markers = addPrefix(marker, KeyedFields.TOKENS);
@@ -61,7 +65,7 @@ final class KeyedSink implements DocumentSink {
 
     /** Returns a consumer of the texts of {@code field} that indexes only their {@link NumericStrings} markers. */
     Consumer<String> createMarkerConsumer(FieldMapping field) {
-        Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
+        Analyzer analyzer = selectAnalyzer(field);
         BytesConsumer markers = addPrefix(KeyedFields.computePresencePrefix(field), KeyedFields.TOKENS);
         return text -> {
             NumericStrings.forEachSpelling(text, number -> markers.accept(number.getBytes(UTF_8), 0, number.length()));
@@ -84,6 +88,11 @@ final class KeyedSink implements DocumentSink {
     @Override
     public void finishDocument() {
         target.finishDocument();
+    }
+
+    private static Analyzer selectAnalyzer(FieldMapping field) {
+        String name = field.getAnalyzerName();
+        return name.equals("keyword") ? KEYWORD_ANALYZER : Analyzers.getAnalyzer(name);
     }
 
     private static void passTokens(Analyzer analyzer, String text, BytesConsumer tokens, BytesConsumer stopWords) {

@@ -15,6 +15,12 @@ refresh interval. Whether item 1 is stored is known only when its shard is back,
 because searches have answered with it. Waiting would let one shard stop the searches of all others. So recording each item's position in the log,
 which changes the batch format, would still leave the type to timing.
 
+That argument needs a shard that is slow or down. Where all shards store their items before the first decision, as in the test, recorded positions
+could order them. That partial fix was not built.
+
+**OpenSearch 3.5 does the same.** For a bulk with a number and then a text in each of 40 new fields, the text decided 15, 11 and 11 types with three shards,
+and none with one. Here it decided 13 in each of three runs, and none with one shard.
+
 Ordering by shard number was rejected: it is repeatable, but no closer to the order of the items.
 
 **Test.** `FieldTypesIT.takesTheTypeFromTheFirstItemOfABulkToSeveralShards` is expected to fail.

@@ -7,7 +7,9 @@ A `double` was rejected because it still merges ids. The segment and commit form
 two releases exchange no segments.
 
 **Open.** A path that an earlier release has made a `float` stays one, also through a snapshot, and also if a primary on 0.2.0 decides it in a mixed cluster.
-No fix is possible: an index whose first value was 0.5, since deleted, has the same type and live documents, and there the rounding is right. Copy the documents into a new index.
+No fix is possible: an index whose first value was 0.5, since deleted and compacted, has the same type and documents, and there the rounding is right.
+Before a compaction the history tells the two apart, but a new type is wrong there too: `_mapping` has reported `float`, so a client can have written or can still write a fraction,
+which an integer type truncates. Copy the documents into a new index.
 `SearchUpgradeIT.matchesLargeIntegersThatThePreviousReleaseIndexed` is expected to fail.
 
 **Upgrade and restore differed.** The independent test of maintenance saw an index of 0.1.0 upgrade to `unsigned_long`, while its snapshot restored as `float`.

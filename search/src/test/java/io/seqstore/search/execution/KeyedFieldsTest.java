@@ -2,6 +2,7 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
@@ -268,6 +269,22 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         assertThat(countHits("{'match':{'v':'Disk'}}")).isZero();
         assertThat(countHits("{'multi_match':{'query':'Disk full'}}")).isOne();
         assertThat(countHits("{'multi_match':{'query':'Disk'}}")).isZero();
+    }
+
+    @Test
+    void appliesThePositionGapOfAnUntypedPath() throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse("""
+                {"dynamic_templates": [{"all": {"match": "*", "mapping": {"position_increment_gap": 0}}}]}"""));
+        shard.getHistory().setFieldLimit(1);
+        shard.index("id", """
+                {"typed": ["one two", "three"], "untyped": ["one two", "three"]}""");
+        assertThat(countHits("{'match_phrase':{'typed':'two three'}}")).isOne();
+        assertThat(countHits("{'match_phrase':{'untyped':'one two'}}")).isOne();
+
+        long hitCount = countHits("{'match_phrase':{'untyped':'two three'}}");
+
+        assertThrows(AssertionError.class, () -> assertThat(hitCount).isOne(), "known bug scan-2 no longer shows");
     }
 
     @Test

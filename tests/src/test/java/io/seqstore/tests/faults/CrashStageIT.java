@@ -76,7 +76,7 @@ class CrashStageIT {
             for (String stage : selectVariants(CATCH_UP_STAGES)) {
                 String primary = scenario.findPrimaryNode();
                 scenario.blockOneWay(primary, scenario.getDataNodesExcept(primary));
-                scenario.sendExtraWrites(1_500, 50);
+                storeUnreplicatedWrites(scenario, primary);
                 scenario.killNodes(primary);
                 scenario.waitForWrites();
                 scenario.healNetwork();
@@ -121,6 +121,28 @@ class CrashStageIT {
             }
             scenario.checkPromises();
         }
+    }
+
+    /** Writes for 1.5 s, and until the cut-off {@code primary} has fsynced an operation that no replica can have. */
+    private static void storeUnreplicatedWrites(FaultScenario scenario, String primary) {
+        long startNanos = System.nanoTime();
+        long maxSentSeqNo = getCopyColumn(scenario, primary, "seq_no.max");
+        waitUntil(primary + " stores a write above " + maxSentSeqNo, () -> {
+            scenario.sendExtraWrites(200, 50);
+            return getCopyColumn(scenario, primary, "seq_no.local_checkpoint") > maxSentSeqNo;
+        });
+        scenario.sendExtraWrites(1_500 - (System.nanoTime() - startNanos) / 1_000_000, 50);
+    }
+
+    private static long getCopyColumn(FaultScenario scenario, String node, String column) {
+        return scenario
+                .getTableRows("controller-1", "shards/" + FaultScenario.REGISTERS, "shard,node," + column)
+                .stream()
+                .filter(row -> row.path("shard").asInt() == 0
+                        && row.path("node").asText().equals(node))
+                .mapToLong(row -> Long.parseLong(row.path(column).asText()))
+                .findFirst()
+                .orElseThrow();
     }
 
     /** Returns one of the {@code candidates} that reached the stage after {@code cause}. */

@@ -88,6 +88,7 @@ class MetadataChangeIT {
             scenario.injectFault(new Fault.None(), "node-1");
 
             assertThat(deletion.join().status()).isEqualTo(503);
+            assertThat(deletion.join().text()).contains("failed after deleted=");
         }
     }
 

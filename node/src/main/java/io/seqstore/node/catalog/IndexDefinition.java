@@ -179,6 +179,11 @@ public record IndexDefinition(
     void validate(ClusterMetadata metadata) {
         rejectUnsupportedSettings();
         rejectUnenforceableExemptions(metadata);
+        validateComposition(metadata);
+    }
+
+    /** Omits the checks of settings and filters that a stored part from an earlier release can fail. */
+    void validateComposition(ClusterMetadata metadata) {
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
         validateNewMappings(metadata);
         Mapping.compose(mappings);

@@ -213,7 +213,15 @@ public final class RolloverService {
         }
         // Release 0.2.0 recorded no digest.
         IndexDefinition expected = templates.withOverrides(request.definition);
-        return Objects.equals(
+        boolean hasAliases = expected.aliases().entrySet().stream().allMatch(alias -> {
+            IndexGroup group = IndexGroup.ENTRIES.findValue(
+                    metadata, IndexNames.resolveDateMath(alias.getKey().replace("{index}", successor.name())));
+            IndexGroup.Member member = group == null ? null : group.findMember(successor.name());
+            return member != null && member.toOptions().equals(alias.getValue());
+        });
+        return hasAliases
+                && settings.entrySet().containsAll(expected.settings().entrySet())
+                && Objects.equals(
                         settings.get(LifecyclePolicy.POLICY_NAME_KEY),
                         expected.settings().get(LifecyclePolicy.POLICY_NAME_KEY))
                 && Mapping.parse(successor.getMappingJson())

@@ -111,7 +111,7 @@ public final class Templates {
         definition.rejectUnsupportedSettings();
         definition.rejectUnenforceableExemptions(metadata);
         composeTemplate(body, component -> COMPONENTS.findValue(metadata, component))
-                .validate(metadata);
+                .validateComposition(metadata);
         rejectOverlaps(COMPOSABLE_HEADERS.getValues(metadata), name, patterns, priority);
         rejectDetachedDataStreams(
                 metadata, Map.of(name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null)));
@@ -177,7 +177,7 @@ public final class Templates {
                 component -> component.equals(name) ? body : COMPONENTS.findValue(metadata, component);
         for (String user : listComponentUsers(metadata, name)) {
             composeTemplate(requireNonNull(COMPOSABLE.findValue(metadata, user)), components)
-                    .validate(metadata);
+                    .validateComposition(metadata);
         }
         return body;
     }

@@ -493,6 +493,11 @@ class ExternalClientsIT extends SharedCluster {
                     .sendRequest(
                             "PUT /_index_template/long {'index_patterns':'long','data_stream':{},'template':{'mappings':{'properties':{'a':{'type':'date','format':'uuuu%s'}}}}}"
                                     .formatted("[-]".repeat(400)));
+            String component = "PUT /_component_template/part {'template':{}}";
+            new RestChecker(upgraded.getClient()).sendRequest(component);
+            new RestChecker(upgraded.getClient())
+                    .sendRequest(
+                            "PUT /_index_template/whole {'index_patterns':'whole','composed_of':['part'],'template':{'settings':{'lifecycle.skip':true},'aliases':{'a':{'filter':{'fuzzy':{'a':{'value':'b','max_expansions':10}}}}}}}");
             new RestChecker(upgraded.getClient())
                     .sendRequest(
                             "PUT /_template/fuzzy {'index_patterns':'fuzzy','aliases':{'a':{'filter':{'fuzzy':{'a':{'value':'b','max_expansions':10}}}}}}");
@@ -506,6 +511,7 @@ class ExternalClientsIT extends SharedCluster {
             node.checkStatus("POST /long/_rollover", 200);
             node.checkStatus("POST /fuzzy/_doc {}", 201);
             node.checkStatus("GET /_template", 200);
+            node.checkStatus(component, 200);
             node.checkError("PUT /invalid {'aliases':{'b':{'filter':{'unknown':{}}}}}", 400, "unknown");
         }
     }
@@ -518,7 +524,7 @@ class ExternalClientsIT extends SharedCluster {
             RestChecker node = new RestChecker(upgraded.getClient());
             String template =
                     "PUT /_template/%1$s {'index_patterns':'%1$s-*','settings':{'lifecycle.name':'%2$s'},'mappings':{'properties':{'a':{'type':'%3$s'}}}}";
-            List<String> aliases = List.of("unchanged", "retained", "retyped");
+            List<String> aliases = List.of("unchanged", "retained", "retyped", "resharded", "aliased");
             for (String alias : aliases) {
                 node.sendRequest(template.formatted(alias, "short", "long"));
                 node.sendRequest("PUT /%1$s-1 {'aliases':{'%1$s':{}}}".formatted(alias));
@@ -532,12 +538,19 @@ class ExternalClientsIT extends SharedCluster {
             upgraded.waitForGreen();
             node.sendRequest(template.formatted("retained", "long", "long"));
             node.sendRequest(template.formatted("retyped", "short", "double"));
+            node.sendRequest("PUT /_template/a {'index_patterns':'resharded-*','settings':{'number_of_shards':2}}");
+            node.sendRequest("PUT /_template/b {'index_patterns':'aliased-*','aliases':{'read':{}}}");
 
             assertThat(aliases)
                     .map(alias -> node.sendRequest("POST /" + alias + "/_rollover")
                             .required("new_index")
                             .asText())
-                    .containsExactly("unchanged-000002", "retained-000003", "retyped-000003");
+                    .containsExactly(
+                            "unchanged-000002",
+                            "retained-000003",
+                            "retyped-000003",
+                            "resharded-000003",
+                            "aliased-000003");
         }
     }
 

@@ -5,6 +5,7 @@ import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
@@ -102,6 +103,36 @@ class SalvageIT {
                             .get("_routing")
                             .asText())
                     .isEqualTo("a");
+        }
+    }
+
+    @Test
+    void documentThatAnUpdateGrewAboveTheSizeLimitCanBeLoaded() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("http.max_document_size", "100kb")
+                .start()) {
+            JsonClient client = cluster.getClient();
+            String value = "x".repeat(60_000);
+            client.put("/logs/_doc/1", Map.of("first", value)).requireSuccess();
+            client.post("/logs/_update/1", Map.of("doc", Map.of("second", value)))
+                    .requireSuccess();
+            cluster.stopNodes("node-1");
+            Path copyDirectory = listFiles(
+                            cluster.getNode("node-1").getDataDirectory().resolve("copies"))
+                    .getFirst();
+            Path outputDirectory = cluster.getDirectory().resolve("salvaged");
+            runSeqstore("salvage", copyDirectory.toString(), "--output-dir=" + outputDirectory)
+                    .requireStatus(0);
+            cluster.startNodes("node-1");
+            String body = Files.readString(listFiles(outputDirectory).getFirst());
+            assertThat(body).contains("second");
+
+            boolean hasErrors = client.post("/copy/_bulk", body)
+                    .requireSuccess()
+                    .required("errors")
+                    .asBoolean();
+
+            KnownBug.expectFailure("replica-6", () -> assertThat(hasErrors).isFalse());
         }
     }
 

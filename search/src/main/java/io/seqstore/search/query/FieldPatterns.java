@@ -55,13 +55,20 @@ record FieldPatterns(List<String> patterns) {
     @Nullable
     Query combineFields(QueryContext context, float tieBreaker, Function<String, @Nullable Query> factory) {
         Map<String, Float> boosts = resolveBoosts(context);
-        List<Query> queries = new ArrayList<>();
+        Map<String, Query> queries = new LinkedHashMap<>();
         boosts.forEach((name, boost) -> {
             Query query = factory.apply(name);
             if (query != null) {
-                queries.add(Queries.applyBoost(query, boost));
+                queries.put(name, Queries.applyBoost(query, boost));
             }
         });
-        return boosts.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, tieBreaker);
+        // This field is listed even without values. It must then not require a stop word that all other fields drop.
+        if (boosts.size() > 1
+                && queries.size() == 1
+                && queries.containsKey(KeyedFields.UNTYPED_NAME)
+                && !context.getView().getFields().hasUntypedStandardText()) {
+            return null;
+        }
+        return boosts.isEmpty() ? Queries.NONE : Queries.selectBestMatch(new ArrayList<>(queries.values()), tieBreaker);
     }
 }

@@ -288,6 +288,58 @@ class KeyedFieldsTest extends LocalSearchTestBase {
     }
 
     @Test
+    void allFieldsDropAStopWordThatEveryUntypedPathDrops() throws IOException {
+        TestIndex shard = addUntypedShard("'analyzer':'english'", "{'v':'the disk is full'}");
+
+        assertThat(countHits("{'simple_query_string':{'query':'the disk is full','default_operator':'and'}}"))
+                .isOne();
+        assertThat(countHits("{'query_string':{'query':'the AND disks'}}")).isOne();
+        assertThat(countHits("{'query_string':{'query':'-the'}}")).isZero();
+
+        shard.index("standard", "{\"other\":\"the end\"}");
+        assertThat(countHits("{'query_string':{'query':'the'}}")).isOne();
+    }
+
+    @Test
+    void indexesTheMultiFieldsAndCopiesOfAnIgnoredUntypedValue() throws IOException {
+        addUntypedShard(
+                "'type':'keyword','ignore_above':5,'copy_to':'copy','fields':{'stem':{'type':'text','analyzer':'english'}}",
+                "{'v':'disk full'}");
+
+        assertThat(countHits("{'match':{'v.stem':'disks'}}")).isOne();
+        assertThat(countHits("{'query_string':{'query':'disks'}}")).isOne();
+        assertThat(countHits("{'match':{'copy':'disk'}}")).isOne();
+        assertThat(countHits("{'term':{'v':'disk full'}}")).isZero();
+        assertThat(countHits("{'term':{'_ignored':'v'}}")).isOne();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            analyzer-3 | {'v':'disk','w':'full'}           | disk full
+            analyzer-6 | {'v':-10000000000000000000000000} | 10000000000000000000000000
+            """)
+    void allFieldsMatchOnlyWhatSomeUntypedPathMatches(String bugId, String source, String operand) throws IOException {
+        addUntypedShard("", source);
+        String query = "{'multi_match':{'query':'" + operand + "','operator':'and','fields':";
+        assertThat(countHits(query + "['v','w']}}")).isZero();
+
+        long hitCount = countHits(query + "['*']}}");
+
+        assertThrows(
+                AssertionError.class, () -> assertThat(hitCount).isZero(), "known bug " + bugId + " no longer shows");
+    }
+
+    /** {@code definition} is the dynamic template of the path "v". */
+    private TestIndex addUntypedShard(String definition, String source) throws IOException {
+        TestIndex shard = addShard();
+        String mapping = "{'dynamic_templates':[{'v':{'match':'v','mapping':{" + definition + "}}}]}";
+        shard.getHistory().addMapping(Mapping.parse(mapping.replace('\'', '"')));
+        shard.getHistory().setFieldLimit(0);
+        shard.index("id", source.replace('\'', '"'));
+        return shard;
+    }
+
+    @Test
     void matchesAWordBesideANegativeNumberInAVariant() throws IOException {
         addShard("{'v':true}", "{'v':['-7','hello']}");
         assertThat(countHits("{'terms':{'v':[7,'hello']}}")).isOne();

@@ -137,7 +137,24 @@ final class ValueIndexer {
         reportIgnored(node.path);
         if (encoder != null) {
             indexMultiFields(encoder, value);
+        } else {
+            indexIgnoredUntypedValue(node, value);
         }
+    }
+
+    /** As at a typed path, the multi-fields and copy_to targets receive a value that their field refuses. */
+    private void indexIgnoredUntypedValue(PathNode node, JsonScalar value) {
+        Fallback fallback = node.fallbacks.get(ValueType.STRING);
+        if (fallback == null || !fallback.untyped || fallback.encoder == null) {
+            return;
+        }
+        indexMultiFields(fallback.encoder, value);
+        if (!node.hiddenByNesting) {
+            for (ValueEncoder multiField : fallback.encoder.multiFields) {
+                indexCommonValue(multiField, value, List.of());
+            }
+        }
+        node.copyTargets = fallback.encoder.field.getCopyTargets().toArray(String[]::new);
     }
 
     private boolean assignDynamicType(PathNode node, JsonScalar value) {

@@ -56,15 +56,16 @@ public final class ImpairedLinks {
         return responsibleNodes;
     }
 
-    /** Returns the nodes behind the primary's bad links for whose new copies {@code shard} would wait before it accepts writes. */
+    /** Returns the nodes behind the primary's bad links for whose new copies {@code shard} would wait, to accept writes or to end a relocation. */
     private List<String> findBlockingNodes(ClusterMetadata metadata, ShardMetadata shard) {
         String primaryNode = shard.primaryNode();
         Reports reports = primaryNode == null ? null : reportsByNode.get(primaryNode);
-        if (reports == null || reports.confirmedPeers().isEmpty() || !ClusterHealth.refusesWrites(metadata, shard)) {
+        if (reports == null || reports.confirmedPeers().isEmpty()) {
             return List.of();
         }
+        boolean refusesWrites = ClusterHealth.refusesWrites(metadata, shard);
         return shard.assignedCopies().stream()
-                .filter(AssignedCopy::mayBeEmpty)
+                .filter(copy -> copy.mayBeEmpty() && (refusesWrites || copy.replacedCopyId() != 0))
                 .map(AssignedCopy::nodeName)
                 .filter(name -> reports.confirmedPeers().contains(name)
                         && metadata.getNode(name).isLive())

@@ -393,6 +393,27 @@ class ControllerStateMachineTest {
     }
 
     @Test
+    void drainLeavesATargetBehindALinkThatIsAttributedToThePrimary() {
+        String drained = replicas.getFirst();
+        cluster.getMetadata().getNodes().stream()
+                .filter(node -> getShard().findAssignedCopy(node.name()) == null)
+                .forEach(node -> cluster.applyCommand(new Command.SetDraining(node.name(), true)));
+        cluster.applyCommand(cluster.createRegistration("cut-off", "new", "disk", 0));
+        cluster.applyCommand(new Command.SetDraining(drained, true));
+        var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        scheduler.planRound(cluster.getMetadata(), 0).forEach(cluster::applyCommand);
+        assertThat(getAssignedNodes()).contains("cut-off");
+        cluster.applyCommand(cluster.createRegistration("healthy", "new", "disk", 0));
+
+        for (int round = 0; round < 20; round++) {
+            scheduler.recordUsage(primary, new NodeUsage(0, false, Map.of(), Set.of("cut-off")));
+            scheduler.planRound(cluster.getMetadata(), 0).forEach(cluster::applyCommand);
+        }
+
+        assertThat(getAssignedNodes()).contains("healthy").containsAll(holders).doesNotContain("cut-off");
+    }
+
+    @Test
     void drainLeavesATargetThatItsCopyHasFilled() {
         String drained = replicas.getFirst();
         cluster.getMetadata().getNodes().stream()

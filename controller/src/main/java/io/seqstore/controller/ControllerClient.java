@@ -1,5 +1,7 @@
 package io.seqstore.controller;
 
+import io.seqstore.common.Release;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.ShardId;
@@ -15,6 +17,7 @@ import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
@@ -347,7 +350,7 @@ public final class ControllerClient implements AutoCloseable {
 
     private CompletableFuture<Committed> commitRegistration(
             ClusterMetadata metadata, Function<ClusterMetadata, Command> commandFactory) {
-        return commitCommand(commandFactory.apply(metadata), COMMAND_TIMEOUT).exceptionallyCompose(failure -> {
+        return commitPreviousPosition(metadata).thenCompose(_ -> commitCommand(commandFactory.apply(metadata), COMMAND_TIMEOUT)).exceptionallyCompose(failure -> {
             LOG.warn(
                     "registration failed and is retried: {}",
                     StoreException.from(failure).getReason());
@@ -355,6 +358,30 @@ public final class ControllerClient implements AutoCloseable {
                     .thenComposeAsync(
                             this::attemptRegistration, retry -> loop.schedule(REGISTRATION_RETRY_MILLIS, retry));
         });
+    }
+
+    /**
+     * Commits the highest log position that a controller has received from the previous incarnation, with which the registration
+     * compares the disk. A follower that is cut off from the leader cannot commit it.
+     */
+    private CompletableFuture<?> commitPreviousPosition(ClusterMetadata metadata) {
+        NodeMetadata previous = metadata.findNode(nodeName);
+        if (previous == null) {
+            return CompletableFuture.completedFuture(true);
+        }
+        return metadata.getNodes().stream()
+                .filter(node -> node.descriptor().hasControllerRole()
+                        && !node.name().equals(nodeName)
+                        && FeatureLevels.isSupportedByNode(metadata, node.name(), Release.FEATURE_LEVEL_0_3_0))
+                .map(node -> network.request(node.getAddress(), MessageTypes.READ_LOG_POSITION,
+                                new WireWriter().writeVarLong(previous.incarnation()), PING_TIMEOUT)
+                        .thenApply(WireReader::readLong)
+                        .exceptionally(_ -> 0L))
+                .reduce(CompletableFuture.completedFuture(0L), (left, right) -> left.thenCombine(right, Math::max))
+                .thenCompose(position -> position == 0
+                        ? CompletableFuture.completedFuture(true)
+                        : commitCommand(new Command.RecordLogPosition(nodeName, previous.incarnation(), position), COMMAND_TIMEOUT)
+                                .thenApply(_ -> true));
     }
 
     private long adoptIncarnation(long registeredIncarnation) {

@@ -15,6 +15,7 @@ public final class MessageTypes {
     public static final int RAFT_MEMBER_STATUS = 12;
     public static final int COUNT_REACHABLE_NODES = 18;
     public static final int KNOWN_LOG_POSITION = 19;
+    public static final int READ_LOG_POSITION = 20;
 
     private MessageTypes() {}
 }

@@ -130,6 +130,7 @@ public final class ControllerCore {
         registerHandler(MessageTypes.SUBMIT_COMMANDS, loop, this::handleCommands);
         registerHandler(MessageTypes.CHANGE_VOTERS, loop, this::handleVoterChange);
         registerHandler(MessageTypes.READ_VERSION, loop, this::handleVersionRead);
+        registerHandler(MessageTypes.READ_LOG_POSITION, loop, this::handlePositionRead);
         registerHandler(MessageTypes.REPORT_USAGE, rebalanceLoop, this::handleUsage);
         network.addDisconnectListener(this::probeDisconnectedNode);
         loop.scheduleRepeated(FailureDetector.TICK_MILLIS, this::runTick);
@@ -219,6 +220,14 @@ public final class ControllerCore {
             proposeStateChanges();
         }
         return CompletableFuture.completedFuture(new WireWriter(0));
+    }
+
+    /** Answers with the highest log position that an incarnation of {@code sender} has sent, or 0 if that is committed. */
+    private CompletableFuture<WireWriter> handlePositionRead(NodeAddress sender, WireReader payload) {
+        long incarnation = payload.readVarLong();
+        long position = failureDetector.getHighestLogPosition(sender.name(), incarnation);
+        boolean isCommitted = position <= state.state().getRecordedLogPosition(sender.name(), incarnation);
+        return CompletableFuture.completedFuture(new WireWriter().writeLong(isCommitted ? 0 : position));
     }
 
     private CompletableFuture<WireWriter> handlePoll(NodeAddress sender, WireReader payload) {

@@ -130,6 +130,35 @@ class ControllerScenarioTest extends Scenario {
         assertThat(getShard().primaryNode()).isNull();
     }
 
+    @Test
+    void imageBehindAPositionThatOnlyACutOffFollowerHeardIsNotPromoted() {
+        ControllerGroup group = (ControllerGroup) controller;
+        List<String> names = group.beginFaults().stream().map(ControllerMachine::getName).toList();
+        String followerName = names.get((names.indexOf(group.findLeader().getName()) + 1) % names.size());
+        for (String name : names) {
+            if (!name.equals(followerName)) {
+                cluster.getNodes().forEach(node -> network.blockLink(node.getName(), name));
+                network.blockLink(name, followerName);
+                network.blockLink(followerName, name);
+            }
+        }
+        Runnable restoreImage = replicaA.captureDiskImage();
+        indexDocument("a");
+        scheduler.runFor(10_000);
+        assertThat(isInSyncSet(replicaA)).isTrue();
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        restoreImage.run();
+        List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
+        network.unblockAllLinks();
+        names.stream().filter(name -> !name.equals(followerName)).forEach(name -> network.blockLink(name, followerName));
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        scheduler.runFor(20_000);
+
+        assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive()).isTrue();
+        assertThat(getShard().primaryNode()).isNull();
+    }
+
     /** Without a leader, the nodes' witnesses start rounds of the recovery, which find nothing lost. */
     @Test
     void powerLossOfAllControllersStartsNoRecovery() {

@@ -20,4 +20,14 @@ messages whether the controllers are down or run behind a partition, so they ans
 In the second, the metadata changes without any request: the leader must mark them absent, or its health would stay green after they had all failed.
 `_cat/nodes` and `_cat/shards` therefore cannot be both available and current.
 
+Index names change only on request, so the controllers' side could refuse the change instead. Three runs show what that takes:
+
+1. The controllers are down. The data nodes must list their indices.
+2. The data nodes are dead, a new one joins, and a shipper writes to a new name. The manual promises that this creates the index.
+3. As run 2, but the old data nodes are only cut off.
+
+The old data nodes receive the same messages in runs 1 and 3, so they answer. The other nodes receive the same in runs 2 and 3, so they create the index,
+which that answer omits. A lease does not help, since run 1 can outlast it. Waiting for the operator to remove the old nodes would refuse the writes of run 2,
+and the removal gives up their data. Every fix therefore refuses a request of run 1 or run 2.
+
 **Test.** `StaleMetadataIT.listsNothingIf*`; `MetadataChangeIT.resolvesNoPatternOrAliasFromStaleMetadata`, in which the listing is expected to fail.

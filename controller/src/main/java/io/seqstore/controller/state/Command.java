@@ -47,7 +47,7 @@ public sealed interface Command {
             case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
             case 6 -> new ReportCopy(CopyReport.readFrom(reader));
             case 7 -> new Transaction(reader.readLong(), reader.readList(MetadataChange::readFrom));
-            case 8 -> new SetDraining(reader.readString(), reader.readBoolean());
+            case 8 -> new SetDraining(reader.readString(), reader.readBoolean(), reader.hasRemaining() ? reader.readLong() : 0);
             case 9 -> new SetDiskState(reader.readString(), reader.readEnum(DiskState.values()));
             case 10 -> new RemoveNode(reader.readString());
             case 11 -> new MoveCopy(reader.readShardId(), reader.readString(), reader.readString());
@@ -186,10 +186,15 @@ public sealed interface Command {
         }
     }
 
-    record SetDraining(String nodeName, boolean draining) implements Command {
+    /** {@code requestId} is random and identifies a retry, or is 0 if the sender does not retry or runs release 0.2.0. */
+    record SetDraining(String nodeName, boolean draining, long requestId) implements Command {
+        public SetDraining(String nodeName, boolean draining) {
+            this(nodeName, draining, 0);
+        }
+
         @Override
         public void writeFields(WireWriter writer) {
-            writer.writeByte(8).writeString(nodeName).writeBoolean(draining);
+            writer.writeByte(8).writeString(nodeName).writeBoolean(draining).writeLong(requestId);
         }
     }
 

@@ -133,7 +133,14 @@ public final class Planner {
             case Command.SetNodeState set -> nodes.setNodeState(set, timeMillis);
             case Command.RecordLogPosition position ->
                 nodes.recordActivity(position.nodeName(), position.incarnation(), position.logPosition());
-            case Command.SetDraining set -> nodes.updateNode(set.nodeName(), node -> node.withDraining(set.draining()));
+            case Command.SetDraining set -> {
+                Runnable change = () -> nodes.updateNode(set.nodeName(), node -> node.withDraining(set.draining()));
+                if (set.requestId() == 0) {
+                    change.run();
+                } else {
+                    transactions.executeOnce(set.requestId(), change);
+                }
+            }
             case Command.SetDiskState set ->
                 nodes.updateNode(set.nodeName(), node -> node.withDiskState(set.diskState()));
             case Command.SetLinksImpaired set ->

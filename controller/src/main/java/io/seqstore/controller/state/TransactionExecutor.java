@@ -34,9 +34,10 @@ final class TransactionExecutor {
     }
 
     void executeTransaction(Command.Transaction transaction, long nowMillis) {
-        if (commitVersionsByTransactionId.get(transaction.transactionId()) != null) {
-            return;
-        }
+        executeOnce(transaction.transactionId(), () -> applyChanges(transaction, nowMillis));
+    }
+
+    private void applyChanges(Command.Transaction transaction, long nowMillis) {
         ClusterMetadata metadata = editor.getMetadata();
         List<MetadataDelta> edits = new ArrayList<>();
         String mappingJson = "{}";
@@ -59,7 +60,15 @@ final class TransactionExecutor {
         }
         MetadataSizeLimit.DEFAULT.checkTransaction(editor.getMetadata(), metadata, transaction.changes());
         edits.forEach(editor::applyEdit);
-        commitVersionsByTransactionId.put(transaction.transactionId(), editor.getNextVersion());
+    }
+
+    /** Runs {@code change} unless one with the same {@code id} has recently succeeded. */
+    void executeOnce(long id, Runnable change) {
+        if (commitVersionsByTransactionId.get(id) != null) {
+            return;
+        }
+        change.run();
+        commitVersionsByTransactionId.put(id, editor.getNextVersion());
         Map<Long, Long> commitVersions = commitVersionsByTransactionId.getReadOnlyView();
         if (commitVersions.size() >= REMEMBERED_TRANSACTIONS + EVICTION_BATCH_SIZE) {
             commitVersions.keySet().stream()

@@ -414,6 +414,18 @@ class ControllerStateMachineTest {
     }
 
     @Test
+    void retriedDrainOrCancellationDoesNotUndoALaterOne() {
+        Command drain = new Command.SetDraining(primary, true, -1);
+        Command cancellation = new Command.SetDraining(primary, false, -2);
+
+        List.of(drain, cancellation, drain).forEach(cluster::applyCommand);
+        assertThat(cluster.getMetadata().getNode(primary).draining()).isFalse();
+
+        List.of(new Command.SetDraining(primary, true, -3), cancellation).forEach(cluster::applyCommand);
+        assertThat(cluster.getMetadata().getNode(primary).draining()).isTrue();
+    }
+
+    @Test
     void drainLeavesATargetThatItsCopyHasFilled() {
         String drained = replicas.getFirst();
         cluster.getMetadata().getNodes().stream()

@@ -1,5 +1,6 @@
 package io.seqstore.rest.allocation;
 
+import java.util.UUID;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -70,7 +71,7 @@ public final class AllocationEndpoints {
                                 controller,
                                 new Command.SetDraining(
                                         getNodeName(request),
-                                        request.getMethod().equals("PUT")))
+                                        request.getMethod().equals("PUT"), UUID.randomUUID().getLeastSignificantBits()))
                         .thenApply(metadata -> RestResponse.ofJson(renderDrainStatus(metadata, request))));
         router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", "/_cluster/nodes/{node}")
                 .handleAsync(endpoints::removeNode);

@@ -8,6 +8,6 @@
 
 **Wrong guess.** That a voter which does not answer reaches all others: see [placement-1](placement-1-safe-to-stop-at-a-broken-link.md).
 
-**Cost.** One request type, and up to 4 s while a link is silent. A controller of 0.2.0 is not asked (detector-2), and is assumed to reach all others.
+**Cost.** One request type, and up to 4 s while a link is silent. A controller of 0.2.0 is not asked (detector-2), so a link between two of them is assumed to work (resign-1).
 
 **Test.** `ControllerLinkIT`.

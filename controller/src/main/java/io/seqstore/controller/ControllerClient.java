@@ -1,15 +1,15 @@
 package io.seqstore.controller;
 
-import io.seqstore.common.Release;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.EntryConditions;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
@@ -350,14 +350,17 @@ public final class ControllerClient implements AutoCloseable {
 
     private CompletableFuture<Committed> commitRegistration(
             ClusterMetadata metadata, Function<ClusterMetadata, Command> commandFactory) {
-        return commitPreviousPosition(metadata).thenCompose(_ -> commitCommand(commandFactory.apply(metadata), COMMAND_TIMEOUT)).exceptionallyCompose(failure -> {
-            LOG.warn(
-                    "registration failed and is retried: {}",
-                    StoreException.from(failure).getReason());
-            return CompletableFuture.completedFuture(commandFactory)
-                    .thenComposeAsync(
-                            this::attemptRegistration, retry -> loop.schedule(REGISTRATION_RETRY_MILLIS, retry));
-        });
+        return commitPreviousPosition(metadata)
+                .thenCompose(_ -> commitCommand(commandFactory.apply(metadata), COMMAND_TIMEOUT))
+                .exceptionallyCompose(failure -> {
+                    LOG.warn(
+                            "registration failed and is retried: {}",
+                            StoreException.from(failure).getReason());
+                    return CompletableFuture.completedFuture(commandFactory)
+                            .thenComposeAsync(
+                                    this::attemptRegistration,
+                                    retry -> loop.schedule(REGISTRATION_RETRY_MILLIS, retry));
+                });
     }
 
     /**
@@ -373,14 +376,19 @@ public final class ControllerClient implements AutoCloseable {
                 .filter(node -> node.descriptor().hasControllerRole()
                         && !node.name().equals(nodeName)
                         && FeatureLevels.isSupportedByNode(metadata, node.name(), Release.FEATURE_LEVEL_0_3_0))
-                .map(node -> network.request(node.getAddress(), MessageTypes.READ_LOG_POSITION,
-                                new WireWriter().writeVarLong(previous.incarnation()), PING_TIMEOUT)
+                .map(node -> network.request(
+                                node.getAddress(),
+                                MessageTypes.READ_LOG_POSITION,
+                                new WireWriter().writeVarLong(previous.incarnation()),
+                                PING_TIMEOUT)
                         .thenApply(WireReader::readLong)
                         .exceptionally(_ -> 0L))
                 .reduce(CompletableFuture.completedFuture(0L), (left, right) -> left.thenCombine(right, Math::max))
                 .thenCompose(position -> position == 0
                         ? CompletableFuture.completedFuture(true)
-                        : commitCommand(new Command.RecordLogPosition(nodeName, previous.incarnation(), position), COMMAND_TIMEOUT)
+                        : commitCommand(
+                                        new Command.RecordLogPosition(nodeName, previous.incarnation(), position),
+                                        COMMAND_TIMEOUT)
                                 .thenApply(_ -> true));
     }
 

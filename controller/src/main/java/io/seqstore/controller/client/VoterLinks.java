@@ -13,6 +13,8 @@ import io.seqstore.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Tests the links between voters, of which the leader knows only its own. Thread-safe. */
 public final class VoterLinks {
@@ -24,27 +26,20 @@ public final class VoterLinks {
         this.messenger = messenger;
         messenger.registerHandler(
                 MessageTypes.COUNT_REACHABLE_NODES,
-                (_, payload) -> payload.readList(WireReader::readString).stream()
-                        .map(address -> messenger
-                                .request(NodeAddress.parse(address), MessageTypes.PING, new WireWriter(0), PING_TIMEOUT)
-                                .handle((_, failure) -> failure == null ? 1 : 0))
-                        .reduce(
-                                CompletableFuture.completedFuture(0),
-                                (left, right) -> left.thenCombine(right, Integer::sum))
+                (_, payload) -> countReachableNodes(payload.readList(WireReader::readString).stream()
+                                .map(NodeAddress::parse))
                         .thenApply(count -> new WireWriter().writeVarInt(count)));
     }
 
     /**
      * Returns the most votes that one of {@code voters} could get from them. One that does not answer is no candidate. One that
-     * runs release 0.2.0 cannot be asked, and is assumed to reach all.
+     * runs release 0.2.0 cannot be asked, and is assumed to reach only the others of that release that answer a ping.
      */
     public CompletableFuture<Integer> countMaxVotes(ClusterMetadata metadata, List<NodeAddress> voters) {
-        if (!voters.stream()
-                .allMatch(voter ->
-                        FeatureLevels.isSupportedByNode(metadata, voter.name(), Release.FEATURE_LEVEL_0_3_0))) {
-            return CompletableFuture.completedFuture(voters.size());
-        }
+        Predicate<NodeAddress> isUpgraded =
+                voter -> FeatureLevels.isSupportedByNode(metadata, voter.name(), Release.FEATURE_LEVEL_0_3_0);
         return voters.stream()
+                .filter(isUpgraded)
                 .map(voter -> messenger
                         .request(
                                 voter,
@@ -59,6 +54,16 @@ public final class VoterLinks {
                         .thenApply(response -> response.readVarInt() + 1)
                         .exceptionally(failure ->
                                 StoreException.from(failure) instanceof TransportException ? 0 : voters.size()))
-                .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Math::max));
+                .reduce(
+                        countReachableNodes(voters.stream().filter(isUpgraded.negate())),
+                        (left, right) -> left.thenCombine(right, Math::max));
+    }
+
+    private CompletableFuture<Integer> countReachableNodes(Stream<NodeAddress> addresses) {
+        return addresses
+                .map(address -> messenger
+                        .request(address, MessageTypes.PING, new WireWriter(0), PING_TIMEOUT)
+                        .handle((_, failure) -> failure == null ? 1 : 0))
+                .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Integer::sum));
     }
 }

@@ -47,7 +47,9 @@ public sealed interface Command {
             case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
             case 6 -> new ReportCopy(CopyReport.readFrom(reader));
             case 7 -> new Transaction(reader.readLong(), reader.readList(MetadataChange::readFrom));
-            case 8 -> new SetDraining(reader.readString(), reader.readBoolean(), reader.hasRemaining() ? reader.readLong() : 0);
+            case 8 ->
+                new SetDraining(
+                        reader.readString(), reader.readBoolean(), reader.hasRemaining() ? reader.readLong() : 0);
             case 9 -> new SetDiskState(reader.readString(), reader.readEnum(DiskState.values()));
             case 10 -> new RemoveNode(reader.readString());
             case 11 -> new MoveCopy(reader.readShardId(), reader.readString(), reader.readString());

@@ -1,6 +1,5 @@
 package io.seqstore.rest.allocation;
 
-import java.util.UUID;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -27,6 +26,7 @@ import io.seqstore.rest.http.Router;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -71,7 +71,8 @@ public final class AllocationEndpoints {
                                 controller,
                                 new Command.SetDraining(
                                         getNodeName(request),
-                                        request.getMethod().equals("PUT"), UUID.randomUUID().getLeastSignificantBits()))
+                                        request.getMethod().equals("PUT"),
+                                        UUID.randomUUID().getLeastSignificantBits()))
                         .thenApply(metadata -> RestResponse.ofJson(renderDrainStatus(metadata, request))));
         router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", "/_cluster/nodes/{node}")
                 .handleAsync(endpoints::removeNode);

@@ -133,7 +133,8 @@ class ControllerScenarioTest extends Scenario {
     @Test
     void imageBehindAPositionThatOnlyACutOffFollowerHeardIsNotPromoted() {
         ControllerGroup group = (ControllerGroup) controller;
-        List<String> names = group.beginFaults().stream().map(ControllerMachine::getName).toList();
+        List<String> names =
+                group.beginFaults().stream().map(ControllerMachine::getName).toList();
         String followerName = names.get((names.indexOf(group.findLeader().getName()) + 1) % names.size());
         for (String name : names) {
             if (!name.equals(followerName)) {
@@ -150,12 +151,15 @@ class ControllerScenarioTest extends Scenario {
         restoreImage.run();
         List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
         network.unblockAllLinks();
-        names.stream().filter(name -> !name.equals(followerName)).forEach(name -> network.blockLink(name, followerName));
+        names.stream()
+                .filter(name -> !name.equals(followerName))
+                .forEach(name -> network.blockLink(name, followerName));
 
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         scheduler.runFor(20_000);
 
-        assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive()).isTrue();
+        assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive())
+                .isTrue();
         assertThat(getShard().primaryNode()).isNull();
     }
 

@@ -1,8 +1,8 @@
 package io.seqstore.tests.security;
 
-import static io.seqstore.controller.protocol.MessageTypes.READ_LOG_POSITION;
 import static io.seqstore.controller.protocol.MessageTypes.COUNT_REACHABLE_NODES;
 import static io.seqstore.controller.protocol.MessageTypes.KNOWN_LOG_POSITION;
+import static io.seqstore.controller.protocol.MessageTypes.READ_LOG_POSITION;
 import static io.seqstore.node.shard.MessageTypes.ANNOUNCE_CREDENTIALS;
 import static io.seqstore.node.shard.MessageTypes.KEEP_ALIVE;
 import static io.seqstore.node.shard.MessageTypes.READ_CREDENTIAL_VERSIONS;
@@ -26,7 +26,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The cluster is secured, because only such a cluster announces credentials. */
 @Tag("external")
 class MixedReleaseMessageIT {
-    private static final List<Integer> NEW_TYPES = List.of(COUNT_REACHABLE_NODES, READ_LOG_POSITION, KEEP_ALIVE, ANNOUNCE_CREDENTIALS);
+    private static final List<Integer> NEW_TYPES =
+            List.of(COUNT_REACHABLE_NODES, READ_LOG_POSITION, KEEP_ALIVE, ANNOUNCE_CREDENTIALS);
 
     @Test
     void sendsNewMessageTypesOnlyToUpgradedNodes(@TempDir Path directory) throws Exception {

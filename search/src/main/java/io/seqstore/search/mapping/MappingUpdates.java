@@ -48,6 +48,12 @@ public final class MappingUpdates {
                 definableFields.add(field);
             }
         }
+        if (!addedFields.isEmpty()) {
+            // A copied mapping shows such a path as an object, and restates its scalars only in the list.
+            Set<FieldMapping> listedFields = Set.copyOf(parseListedFields(body));
+            definableFields.removeIf(
+                    field -> !field.isContainer() && requested.isObject(field.name()) && listedFields.contains(field));
+        }
         List<FieldMapping> redefinedFields = Mapping.omitScalarsAtObjects(definableFields).stream()
                 .filter(field -> requested.isDefined(field.name())
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
@@ -93,10 +99,7 @@ public final class MappingUpdates {
         if (!update.has(Mapping.RESTORED_FIELDS)) {
             return List.of();
         }
-        List<FieldMapping> listedFields = Mapping.parse(Json.MAPPER
-                        .createObjectNode()
-                        .<JsonNode>set(Mapping.RESTORED_FIELDS, update.get(Mapping.RESTORED_FIELDS)))
-                .getRestoredFields();
+        List<FieldMapping> listedFields = parseListedFields(update);
         Mapping requested = Mapping.parse(omitBlankPaths(update, listedFields));
         List<FieldMapping> addedFields = new ArrayList<>();
         for (FieldMapping field : listedFields) {
@@ -111,6 +114,13 @@ public final class MappingUpdates {
             }
         }
         return addedFields;
+    }
+
+    private static List<FieldMapping> parseListedFields(JsonNode update) {
+        return Mapping.parse(Json.MAPPER
+                        .createObjectNode()
+                        .<JsonNode>set(Mapping.RESTORED_FIELDS, update.get(Mapping.RESTORED_FIELDS)))
+                .getRestoredFields();
     }
 
     /** A dynamic path, such as "No.", can have a blank component, which no explicit one can. */

@@ -392,6 +392,23 @@ class ExternalClientsIT extends SharedCluster {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"0.5,0", "1,1"})
+    void documentedMigrationAddsMembersToAScalarOfTheSameType(String value, int exitStatus) throws Exception {
+        String name = "members-" + exitStatus;
+        first.sendRequest("PUT /" + name + "/_doc/1?refresh {'error':0.25}");
+        first.sendRequest("PUT /" + name + "/_doc/2?refresh {'error':{'code':5}}");
+        first.sendRequest("PUT /" + name + "/_mapping {'properties':{'port':{'type':'long'}}}");
+        first.sendRequest("PUT /" + name + "-copy/_doc/3?refresh {'error':" + value + "}");
+
+        runMigration(first.client(), name, name + "-copy").requireStatus(exitStatus);
+
+        assertThat(second.countDocuments(name + "-copy")).isEqualTo(exitStatus == 0 ? 3 : 1);
+        for (String query : List.of("error:0.25", "error.code:5")) {
+            second.checkResponse("GET /" + name + "-copy/_count?q=" + query, 200, "{'count':" + (1 - exitStatus) + "}");
+        }
+    }
+
     /** The template differs from the first mapping version of the source, or only from the second. */
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """

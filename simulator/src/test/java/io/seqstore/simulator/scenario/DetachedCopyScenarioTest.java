@@ -70,6 +70,23 @@ class DetachedCopyScenarioTest extends Scenario {
         assertDetachedCountAfter(4 * RETENTION_MILLIS, node, 1);
     }
 
+    /** The power loss stands for the moment at which the returned controllers detect nodes that failed during the outage. */
+    @Test
+    void diskThatFilledDuringAnOutageKeepsItsFilesUntilFailuresAreDetected() {
+        SimulatedNode node = unassignReplica();
+        controller.setQuorum(false);
+        scheduler.runFor(10_000);
+
+        controller.setQuorum(true);
+        node.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
+        scheduler.runFor(6_000);
+        cluster.getNodes().stream().filter(this::isInSyncSet).toList().forEach(SimulatedNode::cutPower);
+
+        expectFailure(
+                "resign-3",
+                () -> assertThat(node.getProcess().listDetachedCopies()).hasSize(1));
+    }
+
     @Test
     void diskThatNeedsSpaceDeletesFilesOnlyOfAGreenShard() {
         indexDocument("a");

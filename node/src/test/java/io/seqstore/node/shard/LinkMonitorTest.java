@@ -1,6 +1,7 @@
 package io.seqstore.node.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.util.ArrayList;
@@ -57,6 +58,19 @@ class LinkMonitorTest {
             answerPings(2, 100);
             sendFirstPing();
         }
+    }
+
+    @Test
+    void jitterAroundTheThresholdImpairsNoLink() {
+        for (int round = 0; round < 20; round++) {
+            answerPings(1, 190);
+            answerPings(1, 150);
+            sendFirstPing();
+        }
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(monitor.getImpairedPeers()).isEmpty(),
+                "known bug resign-2 is expected to fail");
     }
 
     @Test

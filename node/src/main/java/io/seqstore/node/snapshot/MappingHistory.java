@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
@@ -55,6 +56,10 @@ final class MappingHistory {
      */
     static List<MetadataChange> planNextVersions(Snapshot.Index source, ClusterMetadata metadata, long targetId) {
         IndexMetadata target = metadata.getIndex(targetId);
+        if (RestoreBlock.findSource(target) == null) {
+            // Another request has completed the restore, and clients may have updated the mapping since.
+            return List.of();
+        }
         String latest = listMappings(source).getLast();
         Set<String> missingMappings = new LinkedHashSet<>(source.earlierMappings());
         listMappings(target).forEach(missingMappings::remove);

@@ -324,10 +324,16 @@ public record RestorePlan(
             return;
         }
         IndexGroup restored = requireNonNull(snapshot.groups().get(alias));
-        if (restored.findMember(writeIndex.name()) != null
-                && selectMembers(restored).stream()
-                        .anyMatch(selected -> Boolean.TRUE.equals(selected.isWriteIndex()))) {
-            // The index had the role only while the explicit write index was absent.
+        boolean isSubstitute = restored.findMember(writeIndex.name()) != null
+                && restored.members().stream()
+                        .anyMatch(other -> Boolean.TRUE.equals(other.isWriteIndex())
+                                && !other.indexName().equals(writeIndex.name()));
+        Comparator<String> generationOrder =
+                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+        if (isSubstitute
+                || selectMembers(restored).stream()
+                        .anyMatch(other -> generationOrder.compare(other.indexName(), writeIndex.name()) > 0)) {
+            // The index had the role only while the explicit write index or a later generation was absent.
             restartAge(planner, writeIndex.name());
             return;
         }

@@ -271,7 +271,8 @@ public final class SnapshotEndpoints {
     }
 
     /** A list that is empty or starts with an exclusion starts from everything. */
-    private static String completeExpression(String expression) {
+    private static String completeExpression(String list) {
+        String expression = Arrays.stream(list.split(",", -1)).map(String::trim).collect(Collectors.joining(","));
         return expression.isEmpty() || expression.startsWith("-") ? "*," + expression : expression;
     }
 

@@ -96,6 +96,22 @@ class RestoreIT {
     }
 
     @Test
+    void ignoresSpacesAroundIndexPatterns() {
+        List.of("/audit", "/orders-1", "/orders-2")
+                .forEach(path -> client.put(path, null).requireSuccess());
+
+        assertThat(createSnapshot("first", "a*, o*")).containsExactly("audit", "orders-1", "orders-2");
+        List<String> remainingNames = createSnapshot("second", " -o*");
+        client.delete("/audit,orders-1,orders-2").requireSuccess();
+        assertThat(restoreSnapshot("first", Map.of("indices", "a* , o*, -*2"))
+                        .requireSuccess()
+                        .at("/snapshot/indices"))
+                .extracting(JsonNode::asText)
+                .containsExactly("audit", "orders-1");
+        assertThat(remainingNames).containsExactly("audit");
+    }
+
+    @Test
     void restoresGlobalStateLargerThanATransaction() {
         for (int number = 0; number < 14; number++) {
             client.put(
@@ -607,6 +623,27 @@ class RestoreIT {
                         .findPath("rollover_date")
                         .asLong())
                 .isGreaterThanOrEqualTo(writeMillis);
+    }
+
+    @Test
+    void oldestRestoredIndexDoesNotBecomeTheWriteIndex() {
+        List<String> names = List.of("app-1", "app-2", "app-3");
+        for (String name : names) {
+            client.put(
+                            "/" + name,
+                            Map.of(
+                                    "settings",
+                                    Map.of("lifecycle.rollover_alias", "app"),
+                                    "aliases",
+                                    Map.of("app", name.equals("app-3") ? Map.of("is_write_index", true) : Map.of())))
+                    .requireSuccess();
+        }
+        createSnapshot("first", "*");
+        client.delete("/" + String.join(",", names)).requireSuccess();
+
+        names.forEach(name -> restoreSnapshot("first", Map.of("indices", name)));
+
+        assertThat(client.put("/app/_doc/1", "{}").text()).contains("app-3");
     }
 
     @Test

@@ -126,6 +126,11 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 
 ## Bugs of 0.2.0
 
+- [analyzer-2: The oldest restored index became the write index](analyzer-2-oldest-restored-index-takes-writes.md)
+- [analyzer-3: Past the field limit, `operator: and` on all fields matches terms of different paths](analyzer-3-terms-of-different-untyped-paths.md)
+- [analyzer-4: Past the field limit, a query on all fields requires a stop word](analyzer-4-stop-word-on-all-fields.md)
+- [analyzer-5: Past the field limit, a keyword above `ignore_above` was omitted from its multi-fields](analyzer-5-multi-fields-of-an-ignored-value.md)
+- [analyzer-6: Past the field limit, a query on all fields compares an integer beyond 64 bits as text](analyzer-6-huge-integer-on-all-fields.md)
 - [audit-1: `<nil>` matched and deleted every document on a list of fields](audit-1-comparison-on-a-field-list.md)
 - [audit-2: The documented pino and winston configurations stored a bulk twice across a rollover](audit-2-logger-resend-across-rollover.md)
 - [audit-4: Just after a restart, an erasure was confirmed beside an undeletable former copy](audit-4-erasure-after-restart.md)
@@ -150,7 +155,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [backup-16: The upgrade changed dates of release 0.1.0](backup-16-dates-of-0-1-0.md)
 - [capacity-1: Past the field limit, queries on all fields ignored a template's normalizer and null_value](capacity-1-normalizer-on-all-fields.md)
 - [capacity-2: The migration script wrote to an old index of an alias](capacity-2-migration-to-an-alias.md)
-- [capacity-4: Past the field limit, a query on all fields ignores a template's analyzer and date format](capacity-4-template-analyzer-on-all-fields.md)
+- [capacity-3: A file copy that needed more than half of the reserve left its shard red](capacity-3-file-copy-needs-most-of-the-reserve.md)
+- [capacity-4: Past the field limit, a query on all fields ignored a template's analyzer and date format](capacity-4-template-analyzer-on-all-fields.md)
 - [catalog-1: One removed node confirmed a deletion for its whole in-sync set](catalog-1-removed-node-confirms-deletion.md)
 - [catalog-2: The fields of a restored index exhausted the heap](catalog-2-mapping-of-overfilled-index.md)
 - [ci-flood-stage: The first write to a new index gets 429 for one full disk of three](ci-flood-stage-before-first-term.md)
@@ -165,6 +171,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [clients-8: One rejected line made winston store the others hundreds of times](clients-8-winston-duplicates.md)
 - [clients-9: Seven document requests were answered differently from what they asked](clients-9-document-api.md)
 - [clients-10: ingest misread U+FFFF and UTF-32](clients-10-rare-encodings.md)
+- [clock-1: The clocks of half of the nodes deleted new indices](clock-1-two-wrong-clocks.md)
 - [clone-1: A clone reported a running node's log position as final](clone-1-borrowed-final-position.md)
 - [connectors-1: A repeated JSON key dropped a clause of a deletion](connectors-1-repeated-json-key.md)
 - [connectors-2: The Java client could not decode several responses](connectors-2-java-client-responses.md)
@@ -213,6 +220,10 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [core-12: A stalled file copy holds the retention floor without a limit](core-12-stalled-file-copy.md)
 - [core-13: A failover forgets the window of an interrupted catch-up](core-13-window-lost-at-failover.md)
 - [core-14: An absent replacement copy was dropped within its retention period](core-14-absent-extra-copy.md)
+- [detector-1: One fast ping cleared a slow link](detector-1-one-fast-ping-clears-a-link.md)
+- [detector-2: Nodes of 0.2.0 received new message types](detector-2-new-messages-reach-0-2-0.md)
+- [detector-3: A relocation never ended if its broken link was attributed to the primary's node](detector-3-relocation-behind-a-broken-link.md)
+- [detector-4: A retried drain undid its cancellation](detector-4-retried-drain.md)
 - [drain-1: A cancelled drain left an index with fewer replicas](drain-1-cancelled-drain-drops-replica.md)
 - [durability-1: An empty query string matched and deleted documents with a false boolean](durability-1-empty-string-matches-false.md)
 - [durability-2: A match of several numbers omitted them once the field had a string](durability-2-words-on-a-numeric-field.md)
@@ -220,6 +231,13 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [durability-4: `*` reached a hidden index through its alias](durability-4-hidden-index-through-an-alias.md)
 - [durability-5: Three malformed deletions were executed](durability-5-malformed-deletions.md)
 - [durability-6: Past the field limit, a date on all fields matched its whole year](durability-6-all-fields-past-the-limit.md)
+- [endpoint-1: A migration under a changed template lost variants or copied documents twice](endpoint-1-migration-under-a-changed-template.md)
+- [endpoint-2: `_mget` got 413 for sources that it did not return](endpoint-2-mget-charged-omitted-sources.md)
+- [endpoint-3: A cluster could not restore its own snapshot](endpoint-3-restore-exceeds-metadata-limit.md)
+- [endpoint-4: An alias filter in a template of 0.2.0 blocked index creation](endpoint-4-old-alias-filter-blocks-creation.md)
+- [expiry-1: Resignations for slow links ended at a slow node](expiry-1-resignations-end-at-a-slow-node.md)
+- [expiry-2: A pinned bulk waited 3 s per slice for a quorum](expiry-2-pinned-bulk-exceeds-timeout.md)
+- [expiry-3: A refused clone replaced the running node's log position record](expiry-3-clone-replaces-position-record.md)
 - [field-1: A repeated PUT _mapping got 400 after a later document](field-1-restated-scalar-with-members.md)
 - [field-2: A key with a leading or trailing dot stopped the migration script](field-2-empty-path-component.md)
 - [field-3: `missing`, `include` and `exclude` were clamped to an integer type](field-3-clamped-parameters.md)
@@ -235,6 +253,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [flow-7: A write to a starting node exceeded its `timeout`](flow-7-join-wait-exceeds-timeout.md)
 - [flow-8: The id entry of a request with generated ids outlives its documents](flow-8-generated-id-entries-remain.md)
 - [flow-9: One document under a large dynamic template crashed a node](flow-9-large-dynamic-template.md)
+- [harness-1: A crash test could start without an operation to roll back](harness-1-crash-stage-without-a-rollback.md)
 - [history-1: An alias move reordered the items of a bulk](history-1-alias-move-reorders-bulk.md)
 - [history-2: A relocation ended a scroll or point in time](history-2-relocation-ends-scroll.md)
 - [history-3: An idle primary that is cut off never resigns](history-3-idle-primary-never-resigns.md)
@@ -305,7 +324,15 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [leads-17: `ingest` stored a bulk twice across a rollover](leads-17-ingest-duplicates-across-rollover.md)
 - [leads-18: A search through an alias returned nothing while its indices were replaced](leads-18-replaced-indices.md)
 - [leads-19: A retry with the first scroll id skipped the last page](leads-19-scroll-retry-with-first-id.md)
+- [library-1: `search --follow` exited after a restart or a deletion, and hung on a paused node](library-1-follow-exits-on-a-lost-scroll.md)
+- [library-2: The Java bulk ingester dropped refused bulks](library-2-java-ingester-drops-bulks.md)
+- [library-3: `search` omitted the newest lines of one timestamp, and printed the others backward](library-3-search-reverses-ties.md)
+- [library-4: syslog-ng stored lines twice when a write took over 10 s](library-4-syslog-ng-timeout.md)
+- [library-5: `ingest` kept sending to a paused node](library-5-ingest-keeps-a-paused-node.md)
+- [library-6: syslog-ng lost the refused items of a partly failed bulk](library-6-syslog-ng-partial-bulk.md)
+- [library-7: Small incompatibilities](library-7-small-incompatibilities.md)
 - [link-1: A primary behind slow links stayed if it detected them one by one](link-1-primary-behind-slow-links-stays.md)
+- [maintenance-2: Before the finalization, an interrupted restore could not be repeated](maintenance-2-restore-before-finalization.md)
 - [maintenance-3: Before the finalization, `recover-metadata` revived a deleted user](maintenance-3-user-revived-before-finalization.md)
 - [mapping-1: Deleting indices made searches of other indices fail for a while](mapping-1-reindexing-after-metadata-limit.md)
 - [membership-1: A sole voter exited because its new peers had a wrong `cluster.name`](membership-1-peers-with-another-name.md)
@@ -316,7 +343,11 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [membership-6: A restart admitted the copies of a full disk](membership-6-restart-on-a-full-disk.md)
 - [membership-7: `auto_expand_replicas: 0-all` blocked a drain](membership-7-expanded-replicas-block-drain.md)
 - [migration-1: The migration script dropped the default fields and the default analyzer](migration-1-dropped-search-settings.md)
-- [migration-2: A copy from release 0.2.0 does not find values that differ from their field's dynamic type](migration-2-variants-from-0-2-0.md)
+- [migration-2: A copy from release 0.2.0 did not find values that differ from their field's dynamic type](migration-2-variants-from-0-2-0.md)
+- [numeric-1: Past the field limit, integers beyond 64 bits were compared as text](numeric-1-untyped-integers-beyond-64-bits.md)
+- [numeric-2: The upgrade from 0.1.0 could turn a `float` into an integer type](numeric-2-upgrade-truncates-fractions.md)
+- [numeric-3: Bucket scripts refused `Math.PI` and `Math.E`](numeric-3-constants-of-math.md)
+- [numeric-4: Collecting the fields of release 0.1.0 exhausted the heap](numeric-4-recorded-fields-exhaust-the-heap.md)
 - [operator-1: A controller on another cluster's directory overwrote all Raft logs](operator-1-foreign-directory.md)
 - [operator-2: A controller that did not vote counted toward the quorum](operator-2-nonvoting-controller.md)
 - [operator-3: Erasure misses a former holder](operator-3-erasure-on-former-holder.md)
@@ -339,6 +370,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [partition-5: `safe_to_stop` counted two controllers that could not reach each other](partition-5-safe-to-stop-ignores-follower-links.md)
 - [pending-1: An accepted metadata loss outlived a rollback to 0.2.0](pending-1-accepted-loss-outlives-rollback.md)
 - [phrase-leading-stop-word: A phrase that starts with a stop word got 500](phrase-leading-stop-word.md)
+- [placement-1: `safe_to_stop` was wrong at either end of a broken link](placement-1-safe-to-stop-at-a-broken-link.md)
+- [placement-2: The extra copy of a red shard was placed behind a second broken link](placement-2-extra-copy-behind-a-broken-link.md)
 - [placement-3: A file copy that briefly needed the flood-stage reserve repeated without end](placement-3-file-copy-needs-the-reserve.md)
 - [procedure-1: A restore let the policy delete the newest writes of a data stream](procedure-1-restore-replaces-write-index.md)
 - [procedure-2: `drain` reported no target while the copies were being rebuilt](procedure-2-drain-of-stopped-node.md)
@@ -352,9 +385,21 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [query-4: Highlighting a value with very many matches got 429](query-4-highlight-with-many-matches.md)
 - [quorum-1: An erasure was confirmed although a former copy kept the source](quorum-1-erasure-ignores-undeletable-copy.md)
 - [quorum-2: An abandoned `recover-metadata` ran at a later change of the leader](quorum-2-abandoned-recovery.md)
+- [rebuild-1: A node deleted the last files of a shard when the quorum returned](rebuild-1-deletion-when-the-quorum-returns.md)
+- [rebuild-2: An old image was promoted although a follower had heard a later position](rebuild-2-position-on-a-cut-off-follower.md)
+- [rebuild-3: Each slice of a bulk through a moved alias waited for the metadata again](rebuild-3-slices-wait-for-a-moved-alias.md)
+- [rebuild-4: A read error in the id index ended a salvage](rebuild-4-salvage-ends-on-a-mapped-read.md)
 - [recovery-1: A clone that spelled the controllers' addresses differently was not detected](recovery-1-clone-with-other-addresses.md)
 - [recovery-2: A new shard stayed red if its only node could not create the files](recovery-2-new-shard-cannot-be-created.md)
 - [recovery-3: A controller's restart just after `recover-metadata` skipped the recovery](recovery-3-restart-skips-recovery.md)
+- [registration-1: A drain alternates between two targets that the primary cannot reach](registration-1-drain-alternates.md)
+- [registration-2: An old image is promoted while the only controller that heard a later position is unreachable](registration-2-unreachable-witness.md)
+- [replica-1: Each slice of a bulk waited again for `wait_for_active_shards`](replica-1-slices-wait-for-active-shards.md)
+- [replica-2: A write through a moved alias exceeded its `timeout` by 5 s](replica-2-moved-alias-exceeds-timeout.md)
+- [replica-3: Without a quorum, a node deleted the last files of a shard](replica-3-detached-copy-deleted-without-quorum.md)
+- [replica-4: A simulated alias move lowered the alias epoch](replica-4-simulated-move-lowers-epoch.md)
+- [replica-5: One `_forcemerge` of several shards filled the disks](replica-5-concurrent-compactions-fill-the-disk.md)
+- [replica-6: A salvaged document that updates have grown does not load](replica-6-salvaged-document-above-the-limit.md)
 - [replication-1: Catch-up under ingest exhausts the heap](replication-1-catch-up-exhausts-heap.md)
 - [replication-2: A slow replica receives the live stream until its heap is exhausted](replication-2-slow-replica-exhausts-heap.md)
 - [replication-3: A node with a blocked disk keeps its primaries](replication-3-blocked-disk-prevents-failover.md)
@@ -368,12 +413,26 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [replication-11: Two short absences end in a file copy](replication-11-consecutive-absences.md)
 - [replication-12: New tombstones expire after a forced promotion](replication-12-tombstones-of-new-history.md)
 - [replication-13: A query for the empty id got 500](replication-13-empty-id-query.md)
+- [repository-1: A delayed restore reverted a mapping update](repository-1-delayed-restore-reverts-a-mapping.md)
+- [repository-2: A snapshot omitted a pattern after a space](repository-2-spaces-in-index-lists.md)
 - [request-1: PUT _mapping refused another spelling of a parameter](request-1-restated-default.md)
 - [request-3: An unchanged PUT _mapping stopped the indexing of some values](request-3-restated-mapping.md)
 - [request-4: An excluded pattern ignored a filtered alias](request-4-excluded-pattern-ignores-filtered-alias.md)
 - [request-5: A field alias to a dynamic field was refused](request-5-alias-of-dynamic-field.md)
 - [request-6: Past the field limit, a query for 7 matched and deleted "-7"](request-6-token-of-negative-number.md)
 - [request-7: A copy of an index did not find some of its values](request-7-copy-makes-fields-explicit.md)
+- [resign-1: `safe_to_stop` counted a controller of 0.2.0 behind a broken link](resign-1-unreachable-voter-of-0-2-0.md)
+- [resign-2: Jitter around 175 ms on every link removes healthy replicas](resign-2-jitter-removes-replicas.md)
+- [resign-3: A disk that passes the low watermark without a quorum can lose a shard's last files](resign-3-watermark-passed-during-an-outage.md)
+- [retention-1: A rollover used an index with a replaced policy and mapping](retention-1-rollover-to-an-outdated-index.md)
+- [retention-2: A request through a symbolic link released the lock of a restore](retention-2-lock-through-a-link.md)
+- [retention-3: The erase procedure kept a snapshot with the document](retention-3-erasure-misses-a-running-snapshot.md)
+- [retention-4: A restore took the write index from a rollover alias](retention-4-restore-takes-the-write-index.md)
+- [retention-5: A resent restore got 400 although it was complete](retention-5-resent-restore.md)
+- [retention-6: A node of 0.2.0 deletes indices that 0.3.0 exempts from their policy](retention-6-rollback-deletes-exempt-indices.md)
+- [retention-7: Two orderly restarts failed a snapshot](retention-7-restarts-during-a-snapshot.md)
+- [retention-8: An interrupted deletion left the data of a snapshot](retention-8-interrupted-snapshot-deletion.md)
+- [retention-9: A restored template took over a live data stream](retention-9-restored-template-detaches-a-stream.md)
 - [review-1: A second kill during the registration counted as a reboot](review-1-kill-during-registration.md)
 - [review-3: A copy kept its old operation in a slot that the primary assigned again](review-3-reused-slot.md)
 - [route-1: In a mixed cluster, `ingest` resent a bulk to the wrong index](route-1-unpinned-attempt.md)
@@ -389,6 +448,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [runtime-7: A start on a full disk exhausts the heap](runtime-7-start-on-full-disk.md)
 - [scale-1: A replacement went to the rack of a restarting copy](scale-1-rack-of-restarting-copy.md)
 - [scale-2: A drain during a restart dropped healthy copies of other nodes](scale-2-drain-during-restart.md)
+- [scan-1: An untyped text with the `keyword` analyzer made its shard unsearchable](scan-1-keyword-analyzer-on-an-untyped-path.md)
+- [scan-2: Past the field limit, a template's `position_increment_gap` is ignored](scan-2-position-gap-of-an-untyped-path.md)
 - [search-1: A text variant hid the error of a range](search-1-invalid-date-bound.md)
 - [search-2: One unfit value removed all matches of a variant](search-2-mixed-terms-list.md)
 - [search-3: One index hid the range error of another](search-3-error-hidden-by-other-index.md)
@@ -421,8 +482,9 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [selection-2: The migration script skipped a backing index with another type](selection-2-migration-skipped-backing-indices.md)
 - [selection-3: The migration script changed answers if backing indices differed in a type](selection-3-migration-merged-types.md)
 - [selection-4: An index that was created through a joined node during a restart was red](selection-4-replicas-after-a-restart.md)
+- [selection-5: A match omitted numbers that no whitespace separates](selection-5-separators-between-numbers.md)
 - [selection-6: An idle shipper resent a bulk to an old backing index, which was deleted early](selection-6-resend-to-an-old-index.md)
-- [selection-7: The copies of a migrated data stream do not expire](selection-7-migrated-stream-without-a-policy.md)
+- [selection-7: The copies of a migrated data stream did not expire](selection-7-migrated-stream-without-a-policy.md)
 - [shard-1: A copy whose files could not be released was never rebuilt](shard-1-copy-cannot-be-rebuilt.md)
 - [shard-2: On a node with many processors, a catch-up fell behind the ingest](shard-2-catch-up-window-per-thread.md)
 - [shard-3: An erased source stayed in a log file that two detached copies retained](shard-3-shared-retained-log.md)
@@ -461,6 +523,12 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [stress-11: Unread `pretty` responses hung the node](stress-11-pretty-responses.md)
 - [stress-12: Templates, or one mapping, crashed a node](stress-12-parsed-metadata-exhausts-heap.md)
 - [stress-13: Concurrent bulks all get 429 on an idle node](stress-13-bulks-starve-each-other.md)
+- [successor-1: A stop word made a query on all fields depend on the number of shards](successor-1-stop-word-by-shard.md)
+- [successor-2: A rollover refused a pending index of 0.2.0 with expanded replicas](successor-2-expanded-replicas.md)
+- [template-1: A pending successor of 0.2.0 was used although its template had new settings or aliases](template-1-successor-of-0-2-0.md)
+- [template-2: A template of 0.2.0 blocked updates of its component templates](template-2-old-template-blocks-components.md)
+- [template-3: A restore stores `index.lifecycle.skip` below feature level 2](template-3-restore-stores-skip.md)
+- [template-4: A migration was refused if the target had only the scalars of a path that also has members](template-4-migration-adds-members.md)
 - [tenant-1: One killed node blocked all catalog changes for minutes](tenant-1-waiters-of-a-killed-node.md)
 - [tenant-2: Updates of roles bypassed the metadata limit](tenant-2-role-updates-bypass-metadata-limit.md)
 - [tenant-3: Connections without a certificate crashed a secured node](tenant-3-connections-without-handshake.md)

@@ -5,7 +5,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * The wall clocks of some nodes. An age starts at the latest and ends at the earliest, so that one wrong clock expires no data.
  *
- * @param isConfirmed false if the cluster has other nodes, but only the local clock is in the sample
+ * @param isConfirmed whether the sample has the clocks of most registered nodes, or of most of a full sample
  */
 record ClockSample(long earliestMillis, long latestMillis, boolean isConfirmed, long sampleTimeNanos) {
     /** Returns what the latest clock shows now. */

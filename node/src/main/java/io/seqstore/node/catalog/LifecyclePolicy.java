@@ -33,7 +33,7 @@ public record LifecyclePolicy(
     /** The latest of several clocks when the index was created. Its creation time comes from one clock, which may be behind. */
     public static final Setting<Long> START_DATE = new Setting<>("index.lifecycle.start_date", "-1", Long::parseLong);
 
-    /** Set while the start or rollover date comes from one clock alone. The age starts again once a second clock answers. */
+    /** Set while the start or rollover date comes from too few clocks. The age starts again once enough answer. */
     public static final String UNCONFIRMED_DATE_KEY = "index.lifecycle.unconfirmed_date";
 
     public static final Setting<Boolean> SKIP = Setting.ofBoolean("index.lifecycle.skip", false);

@@ -131,7 +131,7 @@ public final class LifecycleService implements AutoCloseable {
             ClockSample clocks = catalog.getMetadataAccess().sampleClocks();
             if (!clocks.isConfirmed()) {
                 throw StoreException.ofUnavailableShard(
-                        "no other node has answered with its clock, so the age of the index is unknown");
+                        "too few nodes have answered with their clocks, so the age of the index is unknown");
             }
             ClusterMetadata committed = catalog.commitPlan(planner -> {
                 IndexMetadata current = planner.getMetadata().findIndex(index.indexId());

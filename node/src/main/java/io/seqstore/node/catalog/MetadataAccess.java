@@ -179,7 +179,7 @@ public final class MetadataAccess {
         return states.stream().anyMatch(PeerState::isUnconfigured);
     }
 
-    /** Returns the earliest of several nodes' wall clocks, or 0 if no other node answers. Blocks. */
+    /** Returns the earliest of several nodes' wall clocks, or 0 if too few answer. Blocks. */
     public long sampleEarliestClockMillis() {
         ClockSample clocks = sampleClocks();
         return clocks.isConfirmed() ? clocks.earliestMillis() : 0;
@@ -191,7 +191,8 @@ public final class MetadataAccess {
                 .mapToLong(PeerState::wallClockMillis)
                 .summaryStatistics();
         clocks.accept(FaultPoints.getWallClockMillis());
-        boolean isConfirmed = clocks.getCount() > 1 || listPeers(_ -> true).isEmpty();
+        boolean isConfirmed =
+                2 * clocks.getCount() > 1 + Math.min(listPeers(_ -> true).size(), SAMPLED_PEER_COUNT);
         return new ClockSample(clocks.getMin(), clocks.getMax(), isConfirmed, System.nanoTime());
     }
 

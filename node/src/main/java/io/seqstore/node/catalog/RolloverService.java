@@ -7,10 +7,12 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.search.mapping.Mapping;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -219,8 +221,12 @@ public final class RolloverService {
             IndexGroup.Member member = group == null ? null : group.findMember(successor.name());
             return member != null && member.toOptions().equals(alias.getValue());
         });
+        Map<String, String> expectedSettings = new HashMap<>(expected.settings());
+        if (expectedSettings.containsKey(ReplicaExpansion.SETTING_KEY)) {
+            expectedSettings.remove(IndexSettings.NUMBER_OF_REPLICAS.key());
+        }
         return hasAliases
-                && settings.entrySet().containsAll(expected.settings().entrySet())
+                && settings.entrySet().containsAll(expectedSettings.entrySet())
                 && Objects.equals(
                         settings.get(LifecyclePolicy.POLICY_NAME_KEY),
                         expected.settings().get(LifecyclePolicy.POLICY_NAME_KEY))

@@ -225,11 +225,6 @@ public record ViewFields(
         return pattern.split("\\*", 2)[0];
     }
 
-    /** Returns whether a live document has a term in {@link KeyedFields#UNTYPED_TEXT}. */
-    public boolean hasUntypedStandardText() {
-        return new PathDictionary(untypedSegments, KeyedFields.UNTYPED_TEXT).hasLiveDocument(new BytesRef());
-    }
-
     /** Deleted documents do not count, because merges remove them at different times on each copy. */
     private boolean hasUntypedValues(FieldMapping field) {
         return new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field))

@@ -55,20 +55,13 @@ record FieldPatterns(List<String> patterns) {
     @Nullable
     Query combineFields(QueryContext context, float tieBreaker, Function<String, @Nullable Query> factory) {
         Map<String, Float> boosts = resolveBoosts(context);
-        Map<String, Query> queries = new LinkedHashMap<>();
+        List<Query> queries = new ArrayList<>();
         boosts.forEach((name, boost) -> {
             Query query = factory.apply(name);
             if (query != null) {
-                queries.put(name, Queries.applyBoost(query, boost));
+                queries.add(Queries.applyBoost(query, boost));
             }
         });
-        // This field is listed even without values. It must then not require a stop word that all other fields drop.
-        if (boosts.size() > 1
-                && queries.size() == 1
-                && queries.containsKey(KeyedFields.UNTYPED_NAME)
-                && !context.getView().getFields().hasUntypedStandardText()) {
-            return null;
-        }
-        return boosts.isEmpty() ? Queries.NONE : Queries.selectBestMatch(new ArrayList<>(queries.values()), tieBreaker);
+        return boosts.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, tieBreaker);
     }
 }

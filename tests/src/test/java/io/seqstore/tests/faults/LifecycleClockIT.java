@@ -83,6 +83,25 @@ class LifecycleClockIT {
         }
     }
 
+    @Test
+    void deletesNoIndexByTheClocksOfHalfOfTheNodes() throws Exception {
+        TestCluster.Builder builder = TestCluster.builder(4).withSetting("indices.lifecycle.poll_interval", "500ms");
+        try (FaultScenario scenario = FaultScenario.start(builder, new WorkloadOptions())) {
+            JsonClient client = scenario.cluster.getClient("node-1");
+            putPolicy(client, "one-day", "\"delete\":{\"min_age\":\"1d\",\"actions\":{\"delete\":{}}}");
+            createIndex(client, "recent", "one-day");
+            scenario.cluster.waitForGreen();
+            scenario.killNodes("node-3", "node-4");
+
+            scenario.injectFault(new Fault.ClockJump(TWO_DAYS_MILLIS), "node-1", "node-2");
+            Polling.sleepMillis(8_000);
+            scenario.injectFault(new Fault.None(), "node-1", "node-2");
+            scenario.recoverCluster();
+
+            assertThat(client.get("/recent").status()).isEqualTo(200);
+        }
+    }
+
     private static void putPolicy(JsonClient client, String name, String phases) {
         client.put("/_ilm/policy/" + name, "{\"policy\":{\"phases\":{" + phases + "}}}")
                 .requireSuccess();

@@ -541,13 +541,18 @@ class ExternalClientsIT extends SharedCluster {
             RestChecker node = new RestChecker(upgraded.getClient());
             String template =
                     "PUT /_template/%1$s {'index_patterns':'%1$s-*','settings':{'lifecycle.name':'%2$s'},'mappings':{'properties':{'a':{'type':'%3$s'}}}}";
-            List<String> aliases = List.of("unchanged", "retained", "retyped", "resharded", "aliased");
+            List<String> aliases = List.of("unchanged", "retained", "retyped", "resharded", "aliased", "expanded");
+            node.sendRequest(
+                    "PUT /_template/c {'index_patterns':'expanded-*','settings':{'number_of_replicas':1,'auto_expand_replicas':'0-1'}}");
             for (String alias : aliases) {
                 node.sendRequest(template.formatted(alias, "short", "long"));
                 node.sendRequest("PUT /%1$s-1 {'aliases':{'%1$s':{}}}".formatted(alias));
                 node.checkStatus(
-                        "POST /" + alias + "/_rollover?timeout=10ms {'settings':{'number_of_replicas':2}}", 503);
-                node.sendRequest("PUT /" + alias + "-000002/_settings {'number_of_replicas':0}");
+                        "POST /" + alias
+                                + "/_rollover?timeout=10ms {'settings':{'number_of_replicas':2,'auto_expand_replicas':'false'}}",
+                        503);
+                node.sendRequest(
+                        "PUT /" + alias + "-000002/_settings {'number_of_replicas':0,'auto_expand_replicas':'0-1'}");
             }
             upgraded.stopNodes("node-1");
             upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
@@ -567,7 +572,8 @@ class ExternalClientsIT extends SharedCluster {
                             "retained-000003",
                             "retyped-000003",
                             "resharded-000003",
-                            "aliased-000003");
+                            "aliased-000003",
+                            "expanded-000002");
         }
     }
 

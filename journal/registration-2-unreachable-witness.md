@@ -7,3 +7,5 @@ image and reached only the other controllers. Health was green with 100 of 1,100
 
 **Open.** No fix was tried. Waiting for every controller would keep each rebooted node out while one controller is down. Stopping the shard
 once that controller returns would report the loss, but not prevent it.
+
+**Test,** expected to fail: `ControllerScenarioTest.imageBehindAPositionThatOnlyAnUnreachableFollowerHeardIsNotPromoted`.

@@ -2,6 +2,7 @@ package io.seqstore.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.controller.state.Command;
@@ -132,6 +133,34 @@ class ControllerScenarioTest extends Scenario {
 
     @Test
     void imageBehindAPositionThatOnlyACutOffFollowerHeardIsNotPromoted() {
+        restoreImageBehindCutOffFollower();
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        scheduler.runFor(20_000);
+
+        assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive())
+                .isTrue();
+        assertThat(getShard().primaryNode()).isNull();
+    }
+
+    @Test
+    void imageBehindAPositionThatOnlyAnUnreachableFollowerHeardIsNotPromoted() {
+        String followerName = restoreImageBehindCutOffFollower();
+        network.blockLink(replicaA.getName(), followerName);
+
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        scheduler.runFor(20_000);
+
+        assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive())
+                .isTrue();
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(getShard().primaryNode()).isNull(),
+                "known bug registration-2 no longer shows");
+    }
+
+    /** Leaves an old image of {@code replicaA} as the only copy, and returns the only controller that received a later position. */
+    private String restoreImageBehindCutOffFollower() {
         ControllerGroup group = (ControllerGroup) controller;
         List<String> names =
                 group.beginFaults().stream().map(ControllerMachine::getName).toList();
@@ -154,13 +183,7 @@ class ControllerScenarioTest extends Scenario {
         names.stream()
                 .filter(name -> !name.equals(followerName))
                 .forEach(name -> network.blockLink(name, followerName));
-
-        cluster.getNodes().forEach(SimulatedNode::startProcess);
-        scheduler.runFor(20_000);
-
-        assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive())
-                .isTrue();
-        assertThat(getShard().primaryNode()).isNull();
+        return followerName;
     }
 
     /** Without a leader, the nodes' witnesses start rounds of the recovery, which find nothing lost. */

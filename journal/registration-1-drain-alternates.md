@@ -5,3 +5,5 @@ The independent test of the fix of detector-3 found it. With broken links to the
 **Cause,** by the code: `ImpairedLinks.findBlockingNodes` marks a peer only while it holds the relocation's copy, and the mark ends that relocation.
 
 **Open.** No fix was tried. The likely one excludes the impaired peers of the shard's primary in `RebalanceScheduler.planRound`.
+
+**Test,** expected to fail: `ControllerStateMachineTest.drainLeavesTwoTargetsThatThePrimaryCannotReach`.

@@ -2,6 +2,7 @@ package io.seqstore.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
@@ -414,6 +415,35 @@ class ControllerStateMachineTest {
     }
 
     @Test
+    void drainLeavesTwoTargetsThatThePrimaryCannotReach() {
+        cluster.getMetadata().getNodes().stream()
+                .filter(node -> getShard().findAssignedCopy(node.name()) == null)
+                .forEach(node -> cluster.applyCommand(new Command.SetDraining(node.name(), true)));
+        // Its rack makes the reachable target the least preferred one.
+        String primaryRack = cluster.getMetadata().getNode(primary).rack();
+        cluster.applyCommand(cluster.createRegistration("healthy", primaryRack, "disk", 0));
+        Set<String> unreachableNodes = Set.of("cut-off-1", "cut-off-2");
+        unreachableNodes.stream()
+                .sorted()
+                .forEach(name -> cluster.applyCommand(cluster.createRegistration(name, "new", "disk", 0)));
+        cluster.applyCommand(new Command.SetDraining(replicas.getFirst(), true));
+        var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        List<String> targets = new ArrayList<>();
+
+        for (int round = 0; round < 20; round++) {
+            scheduler.recordUsage(primary, new NodeUsage(0, false, Map.of(), unreachableNodes));
+            scheduler.planRound(cluster.getMetadata(), 0).forEach(cluster::applyCommand);
+            getAssignedNodes().stream().filter(name -> !holders.contains(name)).forEach(targets::add);
+        }
+
+        assertThat(targets).containsAnyElementsOf(unreachableNodes);
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(targets.getLast()).isEqualTo("healthy"),
+                "known bug registration-1 no longer shows");
+    }
+
+    @Test
     void retriedDrainOrCancellationDoesNotUndoALaterOne() {
         Command drain = new Command.SetDraining(primary, true, -1);
         Command cancellation = new Command.SetDraining(primary, false, -2);
@@ -423,6 +453,42 @@ class ControllerStateMachineTest {
 
         List.of(new Command.SetDraining(primary, true, -3), cancellation).forEach(cluster::applyCommand);
         assertThat(cluster.getMetadata().getNode(primary).draining()).isTrue();
+    }
+
+    @Test
+    void retriedMoveDoesNotUndoItsReversal() {
+        String source = replicas.getFirst();
+        cluster.applyCommand(cluster.createRegistration("target", "new", "disk", 0));
+        Command move = new Command.MoveCopy(getShard().shardId(), source, "target");
+        for (Command command : List.of(move, new Command.MoveCopy(getShard().shardId(), "target", source))) {
+            cluster.applyCommand(command);
+            cluster.settleShards();
+        }
+        assertThat(getAssignedNodes()).hasSameElementsAs(holders);
+
+        cluster.applyCommand(move);
+        cluster.settleShards();
+
+        assertThrows(
+                AssertionError.class,
+                () -> assertThat(getAssignedNodes()).hasSameElementsAs(holders),
+                "known bug detector-4 no longer shows");
+    }
+
+    @Test
+    void retriedRemovalKeepsANodeThatRegisteredAgain() {
+        Command removal = new Command.RemoveNode(primary);
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+        cluster.settleShards();
+        cluster.applyCommand(removal);
+        cluster.applyCommand(cluster.createRegistration(primary, "new", "new-disk", 0));
+        // The removal of a live node is refused.
+        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
+
+        cluster.applyCommand(removal);
+
+        NodeMetadata node = cluster.getMetadata().findNode(primary);
+        assertThrows(AssertionError.class, () -> assertThat(node).isNotNull(), "known bug detector-4 no longer shows");
     }
 
     @Test

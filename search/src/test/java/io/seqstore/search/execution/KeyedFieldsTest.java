@@ -289,7 +289,7 @@ class KeyedFieldsTest extends LocalSearchTestBase {
 
     @Test
     void allFieldsDropAStopWordThatEveryUntypedPathDrops() throws IOException {
-        TestIndex shard = addUntypedShard("'analyzer':'english'", "{'v':'the disk is full'}");
+        addUntypedShard("'analyzer':'english'", "{'v':'the disk is full'}");
 
         assertThat(countHits("{'query_string':{'query':'full AND disks'}}")).isOne();
 

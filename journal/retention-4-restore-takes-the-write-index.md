@@ -13,3 +13,4 @@ the last index of a read alias, so an alias that does not roll over still loses 
 **Cost.** Later rollovers keep the previous index in the alias, as with any explicit write index.
 
 **Test.** `RestoreIT.rolloverAliasKeepsItsWriteIndex` and `restoredWriteIndexRestartsTheAgeOfItsSubstitute`.
+`aliasKeepsItsImplicitWriteIndex` is expected to fail, for an alias that does not roll over and for a restored later generation.

@@ -4,4 +4,6 @@ Found by the independent test of the fix of retention-6. After a rollback, 0.2.0
 
 **Cause.** `RestorePlan.addIndex` copies the settings without `rejectUnenforceableSkip`.
 
-**Open.** No fix was built, and there is no test. That check would also refuse snapshots of 0.2.0 with the setting.
+**Open.** No fix was built. That check would also refuse snapshots of 0.2.0 with the setting.
+
+**Test.** `ExternalClientsIT.restoredSkipSettingSurvivesARollback`, whose last assertion is expected to fail.

@@ -601,20 +601,62 @@ class ExternalClientsIT extends SharedCluster {
                 node.checkError(request, 400, "feature level 2");
             }
 
-            upgraded.stopNodes("node-1");
-            upgraded.setClassPath("node-1", SearchUpgradeIT.getPreviousBuild());
-            upgraded.startNodes("node-1");
-            upgraded.waitForGreen();
-            // The second deletion follows a complete poll.
-            for (int count = 0; count < 2; count++) {
-                node.sendRequest("PUT /marker-" + count);
-                node.client().put("/marker-" + count + "/_settings", Map.of("lifecycle.name", "expired"));
-                Polling.waitUntil(
-                        "a lifecycle poll",
-                        () -> node.sendRequest("GET /marker-*/_settings").isEmpty());
-            }
+            rollBackAndRunPolicies(upgraded);
             int status = node.client().get("/app-1").status();
             KnownBug.expectFailure("retention-6", () -> assertThat(status).isEqualTo(200));
+        }
+    }
+
+    @Test
+    void restoredSkipSettingSurvivesARollback() throws Exception {
+        String policyRequest = "PUT /_ilm/policy/expired {'policy':{'phases':{'delete':{'actions':{'delete':{}}}}}}";
+        String repositoryRequest = "PUT /_snapshot/backup {'type':'fs','settings':{'location':'backup'}}";
+        try (TestCluster finalized = TestCluster.builder(1)
+                .withSetting("path.repo", directory.toString())
+                .start()) {
+            RestChecker node = new RestChecker(finalized.getClient());
+            node.sendRequest(policyRequest);
+            node.sendRequest(repositoryRequest);
+            node.sendRequest("PUT /skipped {'settings':{'lifecycle':{'name':'expired','skip':true}}}");
+            node.sendRequest("PUT /skipped/_doc/1 {}");
+            node.sendRequest("PUT /_snapshot/backup/first?wait_for_completion=true");
+        }
+        try (TestCluster upgraded = TestCluster.builder(1)
+                .withSetting("path.repo", directory.toString())
+                .withSetting("indices.lifecycle.poll_interval", "100ms")
+                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .start()) {
+            upgraded.stopNodes("node-1");
+            upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
+            upgraded.startNodes("node-1");
+            upgraded.waitForGreen();
+            RestChecker node = new RestChecker(upgraded.getClient());
+            node.sendRequest(policyRequest);
+            node.sendRequest(repositoryRequest);
+            node.sendRequest("POST /_snapshot/backup/first/_restore?wait_for_completion=true");
+            assertThat(node.countDocuments("skipped")).isOne();
+
+            rollBackAndRunPolicies(upgraded);
+
+            JsonNode indices = node.sendRequest("GET /skipped*/_settings");
+            KnownBug.expectFailure("template-3", () -> assertThat(indices).hasSize(1));
+        }
+    }
+
+    /** Requires the policy {@code expired}, which deletes an index immediately. */
+    private static void rollBackAndRunPolicies(TestCluster upgraded) throws Exception {
+        upgraded.stopNodes("node-1");
+        upgraded.setClassPath("node-1", SearchUpgradeIT.getPreviousBuild());
+        upgraded.startNodes("node-1");
+        upgraded.waitForGreen();
+        RestChecker node = new RestChecker(upgraded.getClient());
+        // The second deletion follows a complete poll.
+        for (int count = 0; count < 2; count++) {
+            node.sendRequest("PUT /marker-" + count);
+            node.client().put("/marker-" + count + "/_settings", Map.of("lifecycle.name", "expired"));
+            Polling.waitUntil(
+                    "a lifecycle poll",
+                    () -> node.sendRequest("GET /marker-*/_settings").isEmpty());
         }
     }
 
@@ -812,16 +854,56 @@ class ExternalClientsIT extends SharedCluster {
                     }
                     """.formatted(
                             proxy.getAddress().getPort(), readExample("BulkIngester.of"), index));
-            runProgram(
-                    System.getProperty("java.home") + "/bin/java",
-                    "-cp",
-                    System.getProperty("java.class.path"),
-                    program.toString());
+            runJavaProgram(program);
         } finally {
             proxy.stop(0);
         }
 
         assertThat(second.countDocuments(index + "*")).isOne();
+    }
+
+    /** Each of the seven lines is one bulk, and the proxy refuses the first six requests. */
+    @Test
+    void stockJavaIngesterResendsRefusedBulks() throws Exception {
+        HttpServer proxy = startFailingProxy(429, false, true);
+        try {
+            Path program = Files.writeString(directory.resolve("Shipper.java"), """
+                    import co.elastic.clients.elasticsearch.*;
+                    import co.elastic.clients.elasticsearch._helpers.bulk.*;
+                    import co.elastic.clients.json.jackson.*;
+                    import co.elastic.clients.transport.*;
+                    import co.elastic.clients.transport.rest_client.*;
+                    import org.elasticsearch.client.*;
+
+                    void main() throws Exception {
+                        var host = new org.apache.http.HttpHost("127.0.0.1", %d);
+                        var transport = new RestClientTransport(RestClient.builder(host).build(), new JacksonJsonpMapper());
+                        BulkIngester<Void> ingester = BulkIngester.of(options -> options.client(new ElasticsearchClient(transport))
+                                .maxOperations(1).backoffPolicy(BackoffPolicy.constantBackoff(10L, 100)));
+                        for (int count = 0; count < 7; count++) {
+                            ingester.add(operation -> operation.create(create -> create.index("stock-java").document(Map.of())));
+                        }
+                        ingester.close();
+                        transport.close();
+                    }
+                    """.formatted(
+                            proxy.getAddress().getPort()));
+            runJavaProgram(program);
+        } finally {
+            proxy.stop(0);
+        }
+
+        long lineCount = second.countDocuments("stock-java");
+        assertThat(lineCount).isBetween(1L, 7L);
+        KnownBug.expectFailure("library-2", () -> assertThat(lineCount).isEqualTo(7));
+    }
+
+    private void runJavaProgram(Path program) throws Exception {
+        runProgram(
+                System.getProperty("java.home") + "/bin/java",
+                "-cp",
+                System.getProperty("java.class.path"),
+                program.toString());
     }
 
     /** syslog-ng reads only the status of the request, and ends a batch with the line that exceeds its size. */

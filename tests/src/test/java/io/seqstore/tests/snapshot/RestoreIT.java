@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -596,6 +597,30 @@ class RestoreIT {
         assertThat(client.get("/app/_count").requireSuccess().path("count").asInt())
                 .isEqualTo(2);
         assertThat(client.post("/app/_rollover").text()).contains("app-000003");
+    }
+
+    /** The restored index is a later generation if the alias rolls over, and an earlier one otherwise. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void aliasKeepsItsImplicitWriteIndex(boolean isRolloverAlias) {
+        String restoredIndex = isRolloverAlias ? "app-3" : "app-1";
+        Map<String, Object> definition = Map.of(
+                "aliases",
+                Map.of("app", Map.of()),
+                "settings",
+                isRolloverAlias ? Map.of("lifecycle.rollover_alias", "app") : Map.of());
+        client.put("/" + restoredIndex, definition).requireSuccess();
+        client.put("/app/_doc/old", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        client.delete("/" + restoredIndex).requireSuccess();
+        client.put("/app-2", definition).requireSuccess();
+        client.put("/app/_doc/live", "{}").requireSuccess();
+
+        restoreSnapshot("first", Map.of()).requireSuccess();
+
+        String writeIndex =
+                client.put("/app/_doc/new", "{}").getJson().path("_index").asText();
+        KnownBug.expectFailure("retention-4", () -> assertThat(writeIndex).isEqualTo("app-2"));
     }
 
     @Test

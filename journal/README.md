@@ -172,6 +172,9 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [clients-9: Seven document requests were answered differently from what they asked](clients-9-document-api.md)
 - [clients-10: ingest misread U+FFFF and UTF-32](clients-10-rare-encodings.md)
 - [clock-1: The clocks of half of the nodes deleted new indices](clock-1-two-wrong-clocks.md)
+- [clock-2: Restoring an earlier index with a longer name took the write index from its alias](clock-2-generation-by-name-length.md)
+- [clock-3: Restoring generations in the order 2, 1, 3 leaves generation 2 as the write index](clock-3-restore-order.md)
+- [clock-4: A rollover adopted a pending index of 0.2.0 with too few replicas](clock-4-expansion-turned-off.md)
 - [clone-1: A clone reported a running node's log position as final](clone-1-borrowed-final-position.md)
 - [connectors-1: A repeated JSON key dropped a clause of a deletion](connectors-1-repeated-json-key.md)
 - [connectors-2: The Java client could not decode several responses](connectors-2-java-client-responses.md)

@@ -222,7 +222,9 @@ public final class RolloverService {
             return member != null && member.toOptions().equals(alias.getValue());
         });
         Map<String, String> expectedSettings = new HashMap<>(expected.settings());
-        if (expectedSettings.containsKey(ReplicaExpansion.SETTING_KEY)) {
+        if (!expectedSettings
+                .getOrDefault(ReplicaExpansion.SETTING_KEY, "false")
+                .equals("false")) {
             expectedSettings.remove(IndexSettings.NUMBER_OF_REPLICAS.key());
         }
         return hasAliases

@@ -328,8 +328,9 @@ public record RestorePlan(
                 && restored.members().stream()
                         .anyMatch(other -> Boolean.TRUE.equals(other.isWriteIndex())
                                 && !other.indexName().equals(writeIndex.name()));
-        Comparator<String> generationOrder =
-                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+        Comparator<String> generationOrder = Comparator.comparing(
+                name -> name.substring(name.lastIndexOf('-') + 1),
+                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
         if (isSubstitute
                 || selectMembers(restored).stream()
                         .anyMatch(other -> generationOrder.compare(other.indexName(), writeIndex.name()) > 0)) {

@@ -651,6 +651,21 @@ class RestoreIT {
     }
 
     @Test
+    void earlierGenerationWithALongerNameLeavesTheWriteIndex() {
+        Map<String, Object> definition =
+                Map.of("settings", Map.of("lifecycle.rollover_alias", "app"), "aliases", Map.of("app", Map.of()));
+        client.put("/app-2026.12.01-000001", definition).requireSuccess();
+        createSnapshot("first", "*");
+        client.delete("/app-2026.12.01-000001").requireSuccess();
+        client.put("/app-000002", definition).requireSuccess();
+
+        restoreSnapshot("first", Map.of("indices", "*")).requireSuccess();
+
+        assertThat(client.put("/app/_doc/1", "{}").getJson().path("_index").asText())
+                .isEqualTo("app-000002");
+    }
+
+    @Test
     void oldestRestoredIndexDoesNotBecomeTheWriteIndex() {
         List<String> names = List.of("app-1", "app-2", "app-3");
         for (String name : names) {

@@ -23,6 +23,18 @@ public final class FeatureLevels {
         return entry == null ? FIRST_LEVEL : Integer.parseInt(entry.json());
     }
 
+    public static boolean hasLevel(ClusterMetadata metadata, int level) {
+        return getClusterLevel(metadata) >= level;
+    }
+
+    /** Throws a status 400 error that names {@code feature}, such as "setting [key]", unless the cluster has {@code level}. */
+    public static void requireLevel(ClusterMetadata metadata, int level, String feature) {
+        if (!hasLevel(metadata, level)) {
+            throw StoreException.ofIllegalArgument(feature + " needs feature level " + level
+                    + ", but the cluster is at level " + getClusterLevel(metadata) + "; finalize the upgrade first");
+        }
+    }
+
     /** Returns whether {@code nodeName} last registered with a release that has {@code level}, which need not be finalized. */
     public static boolean isSupportedByNode(ClusterMetadata metadata, String nodeName, int level) {
         NodeMetadata node = metadata.findNode(nodeName);

@@ -118,11 +118,9 @@ public final class IndexSettings {
 
     /** Throws a status 400 error if a setting needs a higher feature level than the cluster has. */
     public IndexSettings requireFeatureLevel(ClusterMetadata metadata) {
-        int clusterLevel = FeatureLevels.getClusterLevel(metadata);
         FEATURE_LEVELS.forEach((key, level) -> {
-            if (level > clusterLevel && values.containsKey(key)) {
-                throw StoreException.ofIllegalArgument("setting [" + key + "] needs feature level " + level
-                        + ", but the cluster is at level " + clusterLevel + "; finalize the upgrade first");
+            if (values.containsKey(key)) {
+                FeatureLevels.requireLevel(metadata, level, "setting [" + key + "]");
             }
         });
         return this;

@@ -2,14 +2,12 @@ package io.seqstore.controller;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.EntryConditions;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
@@ -373,9 +371,8 @@ public final class ControllerClient implements AutoCloseable {
             return CompletableFuture.completedFuture(true);
         }
         return metadata.getNodes().stream()
-                .filter(node -> node.descriptor().hasControllerRole()
-                        && !node.name().equals(nodeName)
-                        && FeatureLevels.isSupportedByNode(metadata, node.name(), Release.FEATURE_LEVEL_0_3_0))
+                .filter(node ->
+                        node.descriptor().hasControllerRole() && !node.name().equals(nodeName))
                 .map(node -> network.request(
                                 node.getAddress(),
                                 MessageTypes.READ_LOG_POSITION,

@@ -28,7 +28,7 @@ final class FeatureLevelFile {
     /** 0 until the node has seen its cluster's metadata. */
     private volatile int recordedLevel;
 
-    /** Throws if {@code release} cannot run at the directory's level. It writes nothing. */
+    /** Throws if the directory's level is above those of {@code release}. It writes nothing. */
     FeatureLevelFile(Disk disk, Path dataDirectory, Release release) throws IOException {
         this.disk = disk;
         this.path = dataDirectory.resolve(FILE_NAME);
@@ -36,7 +36,7 @@ final class FeatureLevelFile {
         try {
             WireReader reader = FileFormat.FEATURE_LEVEL.readFileAtStart(disk, path);
             recordedLevel = reader.readVarInt();
-            if (!release.supportsLevel(recordedLevel)) {
+            if (recordedLevel > release.maxFeatureLevel()) {
                 throw new IOException("path.data=" + dataDirectory + " was set to feature level " + recordedLevel
                         + " by " + Release.readFrom(reader) + ", and cannot be opened by " + release);
             }

@@ -31,8 +31,8 @@ final class FeatureLevelTracker implements AutoCloseable {
 
     /** Does not block. A failed write of the level is repeated at the next call, and the old formats are used meanwhile. */
     void observeMetadata(ClusterMetadata metadata) {
-        if (metadata.getNodes().isEmpty()) {
-            return; // The first registration decides the level of a new cluster.
+        if (metadata.getNodes().isEmpty() || !FeatureLevels.hasLevel(metadata, Release.CURRENT.minFeatureLevel())) {
+            return; // A registration decides the level of a new cluster, and raises a lower one or is refused.
         }
         try {
             FeatureLevels.requireSupport(metadata, transport.getLocalAddress().name(), Release.CURRENT);

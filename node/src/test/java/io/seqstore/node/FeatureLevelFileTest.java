@@ -20,12 +20,13 @@ class FeatureLevelFileTest {
     Path directory;
 
     @Test
-    void opensOnlyWithAReleaseThatSupportsTheRecordedLevel() throws IOException {
+    void opensOnlyWithAReleaseThatHasReachedTheRecordedLevel() throws IOException {
         FeatureLevelFile file = openFile(SECOND);
         assertThat(directory).isEmptyDirectory();
         file.raiseLevel(1);
         assertThat(openFile(FIRST).getLevel()).isOne();
-        assertThatThrownBy(() -> openFile(THIRD)).hasMessageContainingAll("level 1 by release 2.0.0", "release 3.0.0");
+        assertThat(openFile(THIRD).getLevel()).isEqualTo(2);
+        assertThat(openFile(FIRST).getLevel()).as("opening writes nothing").isOne();
 
         file.raiseLevel(2);
         file.raiseLevel(1);

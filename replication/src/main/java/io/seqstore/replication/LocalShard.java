@@ -3,10 +3,8 @@ package io.seqstore.replication;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.CopyExecutor;
@@ -387,10 +385,7 @@ final class LocalShard implements CopyExecutor {
         HostConfig config = host.getConfig();
         boolean markedFailed =
                 requireNonNull(current.findAssignedCopy(config.nodeName())).failed();
-        // A controller of 0.2.0 would assign the copy of a new shard to this node again at once.
-        boolean replaceable = current.primaryNode() != null
-                || (current.primaryTerm() == 0
-                        && FeatureLevels.isSupportedByControllers(host.getMetadata(), Release.FEATURE_LEVEL_0_3_0));
+        boolean replaceable = current.primaryNode() != null || current.primaryTerm() == 0;
         if (fileOperationFailed && replaceable && !markedFailed && current.findInSyncCopy(config.nodeName()) == null) {
             // The controller would otherwise wait for its catch-up for ever.
             reporter.reportUnusableCopy(current, true, 0);

@@ -92,6 +92,10 @@ public record Handshake(
             reason = FOREIGN_CLUSTER_REASON;
         } else if (!release.supportsLevel(requiredLevel) || !peer.release.supportsLevel(requiredLevel)) {
             reason = release + " cannot run with " + peer.release + " at feature level " + requiredLevel;
+        } else if (!peer.clusterUuid.isEmpty() && peer.featureLevel < release.minFeatureLevel()) {
+            // Otherwise a controller of this release could be elected by nodes that still expect to roll back.
+            reason = release + " cannot run with " + peer.release + " at feature level " + peer.featureLevel
+                    + "; finalize the previous upgrade first, or upgrade all nodes at once";
         } else if (!sender.name().equals(peer.receiverName)) {
             reason = "it expected node [" + peer.receiverName + "] at this address";
         } else {

@@ -412,6 +412,19 @@ class TransportTest {
     }
 
     @Test
+    void refusesAMemberOfAClusterBelowTheMinimumLevel() throws IOException {
+        Transport previous = startTransport("previous", new Release("2.0.0", 1, 2));
+        Transport current = startTransport("current", new Release("3.0.0", 2, 3));
+        previous.setClusterUuid("uuid");
+
+        assertThat(getFailure(sendEcho(previous, current, Lane.DATA)))
+                .hasMessageContainingAll("2.0.0", "3.0.0", "at feature level 1", "finalize");
+
+        previous.setFeatureLevel(2);
+        assertThat(sendEcho(previous, current, Lane.SEARCH)).succeedsWithin(TIMEOUT);
+    }
+
+    @Test
     void failsAnUnknownRequestAndIgnoresAnUnknownMessage() throws IOException {
         Transport sender = startTransport("sender");
         Transport receiver = startTransport("receiver");

@@ -41,13 +41,6 @@ public final class FeatureLevels {
         return node != null && node.descriptor().release().maxFeatureLevel() >= level;
     }
 
-    /** Returns whether every node that can lead runs a release with {@code level}, which need not be finalized. */
-    public static boolean isSupportedByControllers(ClusterMetadata metadata, int level) {
-        return metadata.getNodes().stream()
-                .map(NodeMetadata::descriptor)
-                .allMatch(node -> !node.hasControllerRole() || node.release().maxFeatureLevel() >= level);
-    }
-
     /** Returns the highest level that every registered node supports, absent ones included, and at least the cluster's. */
     public static int getFinalizableLevel(ClusterMetadata metadata) {
         return Math.max(

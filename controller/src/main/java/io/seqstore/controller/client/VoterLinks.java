@@ -1,19 +1,13 @@
 package io.seqstore.controller.client;
 
 import io.seqstore.common.NodeAddress;
-import io.seqstore.common.Release;
-import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.Messenger;
 import io.seqstore.controller.protocol.MessageTypes;
-import io.seqstore.transport.TransportException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Tests the links between voters, of which the leader knows only its own. Thread-safe. */
@@ -31,15 +25,9 @@ public final class VoterLinks {
                         .thenApply(count -> new WireWriter().writeVarInt(count)));
     }
 
-    /**
-     * Returns the most votes that one of {@code voters} could get from them. One that does not answer is no candidate. One that
-     * runs release 0.2.0 cannot be asked, and is assumed to reach only the others of that release that answer a ping.
-     */
-    public CompletableFuture<Integer> countMaxVotes(ClusterMetadata metadata, List<NodeAddress> voters) {
-        Predicate<NodeAddress> isUpgraded =
-                voter -> FeatureLevels.isSupportedByNode(metadata, voter.name(), Release.FEATURE_LEVEL_0_3_0);
+    /** Returns the most votes that one of {@code voters} could get from them. One that does not answer is no candidate. */
+    public CompletableFuture<Integer> countMaxVotes(List<NodeAddress> voters) {
         return voters.stream()
-                .filter(isUpgraded)
                 .map(voter -> messenger
                         .request(
                                 voter,
@@ -52,11 +40,8 @@ public final class VoterLinks {
                                                 (other, writer) -> writer.writeString(other.toString())),
                                 PING_TIMEOUT.multipliedBy(2))
                         .thenApply(response -> response.readVarInt() + 1)
-                        .exceptionally(failure ->
-                                StoreException.from(failure) instanceof TransportException ? 0 : voters.size()))
-                .reduce(
-                        countReachableNodes(voters.stream().filter(isUpgraded.negate())),
-                        (left, right) -> left.thenCombine(right, Math::max));
+                        .exceptionally(_ -> 0))
+                .reduce(CompletableFuture.completedFuture(0), (left, right) -> left.thenCombine(right, Math::max));
     }
 
     private CompletableFuture<Integer> countReachableNodes(Stream<NodeAddress> addresses) {

@@ -1,7 +1,6 @@
 package io.seqstore.controller.server;
 
 import io.seqstore.common.NodeAddress;
-import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
@@ -202,9 +201,7 @@ public final class ControllerCore {
         long knownPosition = Math.max(
                 failureDetector.getHighestLogPosition(sender.name(), heartbeat.incarnation()),
                 state.state().getRecordedLogPosition(sender.name(), heartbeat.incarnation()));
-        if (heartbeat.logPosition() < knownPosition
-                && node != null
-                && node.descriptor().release().supportsLevel(Release.FEATURE_LEVEL_0_3_0)) {
+        if (heartbeat.logPosition() < knownPosition && node != null) {
             // Only the sender can tell a delayed heartbeat from a process that was resumed from a snapshot.
             network.send(
                     sender,

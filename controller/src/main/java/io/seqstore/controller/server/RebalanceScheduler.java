@@ -1,11 +1,9 @@
 package io.seqstore.controller.server;
 
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -106,18 +104,15 @@ public final class RebalanceScheduler {
                 .removeIf(millis -> Math.abs(nowMillis - millis) >= FILLED_TARGET_RETRY_MILLIS);
         writeRates.replaceAll((shardId, rate) -> rate * (1 - smoothing));
         Set<String> impairedNodes = impairedLinks.findResponsibleNodes(metadata);
-        boolean publishesFailure = FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
         for (NodeMetadata node : metadata.getNodes()) {
             NodeUsage usage = usageByNode.get(node.name());
-            // Below its feature level, a failed disk is published as the condition with the same effect on allocation.
-            boolean impaired = impairedNodes.contains(node.name())
-                    || (!publishesFailure && usage != null && usage.diskFailed() && !usage.atFloodStage());
+            boolean impaired = impairedNodes.contains(node.name());
             if (impaired != node.linksImpaired()) {
                 commands.add(new Command.SetLinksImpaired(node.name(), impaired));
             }
             if (usage != null && node.isLive()) {
                 usage.writeRates().forEach((shardId, rate) -> writeRates.merge(shardId, rate * smoothing, Double::sum));
-                DiskState diskState = classifyDisk(usage, publishesFailure);
+                DiskState diskState = classifyDisk(usage);
                 if (diskState != node.diskState()) {
                     commands.add(new Command.SetDiskState(node.name(), diskState));
                     if (diskState == DiskState.AT_FLOOD_STAGE) {
@@ -162,10 +157,10 @@ public final class RebalanceScheduler {
         return !rebalanceDelay.isNegative() && Math.abs(nowMillis - changedAtMillis) >= rebalanceDelay.toMillis();
     }
 
-    private DiskState classifyDisk(NodeUsage usage, boolean publishesFailure) {
+    private DiskState classifyDisk(NodeUsage usage) {
         if (usage.atFloodStage()) {
             return DiskState.AT_FLOOD_STAGE;
-        } else if (usage.diskFailed() && publishesFailure) {
+        } else if (usage.diskFailed()) {
             return DiskState.FAILED;
         } else if (usage.diskUsedFraction() > highWatermark) {
             return DiskState.ABOVE_HIGH_WATERMARK;

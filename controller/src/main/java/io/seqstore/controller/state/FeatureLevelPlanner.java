@@ -1,5 +1,6 @@
 package io.seqstore.controller.state;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataDelta;
@@ -10,17 +11,27 @@ import java.util.List;
 final class FeatureLevelPlanner {
     private FeatureLevelPlanner() {}
 
-    /** Throws unless the node can run at the cluster's level. The first node of a cluster sets that to its highest. */
+    /**
+     * Throws unless the node can run at the cluster's level. The first node of a cluster sets that to its highest. A leader
+     * whose release needs a higher level was elected after a stop of the older nodes, which it refuses. It raises the level to
+     * its minimum, although their registrations remain.
+     */
     static void admitNode(MetadataEditor editor, NodeDescriptor node) {
         if (editor.getMetadata().getNodes().isEmpty()) {
-            finalizeLevel(editor, node.release().maxFeatureLevel());
+            raiseLevel(editor, node.release().maxFeatureLevel());
+        } else if (node.release().equals(Release.CURRENT)) {
+            raiseLevel(editor, Release.CURRENT.minFeatureLevel());
         }
         FeatureLevels.requireSupport(editor.getMetadata(), node.name(), node.release());
     }
 
     static void finalizeLevel(MetadataEditor editor, int level) {
+        FeatureLevels.requireFinalizable(editor.getMetadata(), level);
+        raiseLevel(editor, level);
+    }
+
+    private static void raiseLevel(MetadataEditor editor, int level) {
         ClusterMetadata metadata = editor.getMetadata();
-        FeatureLevels.requireFinalizable(metadata, level);
         if (level > FeatureLevels.getClusterLevel(metadata)) {
             editor.applyEdit(new MetadataDelta(
                     metadata.getVersion(),

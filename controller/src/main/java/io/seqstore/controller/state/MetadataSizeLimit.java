@@ -51,8 +51,7 @@ record MetadataSizeLimit(long maxBytes) {
                     "validation_exception",
                     "the change would raise the cluster metadata to " + sizeBytes + " bytes, above the limit of "
                             + maxBytes
-                            + "; delete indices or templates, or give the nodes more heap"
-                            + (after.sharesMappings() ? "" : ", or finalize the upgrade"));
+                            + "; delete indices or templates, or give the nodes more heap");
         }
     }
 

@@ -69,6 +69,19 @@ class FeatureLevelPlannerTest {
         assertThat(readFailure(createRegistration("a", THIRD))).contains("release 1.0.0", "release 3.0.0");
     }
 
+    @Test
+    void raisesAnUnsupportedLevelToTheMinimumOfThisRelease() {
+        applyCommand(createRegistration("a", FIRST));
+        applyCommand(createRegistration("b", FIRST));
+
+        applyCommand(createRegistration("a", Release.CURRENT));
+
+        assertThat(getClusterLevel()).isEqualTo(Release.CURRENT.minFeatureLevel());
+        assertThat(readFailure(createRegistration("b", FIRST))).contains("release 1.0.0");
+        assertThat(readFailure(new Command.FinalizeFeatureLevel(Release.CURRENT.maxFeatureLevel())))
+                .contains("[b] on release 1.0.0");
+    }
+
     private int getClusterLevel() {
         return FeatureLevels.getClusterLevel(state.getMetadata());
     }

@@ -1,9 +1,7 @@
 package io.seqstore.node.catalog;
 
-import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.state.Command;
 import java.util.concurrent.CompletableFuture;
@@ -24,12 +22,9 @@ public interface CommitGuard {
 
     /** Commits {@code command} unless the credential has changed since the request was authorized. */
     default CompletableFuture<ClusterMetadata> executeCommand(ControllerClient controller, Command command) {
-        return controller.fetchLatestMetadata().thenCompose(metadata -> {
-            EntryConditions conditions = createConditions(metadata);
-            return controller.executeCommand(
-                    FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0
-                            ? new Command.Conditional(conditions, command)
-                            : command);
-        });
+        return controller
+                .fetchLatestMetadata()
+                .thenCompose(metadata ->
+                        controller.executeCommand(new Command.Conditional(createConditions(metadata), command)));
     }
 }

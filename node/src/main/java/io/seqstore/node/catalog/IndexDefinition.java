@@ -168,29 +168,19 @@ public record IndexDefinition(
         resetKeys.forEach(key -> UnsupportedSettings.rejectReset(Set.of(), key));
     }
 
-    /** Throws a status 400 error if this template exempts indices from a policy in a way that release 0.2.0 could still ignore. */
-    void rejectUnenforceableExemptions(ClusterMetadata metadata) {
-        UnsupportedSettings.rejectUnenforceableSkip(metadata, settings);
-        if (resetsKey(LifecyclePolicy.POLICY_NAME_KEY)) {
-            UnsupportedSettings.requireExemptionSupport(metadata, LifecyclePolicy.POLICY_NAME_KEY + "=null");
-        }
-    }
-
     void validate(ClusterMetadata metadata) {
         rejectUnsupportedSettings();
-        rejectUnenforceableExemptions(metadata);
         validateComposition(metadata);
     }
 
     /** Omits the checks of settings and filters that a stored part from an earlier release can fail. */
     void validateComposition(ClusterMetadata metadata) {
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
-        validateNewMappings(metadata);
+        validateNewMappings();
         Mapping.compose(mappings);
     }
 
-    void validateNewMappings(ClusterMetadata metadata) {
+    void validateNewMappings() {
         Mapping.checkPatternLimits(mappings);
-        mappings.forEach(mapping -> MappingLevels.requireFeatureLevel(metadata, mapping));
     }
 }

@@ -76,7 +76,7 @@ public final class IndexPlanner {
         String name = IndexNames.resolveDateMath(providedName);
         IndexResolver.checkAuthorization(isAllowed, name);
         requireUnusedName(name);
-        request.validateNewMappings(metadata);
+        request.validateNewMappings();
         Templates.Match match = Templates.matchTemplates(metadata, name);
         IndexDefinition definition = switch (match.target()) {
             case INDEX -> match.definition().withOverrides(request);
@@ -140,7 +140,7 @@ public final class IndexPlanner {
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
     String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
-        overrides.validateNewMappings(metadata);
+        overrides.validateNewMappings();
         IndexDefinition definition =
                 getDataStreamDefinition(metadata, dataStreamName).withOverrides(overrides);
         if (!definition.aliases().isEmpty()) {

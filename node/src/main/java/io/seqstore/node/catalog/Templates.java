@@ -109,7 +109,6 @@ public final class Templates {
         fields.rejectUnreadKeys();
         IndexDefinition definition = IndexDefinition.parse("template", body.get("template"));
         definition.rejectUnsupportedSettings();
-        definition.rejectUnenforceableExemptions(metadata);
         composeTemplate(body, component -> COMPONENTS.findValue(metadata, component))
                 .validateComposition(metadata);
         rejectOverlaps(COMPOSABLE_HEADERS.getValues(metadata), name, patterns, priority);

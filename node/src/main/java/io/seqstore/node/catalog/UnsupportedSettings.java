@@ -3,10 +3,7 @@ package io.seqstore.node.catalog;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.settings.Setting;
@@ -66,23 +63,6 @@ public final class UnsupportedSettings {
                         "setting [" + key + "] must be false or a range such as 0-2 or 1-all, but is [" + value + "]");
             }
         });
-    }
-
-    /** Throws a status 400 error if a node of release 0.2.0, which ignores the setting, could still delete the index. */
-    public static void rejectUnenforceableSkip(ClusterMetadata metadata, Map<String, String> settings) {
-        if (LifecyclePolicy.SKIP.parseValue(settings.getOrDefault(LifecyclePolicy.SKIP.key(), "false"))) {
-            requireExemptionSupport(metadata, LifecyclePolicy.SKIP.key() + "=true");
-        }
-    }
-
-    static void requireExemptionSupport(ClusterMetadata metadata, String setting) {
-        int level = FeatureLevels.getClusterLevel(metadata);
-        if (level < Release.FEATURE_LEVEL_0_3_0) {
-            throw StoreException.ofIllegalArgument(
-                    "[" + setting + "] needs feature level " + Release.FEATURE_LEVEL_0_3_0
-                            + ", but the cluster is at level " + level + "; finalize the upgrade, or set ["
-                            + LifecyclePolicy.POLICY_NAME_KEY + "] to the empty string");
-        }
     }
 
     /** Throws a status 400 error unless {@code key} is a setting, as opposed to an unknown key or a group of settings. */

@@ -1,13 +1,10 @@
 package io.seqstore.node.search;
 
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
-import io.seqstore.common.metadata.NodeMetadata;
-import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.indexing.IndexingService;
@@ -23,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -100,33 +96,17 @@ final class RemoteSources {
 
     private WireReader sendRequest(SearchMessage type, LocalCopy closedCopy, UnaryOperator<WireWriter> payloadWriter) {
         ShardId shardId = closedCopy.shardId();
-        ShardMetadata shard = peers.getMetadata().findShard(shardId);
-        if (shard != null
-                && !shard.assignedCopies().isEmpty()
-                && shard.assignedCopies().stream().allMatch(copy -> runsPreviousRelease(copy.nodeName()))) {
-            throw SearchContexts.createMissingError(shardId);
-        }
         return new ReadRouter(peers)
                 .routeRead(
                         shardId,
                         null,
-                        nodeName -> runsPreviousRelease(nodeName)
-                                ? CompletableFuture.<WireReader>failedFuture(StoreException.ofUnavailableShard(
-                                        "the release of node [" + nodeName + "] cannot serve the view of another copy"))
-                                : type.sendRequest(
-                                        peers,
-                                        nodeName,
-                                        payloadWriter.apply(new WireWriter()
-                                                .writeShardId(shardId)
-                                                .writeLong(closedCopy.historyId())),
-                                        READ_TIMEOUT))
+                        nodeName -> type.sendRequest(
+                                peers,
+                                nodeName,
+                                payloadWriter.apply(
+                                        new WireWriter().writeShardId(shardId).writeLong(closedCopy.historyId())),
+                                READ_TIMEOUT))
                 .join();
-    }
-
-    /** These messages change nothing, so they need only a receiver that knows them, and not the cluster's feature level. */
-    private boolean runsPreviousRelease(String nodeName) {
-        NodeMetadata node = peers.getMetadata().findNode(nodeName);
-        return node != null && node.descriptor().release().maxFeatureLevel() < Release.FEATURE_LEVEL_0_3_0;
     }
 
     /** {@code decoder} returns the work, which does not run on a search thread, because those of two nodes could wait for each other. */

@@ -2,8 +2,6 @@ package io.seqstore.node.shard;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
-import io.seqstore.common.Release;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
@@ -17,8 +15,7 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Idle shards send nothing, so a node sends a keep-alive to each node with the primary of one of its in-sync replicas.
- * A primary tests the replicas whose keep-alives stop. Only that test has consequences, so a peer of a release without
- * keep-alives stays in sync.
+ * A primary tests the replicas whose keep-alives stop. Only that test has consequences.
  *
  * <p>Each node also sends them to the next few data nodes by name. These tell a primary with one replica which of the two
  * is cut off.
@@ -99,8 +96,6 @@ final class KeepAliveMonitor {
             sourceNodes.add(liveNodes.get(Math.floorMod(localIndex - distance, liveNodes.size())));
         }
         List.of(targetNodes, sourceNodes, replicaNodes).forEach(nodeNames -> nodeNames.remove(localNode));
-        targetNodes.removeIf(nodeName ->
-                !FeatureLevels.isSupportedByNode(peers.getMetadata(), nodeName, Release.FEATURE_LEVEL_0_3_0));
         targetNodes.forEach(
                 nodeName -> peers.sendMessage(nodeName, Lane.CONTROL, MessageTypes.KEEP_ALIVE, new WireWriter(0)));
         lastReceiptMillisByNode.keySet().retainAll(sourceNodes);

@@ -83,8 +83,9 @@ public final class ShardRuntime implements Closeable {
         keepAlives = new KeepAliveMonitor(peers, copies, loops);
         loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
+        // A node that its cluster refuses must leave a directory of release 0.2.0 readable by that release.
         storage.setPartialCompactionPermitted(
-                () -> FeatureLevels.getClusterLevel(controller.getMetadata()) >= Release.FEATURE_LEVEL_0_3_0);
+                () -> FeatureLevels.hasLevel(controller.getMetadata(), Release.FEATURE_LEVEL_0_3_0));
         storage.setReleasableCopyFilter(copy ->
                 CopyFilePolicy.isDeletableAtFloodStage(controller.getMetadata(), peers.getLocalNodeName(), copy));
         positionRecord = new LogPositionRecord(

@@ -97,11 +97,8 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
             restoreDynamicFields(source, target);
         }
         // After the dynamic fields, because a later mapping can redefine one.
-        List<Integer> mappingVersions = source.earlierMappings().isEmpty()
-                        || !MappingHistory.isSupported(
-                                catalog.getMetadataAccess().getMetadata())
-                ? List.of()
-                : restoreMappingVersions(source, target);
+        List<Integer> mappingVersions =
+                source.earlierMappings().isEmpty() ? List.of() : restoreMappingVersions(source, target);
         catalog.waitForActiveShards(target.name(), target.settings().getMinInSyncCopies(), Duration.ofMinutes(1));
         Futures.collectResults(
                         target.getShardIds(),

@@ -2,9 +2,7 @@ package io.seqstore.node.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
@@ -40,19 +38,9 @@ final class MappingHistory {
         return mappings.subList(0, earlierCount);
     }
 
-    /** Returns whether a node of release 0.2.0, which knows only the latest mapping, can still resume a restore. */
-    static boolean allowsRollback(ClusterMetadata metadata) {
-        return FeatureLevels.getClusterLevel(metadata) < Release.FEATURE_LEVEL_0_3_0;
-    }
-
-    /** Returns whether every node can write documents under an earlier mapping version. */
-    static boolean isSupported(ClusterMetadata metadata) {
-        return FeatureLevels.getFinalizableLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
-    }
-
     /**
      * Returns a transaction that adds the next mapping versions of {@code source}, or none if the target has all. The last
-     * transaction ends with the latest mapping, and so does each one while a rollback is allowed.
+     * transaction ends with the latest mapping.
      */
     static List<MetadataChange> planNextVersions(Snapshot.Index source, ClusterMetadata metadata, long targetId) {
         IndexMetadata target = metadata.getIndex(targetId);
@@ -73,7 +61,7 @@ final class MappingHistory {
             }
             planned.add(mapping);
         }
-        if (planned.isEmpty() ? !target.getMappingJson().equals(latest) : allowsRollback(metadata)) {
+        if (planned.isEmpty() && !target.getMappingJson().equals(latest)) {
             planned.add(latest);
         }
         return IntStream.range(0, planned.size())

@@ -1,9 +1,7 @@
 package io.seqstore.node.snapshot;
 
-import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.EntryType;
@@ -60,13 +58,9 @@ final class RepositoryIdentities {
         return identity == null ? null : identity.id;
     }
 
-    /** Returns the identity to store, or null below its feature level. Fails if a data node sees another directory or other locks. Blocks. */
-    @Nullable
+    /** Returns the identity to store. Fails if a data node sees another directory or other locks. Blocks. */
     Identity createIdentity(Repository repository) throws IOException {
         ClusterMetadata metadata = peers.getMetadata();
-        if (FeatureLevels.getClusterLevel(metadata) < Release.FEATURE_LEVEL_0_3_0) {
-            return null;
-        }
         String id = repository.initializeId();
         try (DirectoryLock lock = repository.tryAcquireLock()) {
             verifyPeers(metadata, repository, id, lock != null);

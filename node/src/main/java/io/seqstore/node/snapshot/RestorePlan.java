@@ -104,8 +104,8 @@ public record RestorePlan(
         long plannedBytes = 0;
         for (Map.Entry<String, Snapshot.Index> entry : missingIndices.entrySet()) {
             Snapshot.Index index = entry.getValue();
-            long indexBytes = INDEX_OVERHEAD_BYTES
-                    + (long) getInitialMapping(metadata, index).getBytes(UTF_8).length;
+            long indexBytes =
+                    INDEX_OVERHEAD_BYTES + (long) getInitialMapping(index).getBytes(UTF_8).length;
             Map<String, IndexGroup.Member> membersByAlias = new TreeMap<>();
             for (String alias : entry.getKey().equals(index.name()) ? aliases : List.<String>of()) {
                 IndexGroup group = requireNonNull(snapshot.groups().get(alias));
@@ -219,10 +219,6 @@ public record RestorePlan(
                 || !target.mappings().getFirst().mappingJson().equals(source.mappingJson());
     }
 
-    private static boolean exceedsTransaction(Snapshot.Index index) {
-        return index.mappingJson().getBytes(UTF_8).length > MAX_TRANSACTION_BYTES;
-    }
-
     private void requireHeapForFields(Snapshot.Index index) {
         long limit = FieldCatalog.MAX_RESTORED_PATH_COUNT;
         // A path takes at least four characters, so a shorter mapping need not be parsed.
@@ -235,13 +231,10 @@ public record RestorePlan(
         }
     }
 
-    private static String getInitialMapping(ClusterMetadata metadata, Snapshot.Index index) {
-        if (!index.earlierMappings().isEmpty() && !MappingHistory.allowsRollback(metadata)) {
-            return index.earlierMappings().getFirst();
-        }
-        return exceedsTransaction(index) || !MappingHistory.allowsRollback(metadata)
+    private static String getInitialMapping(Snapshot.Index index) {
+        return index.earlierMappings().isEmpty()
                 ? Mapping.parse(index.mappingJson()).toJson().toString()
-                : index.mappingJson();
+                : index.earlierMappings().getFirst();
     }
 
     private String getSource(Snapshot.Index index) {
@@ -286,8 +279,7 @@ public record RestorePlan(
         }
         planner.addChange(
                 new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), targetName, MetadataEntry.ABSENT));
-        planner.addChange(
-                new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(planner.getMetadata(), index)));
+        planner.addChange(new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(index)));
     }
 
     private static boolean precedesWriteIndex(ClusterMetadata metadata, String indexName) {

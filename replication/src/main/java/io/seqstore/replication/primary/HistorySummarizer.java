@@ -1,8 +1,6 @@
 package io.seqstore.replication.primary;
 
 import io.seqstore.common.RangeSet;
-import io.seqstore.common.Release;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.HistorySummary;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
@@ -42,8 +40,7 @@ final class HistorySummarizer {
     HistorySummary computeSummary() {
         HistorySummary recorded = copy.getShard().historySummary();
         // Voids that are not durable yet are no part of any history.
-        if (!log.isReconciled()
-                || FeatureLevels.getClusterLevel(copy.getHost().getMetadata()) < Release.FEATURE_LEVEL_0_3_0) {
+        if (!log.isReconciled()) {
             return recorded;
         }
         boolean becameFrozen = !recorded.hasFrozenCheckpoint()

@@ -3,9 +3,7 @@ package io.seqstore.replication.primary;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FaultPoints;
-import io.seqstore.common.Release;
 import io.seqstore.common.metadata.AssignedCopy;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -195,8 +193,7 @@ final class InSyncManager {
                     && copy.getAbsenceTimer().hasUnpublishedRestart(assigned)
                     && !group.isAdmissible(peer)
                     && copy.getAbsenceTimer().getAbsenceMillis(assigned)
-                            < copy.getIndex().settings().getRetentionPeriodMillis()
-                    && FeatureLevels.getClusterLevel(copy.getHost().getMetadata()) >= Release.FEATURE_LEVEL_0_3_0) {
+                            < copy.getIndex().settings().getRetentionPeriodMillis()) {
                 nodeNames.add(assigned.nodeName());
             }
         }

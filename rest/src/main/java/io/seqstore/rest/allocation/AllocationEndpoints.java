@@ -210,12 +210,9 @@ public final class AllocationEndpoints {
         List<String> activeNames = membership.listActiveVoters(metadata);
         int remainingVoterCount = controller
                 .getVoterLinks()
-                .countMaxVotes(
-                        metadata,
-                        voters.stream()
-                                .filter(voter ->
-                                        activeNames.contains(voter.name()) && !nodeNames.contains(voter.name()))
-                                .toList())
+                .countMaxVotes(voters.stream()
+                        .filter(voter -> activeNames.contains(voter.name()) && !nodeNames.contains(voter.name()))
+                        .toList())
                 .join();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
         ObjectNode body = Json.MAPPER.createObjectNode().put("safe", keepsQuorum && blockingShards.isEmpty());

@@ -20,7 +20,6 @@ import io.seqstore.node.catalog.LifecycleStep;
 import io.seqstore.node.catalog.RolloverConditions;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.Templates;
-import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
@@ -181,8 +180,6 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 IndexParameters.getTimeout(request));
         body.rejectUnreadKeys();
         rollover.definition().rejectUnsupportedSettings();
-        UnsupportedSettings.rejectUnenforceableSkip(
-                catalog.getMetadataAccess().getMetadata(), rollover.definition().settings());
         RolloverService.Result result = rolloverService.rollOverIndex(rollover, request::isIndexAllowed);
         return RestResponse.ofJson(Json.MAPPER
                 .createObjectNode()

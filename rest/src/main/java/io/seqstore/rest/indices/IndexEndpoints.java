@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -19,7 +17,6 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
-import io.seqstore.node.catalog.MappingLevels;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.UnsupportedSettings;
@@ -117,7 +114,6 @@ public final class IndexEndpoints {
         String providedName = request.getRequiredParameter("index");
         IndexDefinition definition = IndexDefinition.parse("create index", MappingBodies.parseBody(request));
         definition.rejectUnsupportedSettings();
-        UnsupportedSettings.rejectUnenforceableSkip(catalog.getMetadataAccess().getMetadata(), definition.settings());
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
         // Date math can give another name each time that it is resolved.
@@ -152,9 +148,6 @@ public final class IndexEndpoints {
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
         boolean listsDynamicFields = request.getBooleanParameter("list_dynamic_fields", false);
         MappingRenderer renderer = MappingRenderer.ofWholeMapping(request, listsDynamicFields);
-        // Release 0.2.0 cannot select the documents of a version.
-        boolean listsVersions = listsDynamicFields
-                && FeatureLevels.getFinalizableLevel(resolved.metadata()) >= Release.FEATURE_LEVEL_0_3_0;
         IndexAliases aliases =
                 new IndexAliases(resolved.metadata(), sections.contains("aliases") ? List.of("*") : List.of(), request);
         return LargeResponses.generateJson(request, generator -> {
@@ -167,7 +160,7 @@ public final class IndexEndpoints {
                 if (sections.contains("mappings")) {
                     FieldCatalog fields = requireNonNull(fieldCatalogs.get(index.name()));
                     renderer.writeMappings(generator, fields);
-                    if (listsVersions) {
+                    if (listsDynamicFields) {
                         renderer.writeEarlierVersions(generator, index, fields);
                     }
                 }
@@ -271,7 +264,6 @@ public final class IndexEndpoints {
         UnsupportedSettings.rejectIndexSettings(values);
         // Operators change the settings of unavailable indices, so an unconfirmed change is no error.
         boolean isConfirmed = changeIndices(request, (metadata, index) -> {
-            UnsupportedSettings.rejectUnenforceableSkip(metadata, values);
             removedKeys.forEach(key ->
                     UnsupportedSettings.rejectReset(index.settings().getValues().keySet(), key));
             UnsupportedSettings.rejectOversizedUpdate(index.settings().getValues(), values);
@@ -286,7 +278,6 @@ public final class IndexEndpoints {
 
     private RestResponse updateMappings(RestRequest request) {
         ObjectNode update = MappingBodies.parseBody(request);
-        MappingLevels.requireFeatureLevel(catalog.getMetadataAccess().getMetadata(), update);
         boolean hasAllVersions =
                 decideFields(IndexParameters.resolveIndices(catalog, request).indices());
         boolean isConfirmed = changeIndices(request, (metadata, index) -> {
@@ -331,7 +322,7 @@ public final class IndexEndpoints {
             long repeatedBytes = 0;
             for (IndexMetadata index : indices) {
                 for (MetadataChange change : planner.apply(metadata, index)) {
-                    if (change instanceof MetadataChange.PutMapping put && metadata.sharesMappings()) {
+                    if (change instanceof MetadataChange.PutMapping put) {
                         if (put.mappingJson().equals(lastMappingJson)) {
                             change = put.withMappingJson("");
                             repeatedBytes += lastMappingJson.length();

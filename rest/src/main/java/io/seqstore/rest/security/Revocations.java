@@ -1,11 +1,9 @@
 package io.seqstore.rest.security;
 
-import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.EntryKey;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -35,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts a change of a user, role or key in force on nodes that reach no controller, from feature level 2 on. A change is announced
+ * Puts a change of a user, role or key in force on nodes that reach no controller. A change is announced
  * to at least half of the {@link LeaseQuorum}. A node accepts stored credentials only under a lease, which it renews with the controller
  * leader or with more than half of that quorum. So it learns of the change, or its lease ends. Thread-safe.
  */
@@ -97,7 +95,7 @@ public final class Revocations {
 
     /** Completes once the node knows every revocation that has been reported as in force, or fails with status 503. */
     CompletableFuture<?> confirmLease() {
-        return isEnabled(metadataAccess.getMetadata()) ? lease.confirmLease() : CompletableFuture.completedFuture(true);
+        return lease.confirmLease();
     }
 
     /** Throws a status 503 error if {@code metadata} lacks an announced change of an entry. */
@@ -118,9 +116,7 @@ public final class Revocations {
     List<String> announceChange(Collection<EntryKey> keys, boolean isRevocation) {
         tryUpdateQuorum();
         ClusterMetadata committed = metadataAccess.getMetadata();
-        // Below feature level 2 no lease depends on the announcement, but its record still outlives a loss of metadata.
-        List<String> uninformedNames = sendAnnouncement(committed, keys);
-        List<String> unconfirmedNames = isEnabled(committed) ? uninformedNames : metadataAccess.listUnconfirmedNodes();
+        List<String> unconfirmedNames = sendAnnouncement(committed, keys);
         if (isRevocation && !unconfirmedNames.isEmpty()) {
             LeaseQuorum quorum = LeaseQuorum.findQuorum(committed);
             if (quorum == null || !quorum.enforcesAnnouncement(unconfirmedNames)) {
@@ -140,10 +136,7 @@ public final class Revocations {
     private List<String> sendAnnouncement(ClusterMetadata committed, Collection<EntryKey> keys) {
         var announcement = new EntryConditions(CredentialVersions.computeMinimumVersions(committed, keys));
         List<NodeMetadata> confirmed = Futures.collectSuccesses(
-                        committed.getNodes().stream()
-                                .filter(node ->
-                                        node.descriptor().release().maxFeatureLevel() >= Release.FEATURE_LEVEL_0_3_0)
-                                .toList(),
+                        List.copyOf(committed.getNodes()),
                         node -> sendRequest(
                                         node,
                                         MessageTypes.ANNOUNCE_CREDENTIALS,
@@ -183,9 +176,7 @@ public final class Revocations {
     }
 
     private static boolean isQuorumOutdated(ClusterMetadata metadata) {
-        return isEnabled(metadata)
-                && !new LeaseQuorum(listDataNodes(metadata), List.of(), List.of())
-                        .equals(LeaseQuorum.findQuorum(metadata));
+        return !new LeaseQuorum(listDataNodes(metadata), List.of(), List.of()).equals(LeaseQuorum.findQuorum(metadata));
     }
 
     /** Advances the quorum as far as the nodes that answer allow. Blocks. */
@@ -296,10 +287,6 @@ public final class Revocations {
     private CompletableFuture<WireReader> sendRequest(
             NodeMetadata node, int messageType, WireWriter payload, Duration timeout) {
         return transport.request(node.getAddress(), Lane.SEARCH, messageType, payload, timeout);
-    }
-
-    static boolean isEnabled(ClusterMetadata metadata) {
-        return FeatureLevels.getClusterLevel(metadata) >= Release.FEATURE_LEVEL_0_3_0;
     }
 
     private static List<String> listDataNodes(ClusterMetadata metadata) {

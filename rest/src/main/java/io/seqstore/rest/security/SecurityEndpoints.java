@@ -38,7 +38,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /** The {@code /_security} API: users, roles and API keys. */
 public final class SecurityEndpoints {
@@ -109,13 +108,8 @@ public final class SecurityEndpoints {
                     "[password] must have " + MIN_PASSWORD_LENGTH + " to " + MAX_PASSWORD_LENGTH + " characters");
         }
         Optional<String> newHash = Optional.ofNullable(password).map(Secrets::hashPassword);
-        AtomicBoolean isUnleasedGrant = new AtomicBoolean();
         boolean existed = updateEntry(USERS, name, (metadata, existing) -> {
-            isUnleasedGrant.set(password == null
-                    && existing.isPresent()
-                    && isUnleasedGrant(metadata, existing.get().roles(), fields.getStrings("roles")));
             long version = USERS.getVersion(metadata, name);
-            Optional<User> versioned = existing.filter(_ -> Revocations.isEnabled(metadata));
             return Optional.of(new User(
                     newHash.or(() -> existing.map(User::passwordHash))
                             .orElseThrow(() ->
@@ -125,18 +119,16 @@ public final class SecurityEndpoints {
                             : existing.map(User::roles).orElse(List.of()),
                     password != null
                             ? null
-                            : versioned
-                                    .map(user -> user.getPasswordVersion(version))
+                            : existing.map(user -> user.getPasswordVersion(version))
                                     .orElse(null),
                     body.has("roles")
                             ? null
-                            : versioned
-                                    .map(user -> user.getRolesVersion(version))
+                            : existing.map(user -> user.getRolesVersion(version))
                                     .orElse(null)));
         });
         return respondToChange(
                 List.of(USERS.getKey(name)),
-                existed && !isUnleasedGrant.get(),
+                existed,
                 200,
                 Json.MAPPER.createObjectNode().put("created", !existed));
     }
@@ -144,30 +136,10 @@ public final class SecurityEndpoints {
     private RestResponse putRole(RestRequest request) {
         Role role = Role.parseRole(request.parseJsonBody());
         String name = parseName(request, Role.SUPERUSER_NAME);
-        AtomicBoolean isUnleasedGrant = new AtomicBoolean();
-        boolean existed = updateEntry(ROLES, name, (metadata, existing) -> {
-            isUnleasedGrant.set(
-                    existing.isPresent() && isUnleasedGrant(metadata, listGrants(existing.get()), listGrants(role)));
-            return Optional.of(role);
-        });
+        boolean existed = updateEntry(ROLES, name, (_, _) -> Optional.of(role));
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("role").put("created", !existed);
-        return respondToChange(List.of(ROLES.getKey(name)), existed && !isUnleasedGrant.get(), 200, response);
-    }
-
-    /**
-     * Returns whether an update only adds grants below feature level 2, where a revocation needs every node. An identical update
-     * can repeat a revocation.
-     */
-    private static boolean isUnleasedGrant(ClusterMetadata metadata, List<?> oldGrants, List<?> newGrants) {
-        Set<Object> oldSet = new HashSet<>(oldGrants);
-        Set<Object> newSet = new HashSet<>(newGrants);
-        return !Revocations.isEnabled(metadata) && newSet.size() > oldSet.size() && newSet.containsAll(oldSet);
-    }
-
-    private static List<Object> listGrants(Role role) {
-        return Stream.<Object>concat(role.cluster().stream(), role.indices().stream())
-                .toList();
+        return respondToChange(List.of(ROLES.getKey(name)), existed, 200, response);
     }
 
     private RestResponse createApiKey(RestRequest request) {

@@ -6,7 +6,6 @@ import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.ControllerPorts;
@@ -194,7 +193,13 @@ final class SimulatedPorts implements ControllerPorts, Network {
 
     private Handshake createHandshake(NodeAddress receiver) {
         return new Handshake(
-                "simulated", "", Release.CURRENT, FeatureLevels.FIRST_LEVEL, address, receiver.name(), Lane.CONTROL);
+                "simulated",
+                "",
+                Release.CURRENT,
+                Release.CURRENT.minFeatureLevel(),
+                address,
+                receiver.name(),
+                Lane.CONTROL);
     }
 
     private void handleMessage(NodeAddress sender, int messageType, WireWriter payload, @Nullable Request request) {

@@ -11,8 +11,8 @@ import io.seqstore.cli.cluster.LocalNode;
 import io.seqstore.common.Release;
 import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
@@ -21,7 +21,6 @@ import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.upgrade.NextRelease;
 import io.seqstore.tests.upgrade.NextReleaseCode;
 import io.seqstore.tests.workload.WorkloadOptions;
-import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -59,7 +58,7 @@ class RollingUpgradeIT {
             restartRack(RACKS.getFirst(), nextBuild);
             verifyMixedCluster();
             restartRacks(RACKS.subList(1, 3), nextBuild);
-            verifyNothingOfLevel3IsWritten();
+            verifyNothingOfTheNextLevelIsWritten();
             restartRacks(RACKS.reversed(), CURRENT_BUILD);
             assertThat(getLevels().findValuesAsText("release")).containsExactly(Release.CURRENT.version());
             restartRacks(RACKS, nextBuild);
@@ -71,21 +70,17 @@ class RollingUpgradeIT {
     @Test
     @Tag("external")
     void upgradesFromTheRealPreviousReleaseUnderLoad() throws Throwable {
-        // The nodes load the fault injector from the test classes.
-        Path testClasses = Path.of(
-                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
-        String previousBuild =
-                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+        String previousBuild = ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION);
         runUnderLoad(previousBuild, () -> {
             restartRacks(RACKS, CURRENT_BUILD);
             cluster.getClient().post("/check-*/_flush").requireSuccess();
             restartRacks(RACKS.reversed(), previousBuild);
-            assertThat(getLevels().findValuesAsText("release")).containsExactly("0.2.0");
+            assertThat(getLevels().findValuesAsText("release")).containsExactly(ReleaseBuild.PREVIOUS_VERSION);
             restartRacks(RACKS, CURRENT_BUILD);
-            assertThat(getLevels().required("feature_level").asInt()).isOne();
-            assertThat(runSeqstore("finalize-upgrade", "--level=2", getUrlOption())
+            assertThat(getLevels().required("feature_level").asInt()).isEqualTo(2);
+            assertThat(runSeqstore("finalize-upgrade", "--level=3", getUrlOption())
                             .requireStatus(0))
-                    .contains("the cluster is at feature level 2");
+                    .contains("the cluster is at feature level 3");
             restartRack(RACKS.getFirst(), CURRENT_BUILD);
         });
     }
@@ -190,23 +185,23 @@ class RollingUpgradeIT {
         String next = NextRelease.RELEASE.version();
         JsonNode nodes = cluster.getClient("node-2").get("/_nodes").requireSuccess();
         assertThat(nodes.at("/nodes/node-1/seqstore/release").asText()).isEqualTo(next);
-        assertThat(nodes.at("/nodes/node-1/seqstore/max_feature_level").asInt()).isEqualTo(3);
+        assertThat(nodes.at("/nodes/node-1/seqstore/max_feature_level").asInt()).isEqualTo(4);
         assertThat(nodes.at("/nodes/node-2/seqstore/release").asText()).isEqualTo(current);
         assertThat(runSeqstore("status", getUrlOption()).output())
                 .contains(
-                        "feature level 2\n",
-                        "4 nodes on release " + current + ", feature levels 1 to 2",
-                        "2 nodes on release " + next + ", feature levels 2 to 3");
-        assertThat(runSeqstore("finalize-upgrade", "--level=3", getUrlOption()).requireStatus(1))
+                        "feature level 3\n",
+                        "4 nodes on release " + current + ", feature levels 2 to 3",
+                        "2 nodes on release " + next + ", feature levels 3 to 4");
+        assertThat(runSeqstore("finalize-upgrade", "--level=4", getUrlOption()).requireStatus(1))
                 .contains("not supported by 4 of the nodes", "[node-2] on release " + current);
         assertThat(cluster.readLog("node-1")).contains(NextReleaseCode.FIELD_ABSENT_MESSAGE);
         verifyNewSettingIsRefused();
     }
 
-    private void verifyNothingOfLevel3IsWritten() throws Exception {
+    private void verifyNothingOfTheNextLevelIsWritten() throws Exception {
         assertThat(runSeqstore("finalize-upgrade", getUrlOption()).requireStatus(0))
-                .contains("the cluster is at feature level 2; pass --level 3");
-        assertThat(verifyNewSettingIsRefused()).allMatch(text -> text.contains("needs feature level 3"));
+                .contains("the cluster is at feature level 3; pass --level 4");
+        assertThat(verifyNewSettingIsRefused()).allMatch(text -> text.contains("needs feature level 4"));
         cluster.getClient().post("/check-*/_flush").requireSuccess();
         for (String name : cluster.getDataNodeNames()) {
             assertThat(readManifestVersions(name)).isNotEmpty().doesNotContain(NextReleaseCode.MANIFEST_VERSION);
@@ -236,10 +231,10 @@ class RollingUpgradeIT {
 
     private void finalizeUpgrade() throws Exception {
         scenario.logStep("finalize");
-        assertThat(runSeqstore("finalize-upgrade", "--level=3", getUrlOption()).requireStatus(0))
-                .contains("the cluster is at feature level 3");
+        assertThat(runSeqstore("finalize-upgrade", "--level=4", getUrlOption()).requireStatus(0))
+                .contains("the cluster is at feature level 4");
         JsonClient client = cluster.getClient();
-        assertThat(client.put("/_cluster/feature_level/2", null).text()).contains("cannot go back");
+        assertThat(client.put("/_cluster/feature_level/3", null).text()).contains("cannot go back");
         client.put("/archive", NEW_SETTING).requireSuccess();
         for (String name : cluster.getDataNodeNames()) {
             waitUntil(name + " writes the new manifest format", () -> {
@@ -256,7 +251,7 @@ class RollingUpgradeIT {
         cluster.setClassPath("node-1", CURRENT_BUILD);
         assertThatThrownBy(() -> cluster.startNodes("node-1"))
                 .hasMessageContaining(
-                        "feature level 3 by " + NextRelease.RELEASE + ", and cannot be opened by " + Release.CURRENT);
+                        "feature level 4 by " + NextRelease.RELEASE + ", and cannot be opened by " + Release.CURRENT);
         assertThat(describeFiles("node-1")).isEqualTo(files);
 
         startNodes(List.of("node-1"), nextBuild);

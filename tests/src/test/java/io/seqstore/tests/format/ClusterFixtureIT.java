@@ -6,10 +6,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.controller.raft.RaftFixtures;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -65,7 +67,7 @@ class ClusterFixtureIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     @Tag("external")
     void opensAClusterOfTheRealRelease(String version) throws Exception {
         try (TestCluster cluster = createCluster()) {
@@ -90,7 +92,7 @@ class ClusterFixtureIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void opensTheFixture(String version) throws Exception {
         try (TestCluster cluster = createCluster();
                 var zip = FileSystems.newFileSystem(
@@ -202,6 +204,11 @@ class ClusterFixtureIT {
                         .asBoolean())
                 .isTrue();
         assertThat(countDocuments(admin, "events", "*")).isEqualTo(2);
+        assertThat(admin.get("/_cluster/feature_level")
+                        .requireSuccess()
+                        .required("feature_level")
+                        .asInt())
+                .isEqualTo(Release.CURRENT.minFeatureLevel());
 
         var clients = new SecuredClients(cluster, securityDirectory);
         JsonClient reader = clients.connectUser(NODES[2], READER);

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.KnownBug;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.nio.file.FileSystems;
@@ -101,7 +102,7 @@ class FieldTypeUpgradeIT {
         try (TestCluster cluster = TestCluster.builder(1)
                 .withSetting("path.repo", repository.toString())
                 .create()) {
-            ReleaseBuild.selectRelease(cluster, "node-1");
+            ReleaseBuild.selectVersion("0.1.0", cluster, "node-1");
             cluster.startAllNodes();
             cluster.waitForGreen();
             JsonClient client = cluster.getClient();
@@ -132,7 +133,7 @@ class FieldTypeUpgradeIT {
         try (TestCluster cluster = TestCluster.builder(1)
                 .withJvmOption("-XX:VMOptionsFile=" + optionsFile)
                 .create()) {
-            ReleaseBuild.selectRelease(cluster, "node-1");
+            ReleaseBuild.selectVersion("0.1.0", cluster, "node-1");
             cluster.startAllNodes();
             cluster.waitForGreen();
             JsonClient client = cluster.getClient().withTimeout(Duration.ofMinutes(2));

@@ -46,7 +46,7 @@ class FormatFixtureIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void opensDataDirectoryOfRelease(String version) throws Exception {
         verifyArchive(MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + ".zip"));
     }

@@ -8,6 +8,7 @@ import io.seqstore.common.Release;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.checker.HistoryChecker;
 import io.seqstore.tests.checker.Violations;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.history.History;
 import io.seqstore.tests.http.JsonClient;
@@ -24,9 +25,10 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** The full-cluster restart from the real build of release 0.1.0. */
+/** The full-cluster restart from the real builds of releases that do not run together with this one. */
 @Tag("external")
 class ReleaseUpgradeIT {
     private static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
@@ -39,8 +41,8 @@ class ReleaseUpgradeIT {
     }
 
     @ParameterizedTest
-    @EnumSource
-    void keepsEveryPromiseUnderLoad(Outage outage) throws Exception {
+    @CsvSource({"0.1.0, SIGKILL", "0.1.0, SIGTERM_IN_TURN", "0.1.0, REBOOT_AND_KILLED_START", "0.2.0, SIGKILL"})
+    void keepsEveryPromiseUnderLoad(String version, Outage outage) throws Exception {
         try (TestCluster cluster = TestCluster.builder(4).create()) {
             String[] nodes = cluster.getDataNodeNames().toArray(String[]::new);
             List<String> urls =
@@ -48,7 +50,7 @@ class ReleaseUpgradeIT {
             Path historyFile = cluster.getOutputDirectory().resolve("history.ndjson");
             WorkloadOptions options = new WorkloadOptions();
             options.shardCount = 4;
-            ReleaseBuild.selectRelease(cluster, nodes);
+            ReleaseBuild.selectVersion(version, cluster, nodes);
             cluster.startAllNodes();
             try (Workload workload = new Workload(urls, options, historyFile)) {
                 workload.waitForWrites(WRITE_TIMEOUT);
@@ -72,11 +74,12 @@ class ReleaseUpgradeIT {
         }
     }
 
-    @Test
-    void nodesOfTheTwoReleasesRefuseEachOther() throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"0.1.0", "0.2.0"})
+    void nodesOfTheTwoReleasesRefuseEachOther(String version) throws Exception {
         try (TestCluster cluster = TestCluster.builder(3).create()) {
             String[] nodes = cluster.getDataNodeNames().toArray(String[]::new);
-            ReleaseBuild.selectRelease(cluster, nodes);
+            ReleaseBuild.selectVersion(version, cluster, nodes);
             cluster.startAllNodes();
             JsonClient client = cluster.getClient("node-1");
             client.put("/logs/_doc/before", "{}").requireSuccess();
@@ -90,7 +93,7 @@ class ReleaseUpgradeIT {
                     () -> readLog(cluster, "node-3")
                             .lines()
                             .anyMatch(line -> line.contains("WARN")
-                                    && line.contains("0.1.0")
+                                    && line.contains(version)
                                     && line.contains(Release.CURRENT.version())));
             client.put("/logs/_doc/during", "{}").requireSuccess();
             assertThat(client.get("/_cluster/health")
@@ -110,6 +113,55 @@ class ReleaseUpgradeIT {
                         .requireSuccess();
             }
         }
+    }
+
+    @Test
+    void anUnfinalizedClusterKeepsItsRollbackUntilAllNodesAreUpgraded() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3).create()) {
+            String[] nodes = cluster.getDataNodeNames().toArray(String[]::new);
+            ReleaseBuild.selectVersion("0.2.0", cluster, nodes);
+            cluster.startAllNodes();
+            JsonClient client = cluster.getClient("node-1");
+            client.put("/logs/_doc/before", "{}").requireSuccess();
+            cluster.waitForGreen();
+            cluster.stopNodes(nodes);
+            ReleaseBuild.selectVersion("0.3.0", cluster, nodes);
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+
+            cluster.stopNodes("node-3");
+            ReleaseBuild.selectThisBuild(cluster, "node-3");
+            cluster.startNodes("node-3");
+            waitUntil(
+                    "node-3 names the remedy",
+                    () -> readLog(cluster, "node-3").contains("finalize the previous upgrade"));
+            client.put("/logs/_doc/during", "{}").requireSuccess();
+            assertThat(cluster.getClient("node-3").get("/_health/ready").status())
+                    .isEqualTo(503);
+
+            cluster.stopNodes("node-3");
+            ReleaseBuild.selectVersion("0.2.0", cluster, "node-3");
+            cluster.startNodes("node-3");
+            cluster.waitForGreen();
+            assertThat(getFeatureLevel(client)).isOne();
+
+            cluster.stopNodes(nodes);
+            ReleaseBuild.selectThisBuild(cluster, nodes);
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            assertThat(getFeatureLevel(client)).isEqualTo(2);
+            for (String id : List.of("before", "during")) {
+                client.get("/logs/_doc/" + id + "?preference=_only_nodes:node-3")
+                        .requireSuccess();
+            }
+        }
+    }
+
+    private static int getFeatureLevel(JsonClient client) {
+        return client.get("/_cluster/feature_level")
+                .requireSuccess()
+                .required("feature_level")
+                .asInt();
     }
 
     private static void stopCluster(TestCluster cluster, Outage outage, String[] nodes) throws Exception {

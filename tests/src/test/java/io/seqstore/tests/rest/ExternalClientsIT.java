@@ -10,11 +10,11 @@ import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.KnownBug;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.search.OpenSearchServer;
-import io.seqstore.tests.upgrade.SearchUpgradeIT;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -332,7 +332,7 @@ class ExternalClientsIT extends SharedCluster {
     void copiesOfAnIndexRestoredBeforeTheFinalizationKeepItsMappingVersions() throws Exception {
         try (TestCluster upgraded = TestCluster.builder(1)
                 .withSetting("path.repo", directory.toString())
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(ReleaseBuild.getClassPath("0.3.0"))
                 .start()) {
             upgraded.stopNodes("node-1");
             upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
@@ -504,7 +504,7 @@ class ExternalClientsIT extends SharedCluster {
     @Test
     void aTemplateOfThePreviousReleaseMayExceedThePatternLimits() throws Exception {
         try (TestCluster upgraded = TestCluster.builder(1)
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(ReleaseBuild.getClassPath("0.2.0"))
                 .start()) {
             new RestChecker(upgraded.getClient())
                     .sendRequest(
@@ -536,7 +536,7 @@ class ExternalClientsIT extends SharedCluster {
     @Test
     void rolloverAdoptsASuccessorOfThePreviousReleaseUnlessItsTemplateChanged() throws Exception {
         try (TestCluster upgraded = TestCluster.builder(1)
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(ReleaseBuild.getClassPath("0.2.0"))
                 .start()) {
             RestChecker node = new RestChecker(upgraded.getClient());
             String template =
@@ -578,10 +578,10 @@ class ExternalClientsIT extends SharedCluster {
     }
 
     @Test
-    void exemptionFromAPolicyIsRefusedOrSurvivesARollback() throws Exception {
+    void exemptionFromAPolicySurvivesARollback() throws Exception {
         try (TestCluster upgraded = TestCluster.builder(1)
                 .withSetting("indices.lifecycle.poll_interval", "100ms")
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION))
                 .start()) {
             upgraded.stopNodes("node-1");
             upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
@@ -592,18 +592,12 @@ class ExternalClientsIT extends SharedCluster {
             node.sendRequest(
                     "PUT /app-1 {'aliases':{'app':{'is_write_index':true}},'settings':{'lifecycle':{'name':'expired','skip':false}}}");
 
-            for (String request : List.of(
-                    "PUT /app-1/_settings {'lifecycle.skip':true}",
-                    "PUT /skipped {'settings':{'lifecycle.skip':true}}",
-                    "POST /app/_rollover {'settings':{'lifecycle.skip':true}}",
-                    "PUT /_template/a {'index_patterns':'a','settings':{'lifecycle.skip':true}}",
-                    "PUT /_index_template/a {'index_patterns':'a','template':{'settings':{'lifecycle.name':null}}}")) {
-                node.checkError(request, 400, "feature level 2");
-            }
+            node.sendRequest("PUT /skipped {'settings':{'lifecycle':{'name':'expired','skip':true}}}");
 
             rollBackAndRunPolicies(upgraded);
-            int status = node.client().get("/app-1").status();
-            KnownBug.expectFailure("retention-6", () -> assertThat(status).isEqualTo(200));
+
+            node.checkStatus("GET /app-1", 200);
+            node.checkStatus("GET /skipped", 200);
         }
     }
 
@@ -624,7 +618,7 @@ class ExternalClientsIT extends SharedCluster {
         try (TestCluster upgraded = TestCluster.builder(1)
                 .withSetting("path.repo", directory.toString())
                 .withSetting("indices.lifecycle.poll_interval", "100ms")
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION))
                 .start()) {
             upgraded.stopNodes("node-1");
             upgraded.setClassPath("node-1", System.getProperty("java.class.path"));
@@ -639,14 +633,14 @@ class ExternalClientsIT extends SharedCluster {
             rollBackAndRunPolicies(upgraded);
 
             JsonNode indices = node.sendRequest("GET /skipped*/_settings");
-            KnownBug.expectFailure("template-3", () -> assertThat(indices).hasSize(1));
+            assertThat(indices).hasSize(1);
         }
     }
 
     /** Requires the policy {@code expired}, which deletes an index immediately. */
     private static void rollBackAndRunPolicies(TestCluster upgraded) throws Exception {
         upgraded.stopNodes("node-1");
-        upgraded.setClassPath("node-1", SearchUpgradeIT.getPreviousBuild());
+        upgraded.setClassPath("node-1", ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION));
         upgraded.startNodes("node-1");
         upgraded.waitForGreen();
         RestChecker node = new RestChecker(upgraded.getClient());

@@ -7,11 +7,9 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.ProxyNetwork;
-import java.io.File;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -142,60 +140,6 @@ class CredentialPartitionIT {
                     clients.connectUser("node-2", "other:password").get("/").status();
             KnownBug.expectFailure(
                     "known-47", () -> assertThat(removedNodeStatus).isNotEqualTo(200));
-        }
-    }
-
-    @Test
-    void confirmsNoRevocationThatANodeWithoutALeaseHasMissed(@TempDir Path directory) throws Exception {
-        Path testClasses = Path.of(
-                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
-        String previousRelease =
-                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
-        try (TestCluster cluster = createCluster(2, directory);
-                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
-            String[] names =
-                    cluster.getNodes().stream().map(node -> node.name()).toArray(String[]::new);
-            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
-            JsonClient admin = clients.connectAdmin("node-1");
-            for (String classPath : List.of(previousRelease, System.getProperty("java.class.path"))) {
-                Stream.of(names).forEach(name -> cluster.setClassPath(name, classPath));
-                cluster.startNodes(names);
-                for (String name : names) {
-                    Polling.waitUntil(
-                            name + " is ready",
-                            () -> clients.connectAdmin(name)
-                                    .get("/_health/ready")
-                                    .isSuccessful());
-                }
-                if (classPath.equals(previousRelease)) {
-                    admin.put("/_security/user/revoked", USER).requireSuccess();
-                    cluster.killNodes(names);
-                }
-            }
-            // The announcement also keeps a recovery of lost metadata from reviving the user.
-            admin.put("/_security/user/announced", USER).requireSuccess();
-            List.of("controller-1", "controller-2", "controller-3")
-                    .forEach(name -> network.blockOneWay(name, "node-2"));
-            assertThat(admin.delete("/_security/user/announced").text()).contains("the change is stored");
-            assertThat(clients.connectUser("node-2", "announced:password")
-                            .get("/")
-                            .status())
-                    .isEqualTo(503);
-
-            List.of("controller-1", "controller-2", "controller-3", "node-1")
-                    .forEach(name -> network.blockOneWay(name, "node-2"));
-
-            assertThat(admin.delete("/_security/user/revoked").text()).contains("the change is stored, but nodes");
-            admin.put("/_security/user/extended", USER).requireSuccess();
-            admin.put("/_security/role/extended", "{}").requireSuccess();
-            assertThat(List.of(
-                            admin.put("/_security/user/extended", Map.of("roles", List.of("extended"))),
-                            admin.put("/_security/role/extended", Map.of("cluster", List.of("monitor"))),
-                            admin.put("/_security/role/extended", "{}")))
-                    .extracting(JsonResponse::status)
-                    .containsExactly(200, 200, 503);
-            admin.put("/_cluster/feature_level/2", null).requireSuccess();
-            assertThat(admin.delete("/_security/user/revoked").text()).contains("the change is stored, but nodes");
         }
     }
 

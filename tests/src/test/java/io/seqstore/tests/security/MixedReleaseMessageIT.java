@@ -1,24 +1,25 @@
 package io.seqstore.tests.security;
 
 import static io.seqstore.controller.protocol.MessageTypes.COUNT_REACHABLE_NODES;
-import static io.seqstore.controller.protocol.MessageTypes.KNOWN_LOG_POSITION;
 import static io.seqstore.controller.protocol.MessageTypes.READ_LOG_POSITION;
 import static io.seqstore.node.shard.MessageTypes.ANNOUNCE_CREDENTIALS;
 import static io.seqstore.node.shard.MessageTypes.KEEP_ALIVE;
-import static io.seqstore.node.shard.MessageTypes.READ_CREDENTIAL_VERSIONS;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.injection.NodeFaultInjector;
-import io.seqstore.tests.upgrade.SearchUpgradeIT;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -26,14 +27,21 @@ import org.junit.jupiter.api.io.TempDir;
 /** The cluster is secured, because only such a cluster announces credentials. */
 @Tag("external")
 class MixedReleaseMessageIT {
-    private static final List<Integer> NEW_TYPES =
+    /** The message types of release 0.3.0, as inclusive ranges. */
+    private static final List<Integer> KNOWN_TYPES = Stream.of(new int[][] {
+                {1, 9}, {11, 12}, {18, 20}, {40, 48}, {60, 60}, {90, 98}, {100, 113}, {120, 121}, {130, 131}, {140, 142}
+            })
+            .flatMap(range -> IntStream.rangeClosed(range[0], range[1]).boxed())
+            .toList();
+
+    private static final List<Integer> EXERCISED_TYPES =
             List.of(COUNT_REACHABLE_NODES, READ_LOG_POSITION, KEEP_ALIVE, ANNOUNCE_CREDENTIALS);
 
     @Test
     void sendsNewMessageTypesOnlyToUpgradedNodes(@TempDir Path directory) throws Exception {
         Path securityDirectory = directory.resolve("security");
         try (TestCluster cluster = TestCluster.builder(3)
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION))
                 .withSetting("security.directory", securityDirectory + "/{node}")
                 .withJvmOption("-D" + NodeFaultInjector.LOG_ROUTES_PROPERTY + "=true")
                 .create()) {
@@ -60,14 +68,23 @@ class MixedReleaseMessageIT {
                             .text()
                             .contains("\"safe\":true"));
             admin.put("/_security/user/reader", "{\"password\": \"password\"}").requireSuccess();
+            admin.put("/logs", Map.of("settings", Map.of("number_of_shards", 3)))
+                    .requireSuccess();
+            admin.post("/logs/_bulk?refresh=true", "{\"index\":{}}\n{\"size\":1}\n".repeat(30))
+                    .requireSuccess();
+            for (String path : List.of(
+                    "/logs/_search?scroll=1m",
+                    "/logs/_stats",
+                    "/_nodes/stats",
+                    "/_cat/shards?format=json",
+                    "/_cluster/health")) {
+                admin.get(path).requireSuccess();
+            }
             waitUntil(
-                    "node-2 gets each new type",
-                    () -> listSentTypes(cluster, "node-2").containsAll(NEW_TYPES));
+                    "node-3 gets each exercised type",
+                    () -> listSentTypes(cluster, "node-3").containsAll(EXERCISED_TYPES));
 
-            assertThat(listSentTypes(cluster, "node-3"))
-                    .isNotEmpty()
-                    .doesNotContainAnyElementsOf(NEW_TYPES)
-                    .doesNotContain(KNOWN_LOG_POSITION, READ_CREDENTIAL_VERSIONS);
+            assertThat(listSentTypes(cluster, "node-3")).isSubsetOf(KNOWN_TYPES);
         }
     }
 

@@ -3,10 +3,9 @@ package io.seqstore.tests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonClient;
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,12 +16,9 @@ import org.junit.jupiter.api.io.TempDir;
 class LargeMetadataUpgradeIT {
     @Test
     void deletesAnIndexOfMetadataThatThePreviousReleaseFilled(@TempDir Path directory) throws Exception {
-        Path testClasses = Path.of(
-                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
         Path optionsFile = Files.writeString(directory.resolve("options"), "-Xmx1g");
         try (TestCluster cluster = TestCluster.builder(1)
-                .withClassPath(
-                        TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses)
+                .withClassPath(ReleaseBuild.getClassPath("0.2.0"))
                 .withJvmOption("-XX:VMOptionsFile=" + optionsFile)
                 .start()) {
             JsonClient client = cluster.getClient("node-1");

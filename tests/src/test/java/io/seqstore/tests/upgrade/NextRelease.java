@@ -13,10 +13,11 @@ import javax.tools.ToolProvider;
 
 /**
  * Builds a following release by compiling patched sources. It has another placement rule and a new message field, and from
- * feature level 3 a new index setting and a new manifest format.
+ * the next feature level a new index setting and a new manifest format.
  */
 public final class NextRelease {
-    public static final Release RELEASE = new Release("99.0.0", 2, 3);
+    public static final int FEATURE_LEVEL = Release.FEATURE_LEVEL_0_4_0 + 1;
+    public static final Release RELEASE = new Release("99.0.0", FEATURE_LEVEL - 1, FEATURE_LEVEL);
     public static final String SETTING_KEY = "index.archive_after";
 
     private static final String NEW_CODE = NextReleaseCode.class.getName();
@@ -29,16 +30,19 @@ public final class NextRelease {
         sourcePaths.add(patchSource(
                 directory,
                 "common/Release",
-                "CURRENT = new Release(\"" + Release.CURRENT.version() + "\", 1, FEATURE_LEVEL_0_3_0)",
-                "CURRENT = new Release(\"" + RELEASE.version() + "\", 2, 3)"));
+                "CURRENT = new Release(\"" + Release.CURRENT.version()
+                        + "\", FEATURE_LEVEL_0_3_0, FEATURE_LEVEL_0_4_0)",
+                "CURRENT = new Release(\"" + RELEASE.version() + "\", " + RELEASE.minFeatureLevel() + ", "
+                        + FEATURE_LEVEL + ")"));
         sourcePaths.add(patchTieBreakSeed(directory));
         sourcePaths.add(patchSource(
                 directory,
                 "common/metadata/IndexSettings",
                 " ALL = List.of(",
                 " ALL = List.of(Setting.ofDuration(\"" + SETTING_KEY + "\", \"-1\"),",
-                "FEATURE_LEVELS = Map.of()",
-                "FEATURE_LEVELS = Map.of(\"" + SETTING_KEY + "\", 3)"));
+                "FEATURE_LEVELS.forEach(",
+                "if (values.containsKey(\"" + SETTING_KEY + "\")) FeatureLevels.requireLevel(metadata, " + FEATURE_LEVEL
+                        + ", \"setting [" + SETTING_KEY + "]\"); FEATURE_LEVELS.forEach("));
         sourcePaths.add(patchSource(
                 directory,
                 "replication/message/ShardMessage",

@@ -17,7 +17,7 @@ public final class NextReleaseCode {
 
     private static final Set<String> PRINTED_MESSAGES = ConcurrentHashMap.newKeySet();
 
-    private static volatile IntSupplier directoryLevel = () -> 2;
+    private static volatile IntSupplier directoryLevel = () -> NextRelease.FEATURE_LEVEL - 1;
 
     private NextReleaseCode() {}
 
@@ -40,9 +40,9 @@ public final class NextReleaseCode {
         return knownFields;
     }
 
-    /** From level 3, wraps the content in a file that the previous release cannot read. */
+    /** From the new level, wraps the content in a file that the previous release cannot read. */
     public static byte[] encodeManifest(byte[] content) {
-        if (directoryLevel.getAsInt() < 3) {
+        if (directoryLevel.getAsInt() < NextRelease.FEATURE_LEVEL) {
             return content;
         }
         WireWriter writer = new WireWriter()

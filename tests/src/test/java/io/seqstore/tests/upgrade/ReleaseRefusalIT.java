@@ -43,14 +43,14 @@ class ReleaseRefusalIT {
                         name + " logs the refusal",
                         () -> readLog(cluster, name)
                                 .contains(NextRelease.RELEASE + " cannot run with " + Release.CURRENT
-                                        + " at feature level 3"));
+                                        + " at feature level " + NextRelease.FEATURE_LEVEL));
             }
             JsonNode levels = retryUntilSuccess(
                     "the level is read",
                     () -> cluster.getClient("node-1")
                             .get("/_cluster/feature_level")
                             .requireSuccess());
-            assertThat(levels.path("feature_level").asInt()).isEqualTo(3);
+            assertThat(levels.path("feature_level").asInt()).isEqualTo(NextRelease.FEATURE_LEVEL);
             assertThat(levels.findValuesAsText("release")).containsExactly(NextRelease.RELEASE.version());
             assertThat(cluster.getClient("node-4").get("/_health/ready").status())
                     .isEqualTo(503);

@@ -4,12 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonResponse;
-import java.io.File;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,9 +14,9 @@ import java.util.Set;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
-/** Release 0.2.0 has another search index format, and indexes some values wrongly. No copy may read the other format. */
+/** The previous release has another search index format.  No copy may read the other format. */
 @Tag("external")
-public class SearchUpgradeIT {
+class SearchUpgradeIT {
     private static final String CURRENT_BUILD = System.getProperty("java.class.path");
     private static final List<String> NODES = List.of("node-1", "node-2", "node-3");
 
@@ -51,9 +48,6 @@ public class SearchUpgradeIT {
                     {'settings':{'number_of_shards':2,'number_of_replicas':2,'index.mapping.total_fields.limit':2}}""").requireSuccess();
             cluster.waitForGreen();
             writeAndVerify();
-            // Release 0.2.0 indexes this string as the number 500.
-            sendRequest("node-1", "PUT", "/logs/_doc/suffixed?refresh=true", "{'code':'500d'}")
-                    .requireSuccess();
 
             for (String build : List.of(CURRENT_BUILD, previousBuild, CURRENT_BUILD)) {
                 for (String nodeName : NODES) {
@@ -61,7 +55,7 @@ public class SearchUpgradeIT {
                     writeAndVerify();
                 }
             }
-            cluster.getClient().put("/_cluster/feature_level/2", null).requireSuccess();
+            cluster.getClient().put("/_cluster/feature_level/3", null).requireSuccess();
             restartNode("node-1", CURRENT_BUILD, false);
             writeAndVerify();
 
@@ -98,29 +92,38 @@ public class SearchUpgradeIT {
     }
 
     @Test
-    void matchesLargeIntegersThatThePreviousReleaseIndexed() throws Exception {
-        try (TestCluster started =
-                TestCluster.builder(1).withClassPath(getPreviousBuild()).start()) {
+    void reindexesTheValuesOfRelease020UnderTheTypesThatItChose() throws Exception {
+        try (TestCluster started = TestCluster.builder(1)
+                .withClassPath(ReleaseBuild.getClassPath("0.2.0"))
+                .start()) {
             cluster = started;
-            sendRequest("node-1", "PUT", "/logs/_doc/1?refresh=true", "{'id':10000000000000000000}")
+            sendRequest("node-1", "PUT", "/logs/_doc/1?refresh=true", "{'id':10000000000000000000,'code':1}")
                     .requireSuccess();
+            // Release 0.2.0 indexes this string as the number 500.
+            sendRequest("node-1", "PUT", "/logs/_doc/2?refresh=true", "{'code':'500d'}")
+                    .requireSuccess();
+
             restartNode("node-1", CURRENT_BUILD, false);
 
-            JsonNode hits = searchCopy("node-1", "node-1", "{'query':{'term':{'id':10000000000000000001}}}")
-                    .at("/hits/hits");
-
-            KnownBug.expectFailure("search-7", () -> assertThat(hits).isEmpty());
+            assertThat(searchCopy("node-1", "node-1", "{'query':{'term':{'code':500}}}")
+                            .at("/hits/hits"))
+                    .isEmpty();
+            // The mapping shows the float, and both integers round to the same one.
+            assertThat(cluster.getClient()
+                            .get("/logs/_mapping")
+                            .requireSuccess()
+                            .at("/logs/mappings/properties/id/type")
+                            .asText())
+                    .isEqualTo("float");
+            assertThat(searchCopy("node-1", "node-1", "{'query':{'term':{'id':10000000000000000001}}}")
+                            .at("/hits/hits")
+                            .findValuesAsText("_id"))
+                    .containsExactly("1");
         }
     }
 
-    public static String getPreviousBuild() throws Exception {
-        // The nodes load the fault injector from the test classes.
-        Path testClasses = Path.of(SearchUpgradeIT.class
-                .getProtectionDomain()
-                .getCodeSource()
-                .getLocation()
-                .toURI());
-        return TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+    private static String getPreviousBuild() {
+        return ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION);
     }
 
     private void moveOnlyCopy(String target) {
@@ -181,12 +184,6 @@ public class SearchUpgradeIT {
                         .as(description)
                         .isEqualTo(2 * documentCount);
             }
-        }
-        for (String copyNode : upgradedNodes) {
-            assertThat(searchCopy(copyNode, copyNode, "{'query':{'term':{'code':500}}}")
-                            .at("/hits/hits"))
-                    .as("documents that release 0.2.0 indexed, on %s", copyNode)
-                    .isEmpty();
         }
     }
 

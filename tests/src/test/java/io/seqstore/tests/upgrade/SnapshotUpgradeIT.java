@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.KnownBug;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Snapshots and restores across an upgrade from release 0.2.0. */
+/** Snapshots and restores across an upgrade from earlier releases. */
 @Tag("external")
 class SnapshotUpgradeIT {
     private static final String CURRENT_BUILD = System.getProperty("java.class.path");
@@ -26,10 +27,10 @@ class SnapshotUpgradeIT {
     /** The second mapping version makes a field searchable in later documents only. */
     @Test
     void restoresMappingVersionsBeforeTheFinalization(@TempDir Path repository) throws Exception {
-        String previousBuild = SearchUpgradeIT.getPreviousBuild();
+        String previousBuild = ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION);
         try (TestCluster started = TestCluster.builder(1)
                 .withSetting("path.repo", repository.toString())
-                .withClassPath(previousBuild)
+                .withClassPath(ReleaseBuild.getClassPath("0.2.0"))
                 .start()) {
             cluster = started;
             putJson("/_snapshot/backup", "{'type':'fs','settings':{'location':'backup'}}");
@@ -47,11 +48,11 @@ class SnapshotUpgradeIT {
             restartNode(previousBuild);
             assertThat(countMatches(restoredName)).isOne();
             assertThat(countMatches(restoreIndex("current")))
-                    .as("a restore by release 0.2.0, which uses the latest mapping")
-                    .isEqualTo(2);
+                    .as("a restore by the previous release")
+                    .isOne();
 
             restartNode(CURRENT_BUILD);
-            cluster.getClient().put("/_cluster/feature_level/2", null).requireSuccess();
+            cluster.getClient().put("/_cluster/feature_level/3", null).requireSuccess();
             assertThat(countMatches(restoreIndex("current"))).isOne();
             int matchCount = countMatches(restoreIndex("previous"));
             KnownBug.expectFailure("known-27", () -> assertThat(matchCount).isOne());
@@ -62,7 +63,7 @@ class SnapshotUpgradeIT {
     void restoresMappingVersionsBesideThePreviousRelease(@TempDir Path repository) throws Exception {
         try (TestCluster started = TestCluster.builder(3)
                 .withSetting("path.repo", repository.toString())
-                .withClassPath(SearchUpgradeIT.getPreviousBuild())
+                .withClassPath(ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION))
                 .start()) {
             cluster = started;
             putJson("/logs/_doc/1?refresh", "{'message':'ok'}");
@@ -81,15 +82,13 @@ class SnapshotUpgradeIT {
                             Map.of("rename_pattern", "logs", "rename_replacement", "restored"))
                     .requireSuccess();
 
-            int matchCount = countMatches("restored");
-            assertThat(matchCount).isPositive();
-            KnownBug.expectFailure("known-27", () -> assertThat(matchCount).isOne());
+            assertThat(countMatches("restored")).isOne();
         }
     }
 
     @Test
     void repeatsAnInterruptedRestoreBeforeTheFinalization(@TempDir Path repository) throws Exception {
-        String previousBuild = SearchUpgradeIT.getPreviousBuild();
+        String previousBuild = ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION);
         String restorePath = "/_snapshot/backup/second/_restore?wait_for_completion=true";
         try (TestCluster started = TestCluster.builder(1)
                 .withSetting("path.repo", repository.toString())
@@ -118,7 +117,7 @@ class SnapshotUpgradeIT {
                     "index [audit] is complete",
                     () -> cluster.getClient().put("/audit/_doc/2", "{}").isSuccessful());
 
-            // Release 0.2.0 has to start with the progress entry, and keep it.
+            // The previous release has to start with the progress entry, and keep it.
             restartNode(previousBuild);
             cluster.getClient().delete("/audit/_doc/1").requireSuccess();
             restartNode(CURRENT_BUILD);

@@ -2,10 +2,9 @@ package io.seqstore.tests.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonClient;
-import java.io.File;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -17,10 +16,7 @@ class UnfinalizedAllocationIT {
 
     @Test
     void newShardLeavesANodeThatCannotCreateIt() throws Exception {
-        Path testClasses = Path.of(
-                getClass().getProtectionDomain().getCodeSource().getLocation().toURI());
-        String previousRelease =
-                TestTools.getPath("seqstore-0.2.0/cli/target/lib") + "/*" + File.pathSeparator + testClasses;
+        String previousRelease = ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION);
         try (TestCluster cluster = TestCluster.builder(3).withHeap("256m").create()) {
             Stream.of(NAMES).forEach(name -> cluster.setClassPath(name, previousRelease));
             cluster.startAllNodes();

@@ -108,6 +108,21 @@ def measure_relative_load(fraction_of_peak: float, writer_count: int, run: Run) 
     return report | {"peak_rate": peak_rate, "removed_copies": len(removals)}
 
 
+def measure_beside_flood(flood_options: str, run: Run) -> Report:
+    """Time 10 bulks per second on one index, first alone and then while closed-loop writers saturate another."""
+    measure_peak_rate(run)
+    quiet_options = "--shared-cluster --index=quiet --shards=3 --rate=10000 --searches-per-second=0 --warmup=5"
+    alone = wait_for_report(run.start_bench(quiet_options))
+    flood = run.start_bench(
+        f"--shared-cluster --index=flood --warmup=0 --duration={run.duration_seconds + 12} {flood_options}"
+    )
+    report = measure_load(quiet_options, run)
+    return report | {
+        "alone_latency_ms": alone["latency_ms"],
+        "flood_documents_per_second": wait_for_report(flood)["documents_per_second"],
+    }
+
+
 def measure_stall(inject_fault: Callable[[int], None], victim_is_leader: bool, run: Run) -> Report:
     """Inject a fault into one node at 70% of the peak rate. Clients call the other two, and the slowest bulk is the stall."""
     peak_rate = measure_peak_rate(run)
@@ -308,6 +323,13 @@ SEARCH_METRICS = [
     for kind in ("rare_term", "common_term", "phrase", "newest_500", "histogram", "terms")
     for percentile in ("p50", "p99")
 ]
+FLOOD_METRICS = (
+    "alone_latency_ms.p50",
+    "alone_latency_ms.p99",
+    "latency_ms.p50",
+    "latency_ms.p99",
+    "flood_documents_per_second",
+)
 STALL_METRICS = ("stall_ms", "failed_documents")
 
 SCENARIOS: dict[str, Scenario] = {
@@ -354,6 +376,8 @@ SCENARIOS: dict[str, Scenario] = {
         partial(measure_relative_load, 5, 2000),
         ("documents_per_second", "peak_rate", "failed_documents", "removed_copies"),
     ),
+    "beside-flood": Scenario(partial(measure_beside_flood, "--writers=64"), FLOOD_METRICS),
+    "beside-unindexed-flood": Scenario(partial(measure_beside_flood, "--writers=256 --mapping=disabled"), FLOOD_METRICS),
     "sigterm": Scenario(partial(measure_signal, signal.SIGTERM, False), STALL_METRICS),
     "sigterm-leader": Scenario(partial(measure_signal, signal.SIGTERM, True), STALL_METRICS),
     "kill": Scenario(partial(measure_signal, signal.SIGKILL, False), STALL_METRICS),

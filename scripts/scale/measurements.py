@@ -1,8 +1,7 @@
-"""Generates load and measures a running cluster through its REST API."""
+"""Measures a running cluster through its REST API."""
 
 import argparse
 import json
-import os
 import statistics
 import time
 import urllib.request
@@ -107,27 +106,3 @@ def summarize_recoveries(options: argparse.Namespace) -> None:
         selected = [row for row in rows if (row["target_node"] in first_rack) == in_first_rack]
         totals = {column: sum(int(row[column]) for row in selected) for column in columns}
         print(label, json.dumps(totals | {"modes": Counter(row["mode"] for row in selected)}))
-
-
-def generate_load(options: argparse.Namespace) -> None:
-    """Run "seqstore bench" with the remaining arguments, as generator --generator of --generators."""
-    nodes = list_nodes(options, "data")
-    urls = [node.url for node in nodes if not (options.skip_first_rack and node.rack == "rack-0")]
-    prefix = f"{options.name}-{options.generator}"
-    # The busiest generator, and so its index, has three times the rate of the least busy.
-    weights = [3 - 2 * number / max(1, options.generators - 1) for number in range(options.generators)]
-    command = [
-        options.seqstore,
-        "bench",
-        "--json",
-        "--shared-cluster",
-        "--keep-indices",
-        f"--url={','.join(urls[options.generator :: options.generators])}",
-        f"--index={prefix}",
-        f"--rate={options.total_rate * weights[options.generator] / sum(weights)}",
-        f"--timeline={options.output_directory / prefix}.timeline.csv",
-        *options.bench_arguments,
-    ]
-    with open(options.output_directory / f"{prefix}.bench.json", "w") as report:
-        os.dup2(report.fileno(), 1)
-    os.execv(options.seqstore, command)

@@ -4,12 +4,33 @@ import argparse
 import csv
 import json
 import math
-from collections import defaultdict
+import re
+from collections import Counter, defaultdict
 from pathlib import Path
+from typing import NamedTuple
 
-Series = dict[float, float]
+from plot import Panel, Series, write_plot
+from topology import list_nodes
 
-PLOT_LEFT, PLOT_WIDTH, PANEL_HEIGHT, PANEL_SPACING = 80, 700, 120, 170
+LOG_NAMES = ("bulks", "client-id-bulks", "searches")
+PERCENTILES = {"p50": 50, "p99": 99, "max": 100}
+TRACED_PERCENTILES = (50, 90, 99, 99.5, 99.9, 100)
+COUNTERS = """documents documents_per_second failed_documents unreachable_documents rejected_documents rejected_requests
+    failed_searches unreachable_searches wrong_answers""".split()
+
+
+class Request(NamedTuple):
+    end_millis: int
+    latency_millis: float
+    size_or_kind: str
+    outcome: str
+    node_address: str
+    trace: str
+    generator: int
+
+    @property
+    def start_millis(self) -> float:
+        return self.end_millis - self.latency_millis
 
 
 def read_rows(directory: Path, pattern: str) -> list[list[str]]:
@@ -17,44 +38,80 @@ def read_rows(directory: Path, pattern: str) -> list[list[str]]:
     return sorted(row for row in csv.reader(lines) if row and row[0].isdigit())
 
 
-def render_panel(title: str, series: Series, top: int, duration: float) -> str:
-    maximum = max([1, *series.values()])
-    bottom = top + PANEL_HEIGHT
-    points = " ".join(
-        f"{PLOT_LEFT + PLOT_WIDTH * second / duration:.0f},{bottom - PANEL_HEIGHT * value / maximum:.0f}"
-        for second, value in sorted(series.items())
-    )
-    elements = [f'<text x="{PLOT_LEFT}" y="{top - 10}" font-weight="bold">{title}</text>']
-    for fraction in (0, 0.5, 1):
-        y = bottom - PANEL_HEIGHT * fraction
-        elements.append(f'<path d="M{PLOT_LEFT},{y}h{PLOT_WIDTH}" stroke="#ddd"/>')
-        elements.append(f'<text x="{PLOT_LEFT - 6}" y="{y + 4}" text-anchor="end">{maximum * fraction:,.0f}</text>')
-    for second in range(0, int(duration), 30):
-        x = PLOT_LEFT + PLOT_WIDTH * second / duration
-        elements.append(f'<text x="{x:.0f}" y="{bottom + 16}" text-anchor="middle">{second} s</text>')
-    elements.append(f'<polyline points="{points}" fill="none" stroke="#1f6feb" stroke-width="1.5"/>')
-    return "\n".join(elements)
-
-
-def write_plot(path: Path, panels: dict[str, Series], duration: float) -> None:
-    elements = [
-        f'<svg xmlns="http://www.w3.org/2000/svg" width="{PLOT_LEFT + PLOT_WIDTH + 20}"'
-        f' height="{PANEL_SPACING * len(panels) + 10}" font-family="sans-serif" font-size="12">',
-        '<rect width="100%" height="100%" fill="white"/>',
+def read_requests(options: argparse.Namespace, log_name: str) -> list[Request]:
+    return [
+        Request(int(end_millis), int(micros) / 1000, size_or_kind, outcome, address, trace, generator)
+        for generator in range(options.generators)
+        for end_millis, micros, size_or_kind, outcome, address, trace in read_rows(
+            options.output_directory, f"{options.name}-{generator}.{log_name}.csv"
+        )
     ]
-    for index, (title, series) in enumerate(panels.items()):
-        elements.append(render_panel(title, series, 30 + PANEL_SPACING * index, duration))
-    path.write_text("\n".join(elements) + "\n</svg>\n")
 
 
-def summarize_generators(options: argparse.Namespace) -> None:
-    texts = [path.read_text() for path in options.output_directory.rglob(f"{options.name}-*.bench.json")]
-    reports = [json.loads(text) for text in texts if text]
-    print(f"{len(reports)} of {len(texts)} generators finished")
-    counters = "documents documents_per_second failed_documents rejected_documents failed_searches wrong_answers"
-    print({name: sum(report[name] for report in reports) for name in counters.split()})
-    for percentile in ("p50", "p99", "max"):
-        print(f"bulk {percentile} ms by generator:", sorted(report["latency_ms"][percentile] for report in reports))
+def get_percentile(requests: list[Request], percentile: float) -> float:
+    """Failed requests count with the time until their failure. Requests to an unreachable node do not count."""
+    latencies = sorted(request.latency_millis for request in requests if request.outcome != "unreachable")
+    return latencies[math.ceil(len(latencies) * percentile / 100) - 1] if latencies else 0
+
+
+def group_by_start(requests: list[Request], start_millis: float, interval: int) -> dict[int, list[Request]]:
+    """Key each request by the first second of the interval that holds its intended send time."""
+    groups = defaultdict(list)
+    for request in requests:
+        groups[int((request.start_millis - start_millis) / 1000 // interval * interval)].append(request)
+    return groups
+
+
+def summarize_generators(options: argparse.Namespace) -> list[int]:
+    """Print the totals of the generators that finished, and return the numbers of the others."""
+    reports = {
+        generator: json.loads(text)
+        for generator in range(options.generators)
+        for path in options.output_directory.rglob(f"{options.name}-{generator}.bench.json")
+        if (text := path.read_text())
+    }
+    print(f"{len(reports)} of {options.generators} generators finished")
+    print({name: sum(report[name] for report in reports.values()) for name in COUNTERS})
+    return [generator for generator in range(options.generators) if generator not in reports]
+
+
+def summarize_requests(options: argparse.Namespace, log_name: str, requests: list[Request]) -> None:
+    by_generator = defaultdict(list)
+    for request in requests:
+        by_generator[request.generator].append(request)
+    p99_values = [get_percentile(group, 99) for group in by_generator.values()]
+    figures = ", ".join(f"{name} {get_percentile(requests, value):,.0f}" for name, value in PERCENTILES.items())
+    print(
+        f"  {log_name}: {figures} ms; p99 by generator {min(p99_values):,.0f} to {max(p99_values):,.0f};",
+        dict(Counter(request.outcome for request in requests)),
+    )
+    if unreachable := [request for request in requests if request.outcome == "unreachable"]:
+        racks = {f"{node.host}:{node.http_port}": node.rack for node in list_nodes(options)}
+        print(
+            f"    unreachable, aborted after at most {max(request.latency_millis for request in unreachable):,.0f} ms:",
+            dict(Counter(racks.get(request.node_address, request.node_address) for request in unreachable)),
+        )
+
+
+def print_traces(requests: list[Request], start_millis: int) -> None:
+    """Print the mean spans of the slowest percent, and the requests at some percentiles."""
+    ordered = [request for request in requests if request.outcome != "unreachable"]
+    ordered.sort(key=lambda request: request.latency_millis)
+    slowest = ordered[len(ordered) * 99 // 100 :]
+    totals: dict[str, float] = defaultdict(float)
+    for request in slowest:
+        totals["client"] += request.latency_millis
+        for name, millis in re.findall(r"([\w-]+);dur=([\d.]+)", request.trace):
+            totals[name] += float(millis)
+    print("    slowest 1%, mean ms:", {name: round(total / len(slowest)) for name, total in totals.items()})
+    for percentile in TRACED_PERCENTILES if ordered else ():
+        request = ordered[math.ceil(len(ordered) * percentile / 100) - 1]
+        second = (request.start_millis - start_millis) / 1000
+        print(
+            f"    p{percentile}: {request.latency_millis:,.0f} ms at second {second:.1f},",
+            f"{request.size_or_kind} to {request.node_address}:",
+            request.trace.replace(";dur=", " ").replace(";desc=", " "),
+        )
 
 
 def summarize_catch_up(directory: Path, out_of_sync: Series, start_millis: int) -> None:
@@ -69,34 +126,62 @@ def summarize_catch_up(directory: Path, out_of_sync: Series, start_millis: int) 
         print(f"copies were out of sync from second {degraded_seconds[0]:.1f} to {in_sync_second:.1f}")
 
 
+def print_intervals(logs: dict[str, list[Request]], start_millis: int, duration: int, interval: int) -> None:
+    print(f"start epoch {start_millis / 1000:.1f}; columns: second; {' '.join(PERCENTILES)} ms of {', '.join(logs)}")
+    groups = [group_by_start(requests, start_millis, interval) for requests in logs.values()]
+    for second in range(0, duration, interval):
+        columns = (
+            " ".join(f"{get_percentile(group.get(second, []), value):6,.0f}" for value in PERCENTILES.values())
+            for group in groups
+        )
+        print(f"{second:5}", *columns, sep=" | ")
+
+
+def build_panels(logs: dict[str, list[Request]], start_millis: int, out_of_sync: Series) -> list[Panel]:
+    throughput: Series = defaultdict(float)
+    latency_panels = []
+    for log_name, requests in logs.items():
+        for request in requests:
+            if request.outcome == "ok" and log_name != "searches":
+                throughput[(request.end_millis - start_millis) // 1000] += int(request.size_or_kind)
+        groups = group_by_start(requests, start_millis, 1)
+        series_by_label: dict[str, Series] = {
+            name: {second: get_percentile(group, value) for second, group in groups.items()}
+            for name, value in PERCENTILES.items()
+        }
+        latency_panels.append(Panel(f"Latency of {log_name} by intended send time, ms", series_by_label, True))
+    return [
+        Panel("Acknowledged documents per second", {"": throughput}),
+        *latency_panels,
+        Panel("Out-of-sync copies", {"": out_of_sync}),
+    ]
+
+
 def print_report(options: argparse.Namespace) -> None:
     """Summarize load run --name from the files of all hosts, gathered under --output-directory."""
-    summarize_generators(options)
-    rows = read_rows(options.output_directory, f"{options.name}-*.timeline.csv")
-    start_millis = int(rows[0][0])
-    duration = (int(rows[-1][0]) - start_millis) // 1000
-    throughput: Series = defaultdict(float)
-    latency: Series = defaultdict(float)
-    for row in rows:
-        # A row covers the second before its timestamp, which overlaps two seconds of the merged series.
-        second, fraction = divmod((int(row[0]) - start_millis) / 1000, 1)
-        throughput[second] += int(row[1]) * (1 - fraction)
-        throughput[second + 1] += int(row[1]) * fraction
-        latency[second] = max(latency[second], float(row[4]))
-    health_rows = read_rows(options.output_directory, "health.csv")
-    out_of_sync = {(int(row[0]) - start_millis) / 1000: float(row[2]) for row in health_rows}
-    panels = {
-        "Acknowledged documents per second": throughput,
-        "Slowest bulk of each second, ms": latency,
-        "Out-of-sync copies": {second: count for second, count in out_of_sync.items() if 0 <= second <= duration},
+    missing_generators = summarize_generators(options)
+    logs = {log_name: requests for log_name in LOG_NAMES if (requests := read_requests(options, log_name))}
+    if not logs:
+        raise SystemExit(f"no request log of --name {options.name} is under {options.output_directory}")
+    start_millis = int(min(request.start_millis for requests in logs.values() for request in requests))
+    end_millis = max(request.end_millis for requests in logs.values() for request in requests)
+    duration = (end_millis - start_millis) // 1000 + 1
+    for start, end in [(0, duration), *options.window]:
+        print(f"requests due from second {start:.0f} to {end:.0f}")
+        for log_name, requests in logs.items():
+            selected = [request for request in requests if start <= (request.start_millis - start_millis) / 1000 < end]
+            if selected:
+                summarize_requests(options, log_name, selected)
+                if options.traces:
+                    print_traces(selected, start_millis)
+    out_of_sync = {
+        second: float(row[2])
+        for row in read_rows(options.output_directory, "health.csv")
+        if 0 <= (second := (int(row[0]) - start_millis) / 1000) <= duration
     }
-    summarize_catch_up(options.output_directory, panels["Out-of-sync copies"], start_millis)
-    print(f"start epoch {start_millis / 1000:.1f}; columns: second, documents/s, slowest bulk ms, out-of-sync copies")
-    for start in range(0, duration, options.interval):
-        rates, latencies, counts = (
-            [value for second, value in series.items() if start <= second < start + options.interval] or [0]
-            for series in panels.values()
-        )
-        print(f"{start:5} {sum(rates) / options.interval:10,.0f} {max(latencies):8,.0f} {max(counts):6,.0f}")
+    summarize_catch_up(options.output_directory, out_of_sync, start_millis)
+    print_intervals(logs, start_millis, duration, options.interval)
     if options.plot:
-        write_plot(options.plot, panels, duration)
+        write_plot(options.plot, build_panels(logs, start_millis, out_of_sync), duration)
+    if missing_generators:
+        raise SystemExit(f"generators {missing_generators} did not finish, so their answers were not checked")

@@ -5,8 +5,16 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 
-/** A complete HTTP response. */
-public record ClientResponse(int status, byte[] body) {
+/** A complete HTTP response. {@code trace} is its header {@code Server-Timing}, or empty. */
+public record ClientResponse(int status, byte[] body, String trace) {
+    /** Returns this response to {@code method} and {@code path}, or throws if its status is not 2xx. */
+    public ClientResponse requireSuccess(String method, String path) throws IOException {
+        if (!isSuccessful()) {
+            throw new ResponseException(method + " " + path, this);
+        }
+        return this;
+    }
+
     public boolean isSuccessful() {
         return status / 100 == 2;
     }

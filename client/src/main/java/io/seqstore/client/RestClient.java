@@ -36,6 +36,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.EOFException;
 import java.io.IOException;
 import java.net.ConnectException;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.nio.file.Path;
@@ -112,6 +113,10 @@ public final class RestClient implements AutoCloseable {
                 });
     }
 
+    public URI getUrl() {
+        return url;
+    }
+
     /** Encodes {@code text} as one path segment or query value. */
     public static String encodeComponent(String text) {
         return URLEncoder.encode(text, UTF_8).replace("+", "%20").replace("%2C", ",");
@@ -133,11 +138,7 @@ public final class RestClient implements AutoCloseable {
 
     /** Throws unless the status is 2xx. */
     public ClientResponse requestSuccess(String method, String path, Object body) throws IOException {
-        ClientResponse response = sendRequest(method, path, body);
-        if (!response.isSuccessful()) {
-            throw new ResponseException(method + " " + path, response);
-        }
-        return response;
+        return sendRequest(method, path, body).requireSuccess(method, path);
     }
 
     public ClientResponse sendRequest(String method, String path, Object body) throws IOException {
@@ -199,22 +200,32 @@ public final class RestClient implements AutoCloseable {
 
     @Override
     public void close() {
+        closeIdleConnections();
+    }
+
+    public void closeIdleConnections() {
         pools.forEach(pool -> pool.eventLoop.execute(() -> pool.idleChannels.forEach(Channel::close)));
     }
 
     private void acquireChannel(
             ChannelPool pool, FullHttpRequest request, Duration timeout, CompletableFuture<ClientResponse> response) {
+        Future<?> timer = pool.eventLoop.schedule(
+                () -> response.completeExceptionally(new SocketTimeoutException(
+                        "no response from " + url + " within " + timeout.toMillis() + " ms")),
+                timeout.toNanos(),
+                TimeUnit.NANOSECONDS);
+        response.whenComplete((result, failure) -> timer.cancel(false));
         Channel idle;
         while ((idle = pool.idleChannels.pollFirst()) != null) {
             if (idle.isActive()) {
-                writeRequest(pool, idle, request, timeout, response);
+                writeRequest(pool, idle, request, response);
                 return;
             }
         }
         ChannelFuture connected = bootstrap.clone(pool.eventLoop).connect();
         connected.addListener(ignored -> {
             if (connected.isSuccess()) {
-                writeRequest(pool, connected.channel(), request, timeout, response);
+                writeRequest(pool, connected.channel(), request, response);
             } else {
                 response.completeExceptionally(new ConnectException(
                         "cannot connect to " + url + ": " + connected.cause().getMessage()));
@@ -223,16 +234,7 @@ public final class RestClient implements AutoCloseable {
     }
 
     private void writeRequest(
-            ChannelPool pool,
-            Channel channel,
-            FullHttpRequest request,
-            Duration timeout,
-            CompletableFuture<ClientResponse> response) {
-        Future<?> timer = pool.eventLoop.schedule(
-                () -> response.completeExceptionally(
-                        new IOException("no response from " + url + " within " + timeout.toSeconds() + " s")),
-                timeout.toNanos(),
-                TimeUnit.NANOSECONDS);
+            ChannelPool pool, Channel channel, FullHttpRequest request, CompletableFuture<ClientResponse> response) {
         response.whenComplete((result, failure) -> {
             if (failure != null) {
                 channel.close();
@@ -240,7 +242,6 @@ public final class RestClient implements AutoCloseable {
         });
         CompletableFuture<ClientResponse> received = new CompletableFuture<>();
         received.whenComplete((result, failure) -> {
-            timer.cancel(false);
             if (failure == null) {
                 pool.idleChannels.addFirst(channel);
                 response.complete(result);
@@ -265,7 +266,10 @@ public final class RestClient implements AutoCloseable {
                 context.close();
             }
             if (response != null) {
-                response.complete(new ClientResponse(message.status().code(), ByteBufUtil.getBytes(message.content())));
+                response.complete(new ClientResponse(
+                        message.status().code(),
+                        ByteBufUtil.getBytes(message.content()),
+                        message.headers().get("Server-Timing", "")));
             }
         }
 

@@ -11,7 +11,7 @@ interface AsyncWorkload extends Workload {
     CompletableFuture<Integer> startRequest(RequestSender sender, RandomGenerator random);
 
     @Override
-    default int executeRequest(RequestSender sender, RandomGenerator random) throws IOException {
+    default int executeRequest(RequestSender sender, RandomGenerator random, int documentCount) throws IOException {
         return RestClient.awaitResult(startRequest(sender, random));
     }
 }

@@ -2,7 +2,6 @@ package io.seqstore.client.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.client.ClientResponse;
 import io.seqstore.client.ResponseException;
 import io.seqstore.client.RestClient;
 import io.seqstore.client.generator.LogGenerator;
@@ -10,9 +9,7 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /** The nodes under test, with the administrative requests of a run. */
@@ -24,20 +21,15 @@ final class BenchCluster {
     /** Totals over all nodes. CPU time is by node, so that a restart is noticed. */
     record Usage(Map<String, Long> cpuMillisByNode, long pendingWork, long storeBytes) {}
 
-    private final List<RestClient> clients;
+    private final LoadBalancer loadBalancer;
     private final BenchOptions options;
-    private final AtomicInteger nextClientIndex = new AtomicInteger();
 
     /** Until then, a failed connection most likely means a wrong URL or certificate. */
     private volatile boolean hasReachedCluster;
 
-    BenchCluster(List<RestClient> clients, BenchOptions options) {
-        this.clients = clients;
+    BenchCluster(LoadBalancer loadBalancer, BenchOptions options) {
+        this.loadBalancer = loadBalancer;
         this.options = options;
-    }
-
-    RestClient getNextClient() {
-        return clients.get(Math.floorMod(nextClientIndex.getAndIncrement(), clients.size()));
     }
 
     /** Returns the path of all indices of the run. */
@@ -50,7 +42,7 @@ final class BenchCluster {
         long deadlineNanos = System.nanoTime() + RETRY_TIMEOUT.toNanos();
         while (true) {
             try {
-                JsonNode response = requestSuccess(method, path, body).parseJson();
+                JsonNode response = sendToAnyNode(method, path, body);
                 hasReachedCluster = true;
                 return response;
             } catch (IOException e) {
@@ -59,21 +51,21 @@ final class BenchCluster {
                 if (!isTransient || Thread.currentThread().isInterrupted() || System.nanoTime() - deadlineNanos > 0) {
                     throw e;
                 }
-                nextClientIndex.incrementAndGet();
                 LockSupport.parkNanos(RETRY_DELAY.toNanos());
             }
         }
     }
 
     /** Sends the request to the first node that accepts a connection. Throws unless its status is 2xx. */
-    ClientResponse requestSuccess(String method, String path, Object body) throws IOException {
-        int firstIndex = nextClientIndex.get();
+    private JsonNode sendToAnyNode(String method, String path, Object body) throws IOException {
         for (int attempt = 1; ; attempt++) {
             try {
-                return clients.get(Math.floorMod(firstIndex + attempt, clients.size()))
-                        .requestSuccess(method, path, body);
+                return loadBalancer
+                        .selectEndpoint()
+                        .requestSuccess(method, path, body, IDLE_TIMEOUT)
+                        .parseJson();
             } catch (ConnectException e) {
-                if (attempt == clients.size()) {
+                if (attempt == loadBalancer.getEndpointCount()) {
                     throw e;
                 }
             }

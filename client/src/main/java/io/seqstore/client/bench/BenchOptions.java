@@ -36,7 +36,7 @@ public final class BenchOptions {
     @Option(
             names = "--shape",
             description =
-                    "Documents: reference (500 bytes), small (150 bytes), large (10 KB), wide, nested or unicode.")
+                    "Documents: reference (500 bytes), small (150 bytes), large (10 KB), wide, nested, unicode or mixed (300 to 1,300 bytes).")
     public DocumentShape shape = DocumentShape.REFERENCE;
 
     @Option(names = "--mapping", description = "explicit, dynamic, or disabled (nothing is indexed).")
@@ -62,6 +62,12 @@ public final class BenchOptions {
     @Option(names = "--bulk-size", description = "Documents per bulk.")
     public int bulkSize = 1000;
 
+    @Option(
+            names = "--bulk-size-sigma",
+            description = "Draw the size of each ingest bulk, from 1 to 25,000, from a log-normal distribution"
+                    + " with this standard deviation and the median --bulk-size.")
+    public double bulkSizeSigma;
+
     @Option(names = "--writers", description = "Concurrent connections.")
     public int writerCount = 16;
 
@@ -69,6 +75,9 @@ public final class BenchOptions {
             names = "--rate",
             description = "Documents per second, with latency counted from the intended send time. 0 runs closed-loop.")
     public double documentsPerSecond;
+
+    @Option(names = "--burst", description = "Factor on --rate from second 20 to 30 of every minute.")
+    public double burstFactor = 1;
 
     @Option(names = "--preload", description = "Documents to send closed-loop and without searches before the warm-up.")
     public long preloadCount;
@@ -120,8 +129,19 @@ public final class BenchOptions {
 
     @Option(
             names = "--request-timeout",
-            description = "Seconds after which a write counts as failed with an unknown outcome.")
+            description = "Seconds after which a request counts as failed with an unknown outcome.")
     public int requestTimeoutSeconds = 60;
+
+    @Option(
+            names = "--node-timeout",
+            description = "Seconds without an answer to a health check after which a node is unreachable. Its requests"
+                    + " are then aborted and reported separately. 0 disables health checks.")
+    public double nodeTimeoutSeconds;
+
+    @Option(
+            names = "--health-path",
+            description = "Path of the health check. A node gets requests only while it answers this with status 2xx.")
+    public String healthPath = "/_health/ready";
 
     @Option(names = "--seed", description = "Seed of the generated data. The default differs in each run.")
     public long seed = new SplittableRandom().nextLong(1L << 48);
@@ -135,8 +155,15 @@ public final class BenchOptions {
     @Option(
             names = "--request-log",
             paramLabel = "FILE",
-            description = "Write the completion time and latency of each request as CSV.")
+            description =
+                    "Write the completion time, latency, size, outcome, node and trace of each write or get as CSV.")
     public @Nullable Path requestLogFile;
+
+    @Option(
+            names = "--search-log",
+            paramLabel = "FILE",
+            description = "Write the completion time, latency, kind, outcome, node and trace of each search as CSV.")
+    public @Nullable Path searchLogFile;
 
     @Option(names = "--keep-indices", description = "Do not delete the indices at the end.")
     public boolean keepIndices;
@@ -164,6 +191,8 @@ public final class BenchOptions {
                         keyCount,
                         "--ids-per-get",
                         idsPerGet,
+                        "--burst",
+                        burstFactor,
                         "--duration",
                         durationSeconds)
                 .forEach((option, value) -> {
@@ -171,5 +200,13 @@ public final class BenchOptions {
                         throw new IllegalArgumentException(option + " must be positive, found " + value);
                     }
                 });
+        if (nodeTimeoutSeconds < 0) {
+            throw new IllegalArgumentException("--node-timeout must not be negative, found " + nodeTimeoutSeconds);
+        }
+        if (bulkSizeSigma < 0 || (bulkSizeSigma > 0 && workload != WorkloadType.INGEST)) {
+            throw new IllegalArgumentException(
+                    "--bulk-size-sigma must not be negative and needs --workload ingest, found " + bulkSizeSigma
+                            + " with " + workload);
+        }
     }
 }

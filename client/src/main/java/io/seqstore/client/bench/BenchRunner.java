@@ -24,9 +24,21 @@ public final class BenchRunner {
     public static ObjectNode runBenchmark(List<RestClient> clients, BenchOptions options)
             throws IOException, InterruptedException {
         options.validate();
-        BenchCluster cluster = new BenchCluster(clients, options);
+        try (LoadBalancer loadBalancer = new LoadBalancer(clients, options)) {
+            return runPhases(loadBalancer, options);
+        }
+    }
+
+    private static ObjectNode runPhases(LoadBalancer loadBalancer, BenchOptions options)
+            throws IOException, InterruptedException {
+        BenchCluster cluster = new BenchCluster(loadBalancer, options);
         RunContext context = new RunContext(
-                options, cluster, new LogGenerator(options.seed, options.shape), new RunLedger(), new AtomicLong());
+                options,
+                loadBalancer,
+                cluster,
+                new LogGenerator(options.seed, options.shape),
+                new RunLedger(),
+                new AtomicLong());
         cluster.createIndices(context.generator());
         long initialStoreBytes = cluster.waitUntilIdle().storeBytes();
         Workload workload = switch (options.workload) {
@@ -45,7 +57,9 @@ public final class BenchRunner {
         BenchCluster.Usage before = cluster.waitUntilIdle();
         LoadPhase phase = new LoadPhase(context, workload);
         try (PrintWriter timeline = openCsvFile(options.timelineFile);
-                PrintWriter requestLog = openCsvFile(options.requestLogFile)) {
+                PrintWriter requestLog = openCsvFile(options.requestLogFile);
+                PrintWriter searchLog = openCsvFile(options.searchLogFile)) {
+            phase.getSearches().setSearchLog(searchLog);
             if (options.requestLogFile != null) {
                 phase.setRequestLog(requestLog);
             }
@@ -112,8 +126,10 @@ public final class BenchRunner {
     private static void addOutcomes(ObjectNode report, RunLedger ledger) {
         report.put("rejected_requests", ledger.rejectedRequestCount.sum())
                 .put("rejected_documents", ledger.rejectedDocumentCount.sum())
-                .put("failed_documents", ledger.failedDocumentCount.sum());
+                .put("failed_documents", ledger.failedDocumentCount.sum())
+                .put("unreachable_documents", ledger.unreachableDocumentCount.sum());
         report.put("failed_searches", ledger.failedSearchCount.sum())
+                .put("unreachable_searches", ledger.unreachableSearchCount.sum())
                 .put("stale_searches", ledger.staleSearchCount.sum())
                 .put("wrong_answers", ledger.wrongAnswerCount.sum());
         ledger.failureExamples.forEach(

@@ -44,15 +44,15 @@ final class IngestWorkload implements Workload {
     }
 
     @Override
-    public int executeRequest(RequestSender sender, RandomGenerator random) throws IOException {
-        long firstNumber = context.nextDocumentNumber().getAndAdd(getDocumentsPerRequest());
+    public int executeRequest(RequestSender sender, RandomGenerator random, int documentCount) throws IOException {
+        long firstNumber = context.nextDocumentNumber().getAndAdd(documentCount);
         String indexPath = "/" + options.getIndexName(indexSampler.sampleRank(random));
         String routingQuery = options.routingPerBulk ? "?routing=" + random.nextInt(1 << 20) : "";
         List<ItemResult> items = options.workload == BenchOptions.WorkloadType.PUT
                 ? putDocument(sender, indexPath, routingQuery, firstNumber)
-                : sendBulk(sender, indexPath, routingQuery, firstNumber);
+                : sendBulk(sender, indexPath, routingQuery, firstNumber, documentCount);
         int acknowledgedCount = 0;
-        int sampleIndex = random.nextInt(getDocumentsPerRequest());
+        int sampleIndex = random.nextInt(documentCount);
         for (int index = 0; index < items.size(); index++) {
             ItemResult item = items.get(index);
             if (!item.isAcknowledged()) {
@@ -99,12 +99,13 @@ final class IngestWorkload implements Workload {
                         "count of " + query,
                         context.cluster().countDocuments(query),
                         acknowledgedCount,
-                        acknowledgedCount + context.ledger().failedDocumentCount.sum());
+                        acknowledgedCount + context.ledger().countUnknownOutcomes());
     }
 
-    private List<ItemResult> sendBulk(RequestSender sender, String indexPath, String routingQuery, long firstNumber)
+    private List<ItemResult> sendBulk(
+            RequestSender sender, String indexPath, String routingQuery, long firstNumber, int documentCount)
             throws IOException {
-        for (long number = firstNumber; number < firstNumber + options.bulkSize; number++) {
+        for (long number = firstNumber; number < firstNumber + documentCount; number++) {
             sender.addItem(options.clientIds ? context.formatId(number) : null, number);
         }
         String filterQuery = options.filterResponse

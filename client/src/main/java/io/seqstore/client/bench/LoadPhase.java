@@ -31,7 +31,6 @@ final class LoadPhase {
     private final Recorder recorder = new Recorder(3);
     private final Histogram latency = new Histogram(3);
     private final LongAdder documentCount = new LongAdder();
-    private final AtomicLong nextRequestNumber = new AtomicLong();
     private @Nullable PrintWriter requestLog;
     private long sampledDocumentCount;
     private double elapsedSeconds;
@@ -60,18 +59,18 @@ final class LoadPhase {
 
     /** Call it before {@link #runLoad}, which then writes one CSV row for each request. */
     void setRequestLog(PrintWriter writer) {
-        writer.println("epoch_millis,latency_micros");
+        writer.println("epoch_millis,latency_micros,documents,outcome,node,trace");
         requestLog = writer;
     }
 
     /** Sends the requests for {@code --preload} documents as fast as the cluster accepts them. */
     void preloadDocuments(SplittableRandom random) throws IOException, InterruptedException {
+        AtomicLong nextRequestNumber = new AtomicLong();
         long requestCount = context.options().preloadCount / workload.getDocumentsPerRequest();
         runTasks(
-                createWriters(random, writerRandom -> {
-                    RequestSender sender = new RequestSender(context);
+                createWriters(random, (sender, writerRandom) -> {
                     while (nextRequestNumber.getAndIncrement() < requestCount) {
-                        workload.executeRequest(sender, writerRandom);
+                        workload.executeRequest(sender, writerRandom, workload.getDocumentsPerRequest());
                     }
                 }),
                 new PrintWriter(Writer.nullWriter()));
@@ -83,8 +82,10 @@ final class LoadPhase {
         timeline.println("epoch_millis,documents,p50_ms,p99_ms,max_ms");
         long startNanos = System.nanoTime();
         long endNanos = startNanos + (long) (seconds * 1e9);
-        List<Callable<?>> actions =
-                createWriters(random, writerRandom -> runWriter(writerRandom, startNanos, endNanos));
+        RequestSchedule schedule =
+                new RequestSchedule(context.options(), workload.getDocumentsPerRequest(), random.split());
+        List<Callable<?>> actions = createWriters(
+                random, (sender, writerRandom) -> runWriter(sender, writerRandom, schedule, startNanos, endNanos));
         actions.add(Executors.callable(() -> searches.runSearches(startNanos, endNanos)));
         runTasks(actions, timeline);
         elapsedSeconds = Math.max(seconds, (System.nanoTime() - startNanos) / 1e9);
@@ -92,15 +93,16 @@ final class LoadPhase {
     }
 
     private interface WriterLoop {
-        void run(RandomGenerator random) throws IOException;
+        void run(RequestSender sender, RandomGenerator random) throws IOException;
     }
 
     private List<Callable<?>> createWriters(SplittableRandom random, WriterLoop loop) {
         List<Callable<?>> writers = new ArrayList<>();
         for (int index = 0; index < context.options().writerCount; index++) {
             SplittableRandom writerRandom = random.split();
+            RequestSender sender = new RequestSender(context, index);
             writers.add(() -> {
-                loop.run(writerRandom);
+                loop.run(sender, writerRandom);
                 return true;
             });
         }
@@ -127,8 +129,9 @@ final class LoadPhase {
         }
     }
 
-    private void runWriter(RandomGenerator random, long startNanos, long endNanos) throws IOException {
-        RequestSender sender = new RequestSender(context);
+    private void runWriter(
+            RequestSender sender, RandomGenerator random, RequestSchedule schedule, long startNanos, long endNanos)
+            throws IOException {
         boolean fixedRate = context.options().documentsPerSecond > 0;
         if (!fixedRate && workload instanceof AsyncWorkload asyncWorkload) {
             CompletableFuture<Boolean> finished = new CompletableFuture<>();
@@ -136,16 +139,15 @@ final class LoadPhase {
             RestClient.awaitResult(finished);
             return;
         }
-        double intervalNanos =
-                fixedRate ? 1e9 * workload.getDocumentsPerRequest() / context.options().documentsPerSecond : 0;
         while (true) {
-            long intendedNanos = startNanos + (long) (nextRequestNumber.getAndIncrement() * intervalNanos);
+            RequestSchedule.ScheduledRequest request = schedule.takeRequest();
+            long intendedNanos = startNanos + request.offsetNanos();
             if (Math.max(intendedNanos, System.nanoTime()) >= endNanos) {
                 return;
             }
-            sender.waitForBuildTime(intendedNanos);
-            documentCount.add(workload.executeRequest(sender, random));
-            recordLatency(sender, fixedRate ? intendedNanos : sender.getSendNanos());
+            sender.waitForBuildTime(intendedNanos, request.documentCount());
+            documentCount.add(workload.executeRequest(sender, random, request.documentCount()));
+            recordLatency(sender, fixedRate ? intendedNanos : sender.getSendNanos(), request.documentCount());
         }
     }
 
@@ -163,7 +165,7 @@ final class LoadPhase {
                 .startRequest(sender, random)
                 .thenAccept(answeredCount -> {
                     documentCount.add(answeredCount);
-                    recordLatency(sender, sender.getSendNanos());
+                    recordLatency(sender, sender.getSendNanos(), workload.getDocumentsPerRequest());
                     chainRequests(asyncWorkload, sender, random, endNanos, finished);
                 })
                 .whenComplete((ignored, failure) -> {
@@ -173,11 +175,14 @@ final class LoadPhase {
                 });
     }
 
-    private void recordLatency(RequestSender sender, long startNanos) {
+    private void recordLatency(RequestSender sender, long startNanos, int sentDocumentCount) {
         long latencyMicros = (sender.getResponseNanos() - startNanos) / 1000;
-        recorder.recordValue(latencyMicros);
+        if (sender.getOutcome() != RequestOutcome.UNREACHABLE) {
+            recorder.recordValue(latencyMicros);
+        }
         if (requestLog != null) {
-            requestLog.println(System.currentTimeMillis() + "," + latencyMicros);
+            requestLog.println(System.currentTimeMillis() + "," + latencyMicros + "," + sentDocumentCount + ","
+                    + sender.formatLogColumns(latencyMicros));
         }
     }
 

@@ -20,7 +20,7 @@ final class LoadedKeys {
         keyCount = context.options().keyCount;
         keySampler = new ZipfSampler(keyCount);
         indexPath = "/" + context.options().getIndexName(0);
-        RequestSender sender = new RequestSender(context);
+        RequestSender sender = new RequestSender(context, 0);
         for (int key = 0; key < keyCount; key++) {
             sender.addItem(context.formatId(key), key);
             boolean bulkComplete = (key + 1) % context.options().bulkSize == 0 || key == keyCount - 1;

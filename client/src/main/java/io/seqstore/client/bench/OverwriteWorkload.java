@@ -43,8 +43,8 @@ final class OverwriteWorkload implements Workload {
     }
 
     @Override
-    public int executeRequest(RequestSender sender, RandomGenerator random) throws IOException {
-        int[] keys = new int[getDocumentsPerRequest()];
+    public int executeRequest(RequestSender sender, RandomGenerator random, int documentCount) throws IOException {
+        int[] keys = new int[documentCount];
         long[] documentNumbers = new long[keys.length];
         long firstNumber = context.nextDocumentNumber().getAndAdd(keys.length);
         for (int index = 0; index < keys.length; index++) {
@@ -76,7 +76,7 @@ final class OverwriteWorkload implements Workload {
                         "document count",
                         context.cluster().countDocuments("{\"match_all\":{}}"),
                         liveCount,
-                        liveCount + context.ledger().failedDocumentCount.sum());
+                        liveCount + context.ledger().countUnknownOutcomes());
         RandomGenerator random = new SplittableRandom(context.options().seed);
         int[] keys = IntStream.generate(() -> keySampler.sampleRank(random))
                 .limit(CHECKED_KEY_COUNT)

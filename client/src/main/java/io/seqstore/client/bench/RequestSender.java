@@ -30,24 +30,32 @@ final class RequestSender {
 
     private static final long BUILD_LEAD_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+    private static final long BUILD_NANOS_PER_DOCUMENT = 5_000;
+    private static final int MAX_REUSED_BODY_BYTES = 1 << 22;
+
     private final RunContext context;
-    private final TextBuffer body = new TextBuffer();
+    private final int writerIndex;
+    private TextBuffer body = new TextBuffer();
+    private RequestOutcome outcome = RequestOutcome.OK;
+    private String nodeAddress = "";
+    private String trace = "";
     private int itemCount;
     private long sendNanos;
     private long responseNanos;
     private long intendedSendNanos = System.nanoTime();
 
-    RequestSender(RunContext context) {
+    RequestSender(RunContext context, int writerIndex) {
         this.context = context;
+        this.writerIndex = writerIndex;
     }
 
     /**
      * The next request is not sent before {@code nanos}. This call returns shortly before then: if all writers built their
      * first requests at once, the earliest responses would wait for a core of the client.
      */
-    void waitForBuildTime(long nanos) {
+    void waitForBuildTime(long nanos, int documentCount) {
         intendedSendNanos = nanos;
-        LockSupport.parkNanos(nanos - BUILD_LEAD_NANOS - System.nanoTime());
+        LockSupport.parkNanos(nanos - BUILD_LEAD_NANOS - documentCount * BUILD_NANOS_PER_DOCUMENT - System.nanoTime());
     }
 
     long getSendNanos() {
@@ -56,6 +64,15 @@ final class RequestSender {
 
     long getResponseNanos() {
         return responseNanos;
+    }
+
+    RequestOutcome getOutcome() {
+        return outcome;
+    }
+
+    /** Returns the outcome, node and trace of the last attempt as CSV. */
+    String formatLogColumns(long latencyMicros) {
+        return outcome.formatColumns(nodeAddress, latencyMicros, trace);
     }
 
     void addAscii(String text) {
@@ -92,6 +109,7 @@ final class RequestSender {
         List<ItemResult> items = BulkResponseParser.parseItems(response.body(), sentCount);
         for (ItemResult item : items) {
             if (!item.isAcknowledged()) {
+                outcome = RequestOutcome.FAILED;
                 ledger.recordFailure(
                         item.status() == 429 ? ledger.rejectedDocumentCount : ledger.failedDocumentCount,
                         1,
@@ -112,6 +130,9 @@ final class RequestSender {
     CompletableFuture<Optional<ClientResponse>> startRequest(
             String method, String path, int documentCount, boolean gzip) {
         ByteBuf content = gzip ? compressBody() : Unpooled.wrappedBuffer(body.getBytes(), 0, body.getLength());
+        if (body.getLength() > MAX_REUSED_BODY_BYTES && context.options().bulkSizeSigma > 0) {
+            body = new TextBuffer();
+        }
         body.clear();
         while ((sendNanos = System.nanoTime()) < intendedSendNanos) {
             LockSupport.parkNanos(intendedSendNanos - sendNanos);
@@ -119,11 +140,18 @@ final class RequestSender {
         RunLedger ledger = context.ledger();
         return sendWithRetries(method, path, content, gzip, 1).handle((response, failure) -> {
             responseNanos = System.nanoTime();
+            trace = failure == null ? response.trace() : "";
             if (failure == null && (response.isSuccessful() || response.status() == 404)) {
+                outcome = RequestOutcome.OK;
                 return Optional.of(response);
             }
+            // The connection of an aborted request may still read the old buffer.
+            body = new TextBuffer();
+            outcome = failure == null ? RequestOutcome.FAILED : RequestOutcome.fromFailure(failure.getCause());
             ledger.recordFailure(
-                    ledger.failedDocumentCount,
+                    outcome == RequestOutcome.UNREACHABLE
+                            ? ledger.unreachableDocumentCount
+                            : ledger.failedDocumentCount,
                     documentCount,
                     failure == null ? response.describeError() : String.valueOf(failure.getCause()));
             return Optional.empty();
@@ -134,8 +162,9 @@ final class RequestSender {
             String method, String path, ByteBuf content, boolean gzip, int attemptNumber) {
         Duration timeout = Duration.ofSeconds(context.options().requestTimeoutSeconds);
         boolean lastAttempt = System.nanoTime() - sendNanos > timeout.toNanos();
-        CompletableFuture<ClientResponse> attempt =
-                context.cluster().getNextClient().startRequest(method, path, content, gzip, timeout);
+        LoadBalancer.Endpoint endpoint = context.loadBalancer().selectEndpoint(writerIndex);
+        nodeAddress = endpoint.getAddress();
+        CompletableFuture<ClientResponse> attempt = endpoint.startRequest(method, path, content, gzip, timeout);
         return attempt.handle((response, failure) -> {
                     boolean rejected = failure == null && response.status() == 429;
                     if (lastAttempt || !(rejected || failure instanceof ConnectException)) {

@@ -11,6 +11,7 @@ import java.util.concurrent.atomic.AtomicLong;
 /** What all parts of one run share. */
 record RunContext(
         BenchOptions options,
+        LoadBalancer loadBalancer,
         BenchCluster cluster,
         LogGenerator generator,
         RunLedger ledger,

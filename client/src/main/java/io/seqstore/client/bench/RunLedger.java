@@ -17,11 +17,19 @@ final class RunLedger {
     /** Documents whose request failed in any other way. A failed write may have been applied. */
     final LongAdder failedDocumentCount = new LongAdder();
 
+    /** Documents whose node became unreachable before it answered. They too may have been applied. */
+    final LongAdder unreachableDocumentCount = new LongAdder();
+
     final LongAdder failedSearchCount = new LongAdder();
+    final LongAdder unreachableSearchCount = new LongAdder();
     final LongAdder staleSearchCount = new LongAdder();
     final LongAdder wrongAnswerCount = new LongAdder();
     final Set<String> wrongAnswerExamples = ConcurrentHashMap.newKeySet();
     final Set<String> failureExamples = ConcurrentHashMap.newKeySet();
+
+    long countUnknownOutcomes() {
+        return failedDocumentCount.sum() + unreachableDocumentCount.sum();
+    }
 
     void recordFailure(LongAdder counter, int count, String description) {
         counter.add(count);

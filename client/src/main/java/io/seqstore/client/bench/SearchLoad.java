@@ -6,14 +6,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.client.ClientResponse;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.Writer;
+import java.net.ConnectException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -37,6 +41,7 @@ final class SearchLoad {
     private final Workload workload;
     private final String keywordSuffix;
     private final Map<SearchKind, Histogram> latencies = new EnumMap<>(SearchKind.class);
+    private PrintWriter searchLog = new PrintWriter(Writer.nullWriter());
 
     SearchLoad(RunContext context, Workload workload) {
         this.context = context;
@@ -49,6 +54,12 @@ final class SearchLoad {
 
     Map<SearchKind, Histogram> getLatencies() {
         return latencies;
+    }
+
+    /** Call it before {@link #runSearches}, which then writes one CSV row for each search. */
+    void setSearchLog(PrintWriter writer) {
+        writer.println("epoch_millis,latency_micros,kind,outcome,node,trace");
+        searchLog = writer;
     }
 
     void runSearches(long startNanos, long endNanos) {
@@ -76,9 +87,6 @@ final class SearchLoad {
                 long documentNumber = visibleDocumentNumber;
                 executor.execute(() -> executeSearch(kind, documentNumber, intendedNanos));
             }
-            // A search on a host that lost power is never answered. The interrupt makes it count as failed.
-            CompletableFuture.delayedExecutor(context.options().requestTimeoutSeconds, TimeUnit.SECONDS)
-                    .execute(executor::shutdownNow);
         }
     }
 
@@ -88,17 +96,45 @@ final class SearchLoad {
         if (kind == SearchKind.PHRASE) {
             text = random.nextBoolean() ? LogGenerator.COMMON_PHRASE : WORDS.getFirst() + " " + text;
         }
-        try {
-            ClientResponse response = context.cluster()
-                    .requestSuccess(
-                            "POST",
-                            context.cluster().getIndicesPath() + "/_search?allow_partial_search_results=false",
-                            createBody(kind, visibleDocumentNumber, text, random));
-            requireNonNull(latencies.get(kind)).recordValue((System.nanoTime() - intendedNanos) / 1000);
-            checkResponse(kind, visibleDocumentNumber, text, response.parseJson());
-        } catch (IOException e) {
-            context.ledger().recordFailure(context.ledger().failedSearchCount, 1, e.toString());
+        String body = createBody(kind, visibleDocumentNumber, text, random);
+        RunLedger ledger = context.ledger();
+        for (int attempt = 1; ; attempt++) {
+            LoadBalancer.Endpoint endpoint = context.loadBalancer().selectEndpoint();
+            try {
+                ClientResponse response = endpoint.requestSuccess(
+                        "POST",
+                        context.cluster().getIndicesPath() + "/_search?allow_partial_search_results=false",
+                        body,
+                        Duration.ofSeconds(context.options().requestTimeoutSeconds));
+                recordSearch(kind, intendedNanos, RequestOutcome.OK, endpoint, response.trace());
+                checkResponse(kind, visibleDocumentNumber, text, response.parseJson());
+                return;
+            } catch (IOException e) {
+                if (!(e instanceof ConnectException)
+                        || attempt == context.loadBalancer().getEndpointCount()) {
+                    RequestOutcome outcome = RequestOutcome.fromFailure(e);
+                    recordSearch(kind, intendedNanos, outcome, endpoint, "");
+                    ledger.recordFailure(
+                            outcome == RequestOutcome.UNREACHABLE
+                                    ? ledger.unreachableSearchCount
+                                    : ledger.failedSearchCount,
+                            1,
+                            e.toString());
+                    return;
+                }
+            }
         }
+    }
+
+    private void recordSearch(
+            SearchKind kind, long intendedNanos, RequestOutcome outcome, LoadBalancer.Endpoint endpoint, String trace) {
+        long latencyMicros = (System.nanoTime() - intendedNanos) / 1000;
+        if (outcome == RequestOutcome.OK) {
+            requireNonNull(latencies.get(kind)).recordValue(latencyMicros);
+        }
+        searchLog.println(System.currentTimeMillis() + "," + latencyMicros + ","
+                + kind.name().toLowerCase(Locale.ROOT) + ","
+                + outcome.formatColumns(endpoint.getAddress(), latencyMicros, trace));
     }
 
     /** The time range covers between half of the documents and all of them. */

@@ -31,7 +31,7 @@ final class UpdateWorkload implements Workload {
     }
 
     @Override
-    public int executeRequest(RequestSender sender, RandomGenerator random) throws IOException {
+    public int executeRequest(RequestSender sender, RandomGenerator random, int documentCount) throws IOException {
         int key = loadedKeys.sampleKey(random);
         boolean answered =
                 random.nextInt(100) < context.options().getPercent ? checkKey(sender, key) : updateKey(sender, key);
@@ -41,7 +41,7 @@ final class UpdateWorkload implements Workload {
     @Override
     public void verifyFinalState() throws IOException {
         loadedKeys.verifyDocumentCount();
-        RequestSender sender = new RequestSender(context);
+        RequestSender sender = new RequestSender(context, 0);
         for (int key : latestUpdates.keySet().stream().limit(CHECKED_KEY_COUNT).toList()) {
             checkKey(sender, key);
         }

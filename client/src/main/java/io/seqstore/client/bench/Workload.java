@@ -7,8 +7,11 @@ import java.util.random.RandomGenerator;
 interface Workload {
     int getDocumentsPerRequest();
 
-    /** Sends one request and returns the number of documents that it acknowledged or read. */
-    int executeRequest(RequestSender sender, RandomGenerator random) throws IOException;
+    /**
+     * Sends one request and returns the number of documents that it acknowledged or read. {@code documentCount} differs from
+     * {@link #getDocumentsPerRequest} only in the ingest workload.
+     */
+    int executeRequest(RequestSender sender, RandomGenerator random, int documentCount) throws IOException;
 
     /** Checks the stored state, after all writers have stopped and the indices were refreshed. */
     void verifyFinalState() throws IOException;

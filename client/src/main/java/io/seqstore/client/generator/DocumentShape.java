@@ -13,5 +13,7 @@ public enum DocumentShape {
     /** The reference fields, deep objects and an array of objects. */
     NESTED,
     /** The reference fields, with a third of the words in Cyrillic, accented Latin or Japanese. */
-    UNICODE
+    UNICODE,
+    /** About 300 to 1,300 bytes: a quarter has 4 fields, and the others have the reference fields with up to 6 message lines. */
+    MIXED
 }

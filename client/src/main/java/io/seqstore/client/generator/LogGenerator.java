@@ -21,6 +21,9 @@ public final class LogGenerator {
             Instant.parse("2027-01-01T00:00:00Z").toEpochMilli();
     private static final int WIDE_FIELD_COUNT = 100;
     private static final int LARGE_LINE_COUNT = 72;
+    /** 0 stands for two lines without the request fields. */
+    private static final int[] MIXED_LINE_COUNTS = {0, 0, 0, 1, 1, 1, 1, 1, 1, 2, 3, 6};
+
     private static final String[] REGIONS = {"us-east-1", "us-west-2", "eu-west-1", "ap-southeast-2"};
     private static final String[] RESOURCES = {
         "orders", "users", "carts", "items", "invoices", "tokens", "reports", "files"
@@ -80,7 +83,14 @@ public final class LogGenerator {
             MessageGenerator.appendShortLine(output.appendAscii("\"message\":\""), random);
         } else {
             int service = SERVICES.sampleRank(random);
-            appendRequestFields(output, random, service);
+            int lineCount = switch (shape) {
+                case LARGE -> LARGE_LINE_COUNT;
+                case MIXED -> MIXED_LINE_COUNTS[random.nextInt(MIXED_LINE_COUNTS.length)];
+                default -> 1;
+            };
+            if (lineCount > 0) {
+                appendRequestFields(output, random, service);
+            }
             if (shape == DocumentShape.WIDE) {
                 appendWideFields(output, random);
             } else if (shape == DocumentShape.NESTED) {
@@ -88,7 +98,7 @@ public final class LogGenerator {
             }
             appendTime(output.appendAscii("\"message\":\""), timeMillis - timeMillis % 7);
             output.appendAscii(" [t").appendDecimal(random.nextInt(16)).appendAscii("]");
-            for (int remaining = shape == DocumentShape.LARGE ? LARGE_LINE_COUNT : 1; remaining > 0; remaining--) {
+            for (int remaining = lineCount == 0 ? 2 : lineCount; remaining > 0; remaining--) {
                 messages.appendLine(output.appendAscii(remaining % 2 == 0 ? "\\n" : " "), random, service);
             }
         }

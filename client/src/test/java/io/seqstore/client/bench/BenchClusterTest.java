@@ -31,7 +31,8 @@ class BenchClusterTest {
         server.start();
         try (RestClient client = new RestClient(
                 URI.create("http://localhost:" + server.getAddress().getPort()), ClientCredentials.NONE)) {
-            BenchCluster cluster = new BenchCluster(List.of(client), new BenchOptions());
+            BenchCluster cluster =
+                    new BenchCluster(new LoadBalancer(List.of(client), new BenchOptions()), new BenchOptions());
             assertThat(cluster.countDocuments("{}")).isEqualTo(7);
             assertThat(cluster.countDocuments("{}")).isEqualTo(7);
         } finally {

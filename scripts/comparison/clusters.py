@@ -149,7 +149,7 @@ class SeqstoreCluster(Cluster):
 
 
 class ReleaseCluster(SeqstoreCluster):
-    """The servers of release 0.1.0. The load generator is that of this checkout."""
+    """The servers of an earlier release. The load generator is that of this checkout."""
 
     def get_launcher(self) -> Path:
         assert self.resources.release_directory is not None
@@ -206,7 +206,7 @@ class TunedOpenSearchCluster(OpenSearchCluster):
 
 SYSTEMS: dict[str, type[Cluster]] = {
     "seqstore": SeqstoreCluster,
-    "0.1.0": ReleaseCluster,
+    "release": ReleaseCluster,
     "opensearch": OpenSearchCluster,
     "opensearch-tuned": TunedOpenSearchCluster,
 }

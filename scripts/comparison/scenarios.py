@@ -2,8 +2,8 @@
 
 import csv
 import dataclasses
-import json
 import re
+import shlex
 import signal
 import statistics
 import subprocess
@@ -11,78 +11,29 @@ import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
-from typing import Any
 
-from comparison.clusters import NODE_RANGE, SEQSTORE, Cluster, wait_until
-
-Report = dict[str, Any]
+from comparison import disturbances
+from comparison.clusters import NODE_RANGE, Cluster, wait_until
+from comparison.runs import Report, Run, measure_load, measure_peak_rate, wait_for_report
 
 # One node's share of 1.5M writes/s on 400 nodes with 3 copies, and two minutes of that.
 NODE_DOCUMENTS_PER_SECOND = 11_250
 MISSED_OPERATION_COUNT = 1_350_000
 
 
-@dataclasses.dataclass
-class Run:
-    cluster: Cluster
-    jit_warmup_seconds: int
-    warmup_seconds: int
-    duration_seconds: int
-    extra_options: list[str]
-    timeline_file: Path
-    benches: list[subprocess.Popen[str]] = dataclasses.field(default_factory=list)
-
-    def start_bench(self, options: str, excluded_node: int | None = None) -> subprocess.Popen[str]:
-        urls = ",".join(self.cluster.get_url(index) for index in NODE_RANGE if index != excluded_node)
-        command = [
-            *("taskset", "--cpu-list", self.cluster.resources.client_cpus, str(SEQSTORE), "bench", "--json"),
-            *(f"--url={urls}", f"--warmup={self.warmup_seconds}", f"--duration={self.duration_seconds}"),
-            *self.cluster.bench_options,
-            *options.split(),
-            *self.extra_options,
-        ]
-        self.benches.append(subprocess.Popen(command, stdout=subprocess.PIPE, text=True))
-        return self.benches[-1]
-
-    def start_recorded_bench(self, options: str, excluded_node: int, steady_seconds: int) -> subprocess.Popen[str]:
-        """Return once the measurement has run for steady_seconds."""
-        self.timeline_file.unlink(missing_ok=True)
-        bench = self.start_bench(f"{options} --timeline={self.timeline_file}", excluded_node)
-        wait_until(lambda: bench.poll() is not None or len(self.read_timeline()) >= steady_seconds, "steady load")
-        return bench
-
-    def read_timeline(self) -> list[dict[str, str]]:
-        return list(csv.DictReader(self.timeline_file.read_text().splitlines()))
-
-    def get_p99_values(self, start_time: float, end_time: float) -> list[float]:
-        """Return the p99 of each second of the timeline that ends in the interval."""
-        return [
-            float(row["p99_ms"])
-            for row in self.read_timeline()
-            if start_time < int(row["epoch_millis"]) / 1000 <= end_time
-        ]
-
-
-def wait_for_report(bench: subprocess.Popen[str]) -> Report:
-    """Return the report even if it has wrong answers, which OpenSearch gives during a failover."""
-    output = bench.communicate()[0]
-    if not output:
-        raise RuntimeError(f"seqstore bench exited with status {bench.returncode} and no report")
-    return json.loads(output)
-
-
-def measure_load(options: str, run: Run) -> Report:
-    return wait_for_report(run.start_bench(f"{options} --timeline={run.timeline_file}"))
-
-
 def measure_user_load(options: str, run: Run) -> Report:
     """Run the same load on other indices first, because compilation takes minutes to settle at this rate."""
-    options = f"--rate={NODE_DOCUMENTS_PER_SECOND} {options}"
     if run.jit_warmup_seconds > 0:
         report = wait_for_report(run.start_bench(f"{options} --warmup=0 --duration={run.jit_warmup_seconds}"))
         if report.get("wrong_answers"):
             raise RuntimeError(f"wrong answers during the JIT warm-up: {report.get('wrong_answer_examples')}")
     return measure_load(options, run)
+
+
+def measure_file_load(options: str, run: Run) -> Report:
+    if run.document_file is None:
+        raise RuntimeError("this scenario needs --documents")
+    return measure_user_load(f"{options} --documents={shlex.quote(str(run.document_file))}", run)
 
 
 def measure_idle(options: str, run: Run) -> Report:
@@ -94,10 +45,6 @@ def measure_idle(options: str, run: Run) -> Report:
     time.sleep(run.duration_seconds)
     cpu_seconds = sum(map(cluster.get_cpu_seconds, NODE_RANGE)) - start_cpu_seconds
     return report | {"idle_cpu_percent": round(100 * cpu_seconds / len(NODE_RANGE) / run.duration_seconds, 2)}
-
-
-def measure_peak_rate(run: Run) -> int:
-    return measure_load("--duration=10", run)["documents_per_second"]
 
 
 def measure_relative_load(fraction_of_peak: float, writer_count: int, run: Run) -> Report:
@@ -309,9 +256,11 @@ def define_load(options: str, *metrics: str) -> Scenario:
     return Scenario(partial(measure_load, options), metrics or ("cpu_micros_per_document",))
 
 
-def define_user_load(options: str) -> Scenario:
-    metrics = ("cpu_micros_per_document", "latency_ms.p99")
-    return Scenario(partial(measure_user_load, options), metrics, heap="4g", processor_count=2)
+def define_user_load(
+    options: str, rate: int = NODE_DOCUMENTS_PER_SECOND, measure: Callable[[str, Run], Report] = measure_user_load
+) -> Scenario:
+    metrics = ("cpu_micros_per_document", "latency_ms.p99", "disk_bytes_per_document")
+    return Scenario(partial(measure, f"--rate={rate} {options}"), metrics, heap="4g", processor_count=2)
 
 
 def define_idle(options: str) -> Scenario:
@@ -330,9 +279,23 @@ FLOOD_METRICS = (
     "latency_ms.p99",
     "flood_documents_per_second",
 )
+DISTURBANCE_METRICS = tuple(
+    f"{phase}_{kind}_ms.{percentile}"
+    for kind in ("bulk", "search")
+    for phase in ("steady", "disturbed")
+    for percentile in ("p50", "p99")
+)
+DENSE_OPTIONS = "--shards=45 --searches-per-second=10"
+DENSE_RATE = 10 * NODE_DOCUMENTS_PER_SECOND
 STALL_METRICS = ("stall_ms", "failed_documents")
 
 SCENARIOS: dict[str, Scenario] = {
+    "dense": define_user_load(DENSE_OPTIONS, DENSE_RATE),
+    "dense-bulk-100": define_user_load(f"{DENSE_OPTIONS} --bulk-size=100", DENSE_RATE),
+    "dense-client-ids": define_user_load(f"{DENSE_OPTIONS} --client-ids", 75_000),
+    "dense-mixed": define_user_load(f"{DENSE_OPTIONS} --shape=mixed --bulk-size=400 --bulk-size-sigma=1.3", 75_000),
+    "dense-file": define_user_load(f"{DENSE_OPTIONS} --mapping=dynamic", 45_000, measure_file_load),
+    "500-indices": define_user_load("--indices=500 --shards=1 --index-per-document --searches-per-second=0"),
     "steady": define_user_load("--shards=45"),
     "dashboards": define_user_load("--shards=45 --bulk-size=100 --searches-per-second=10"),
     "tenants": define_user_load("--indices=15 --shards=3 --bulk-size=100 --mapping=dynamic --searches-per-second=10"),
@@ -378,6 +341,11 @@ SCENARIOS: dict[str, Scenario] = {
     ),
     "beside-flood": Scenario(partial(measure_beside_flood, "--writers=64"), FLOOD_METRICS),
     "beside-unindexed-flood": Scenario(partial(measure_beside_flood, "--writers=256 --mapping=disabled"), FLOOD_METRICS),
+    "beside-heavy-searches": Scenario(disturbances.measure_heavy_searches, DISTURBANCE_METRICS),
+    "rolling-restart": Scenario(disturbances.measure_rolling_restart, DISTURBANCE_METRICS, seqstore_only=True),
+    "disk-replacement": Scenario(disturbances.measure_disk_replacement, DISTURBANCE_METRICS, seqstore_only=True),
+    "rack-return": Scenario(disturbances.measure_rack_return, DISTURBANCE_METRICS, seqstore_only=True),
+    "mostly-paused": Scenario(disturbances.measure_mostly_paused_node, DISTURBANCE_METRICS, seqstore_only=True),
     "sigterm": Scenario(partial(measure_signal, signal.SIGTERM, False), STALL_METRICS),
     "sigterm-leader": Scenario(partial(measure_signal, signal.SIGTERM, True), STALL_METRICS),
     "kill": Scenario(partial(measure_signal, signal.SIGKILL, False), STALL_METRICS),

@@ -4,7 +4,8 @@ import statistics
 from typing import Any
 
 from comparison.clusters import SYSTEMS
-from comparison.scenarios import SCENARIOS, Report
+from comparison.runs import Report
+from comparison.scenarios import SCENARIOS
 
 
 def get_metric(report: Report, path: str) -> float | None:

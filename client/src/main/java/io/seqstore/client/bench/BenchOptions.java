@@ -39,6 +39,13 @@ public final class BenchOptions {
                     "Documents: reference (500 bytes), small (150 bytes), large (10 KB), wide, nested, unicode or mixed (300 to 1,300 bytes).")
     public DocumentShape shape = DocumentShape.REFERENCE;
 
+    @Option(
+            names = "--documents",
+            paramLabel = "FILE",
+            description =
+                    "Ingest the lines of this NDJSON file instead of generated documents, and repeat them after the last. Needs another --mapping than explicit. Omits the searches for a rare term.")
+    public @Nullable Path documentFile;
+
     @Option(names = "--mapping", description = "explicit, dynamic, or disabled (nothing is indexed).")
     public MappingType mapping = MappingType.EXPLICIT;
 
@@ -49,6 +56,11 @@ public final class BenchOptions {
 
     @Option(names = "--indices", description = "Number of indices; bulks choose among them with Zipf skew.")
     public int indexCount = 1;
+
+    @Option(
+            names = "--index-per-document",
+            description = "Choose an index for each document of an ingest bulk, with Zipf skew.")
+    public boolean indexPerDocument;
 
     @Option(names = "--shards", description = "Primary shards per index.")
     public int shardCount = 12;
@@ -177,6 +189,13 @@ public final class BenchOptions {
         return indexPrefix + "-" + indexNumber;
     }
 
+    /** Only a generated document has a term that is known to be unique. */
+    List<SearchKind> getSearchKinds() {
+        return searchKinds.stream()
+                .filter(kind -> documentFile == null || kind != SearchKind.RARE_TERM)
+                .toList();
+    }
+
     void validate() {
         Map.of(
                         "--indices",
@@ -200,6 +219,15 @@ public final class BenchOptions {
                         throw new IllegalArgumentException(option + " must be positive, found " + value);
                     }
                 });
+        if ((documentFile != null || indexPerDocument) && workload != WorkloadType.INGEST) {
+            throw new IllegalArgumentException(
+                    "--documents and --index-per-document need --workload ingest, found " + workload);
+        }
+        if (documentFile != null
+                && (mapping == MappingType.EXPLICIT || getSearchKinds().isEmpty())) {
+            throw new IllegalArgumentException(
+                    "--documents needs --mapping dynamic or disabled, and one of --search-kinds other than rare_term");
+        }
         if (nodeTimeoutSeconds < 0) {
             throw new IllegalArgumentException("--node-timeout must not be negative, found " + nodeTimeoutSeconds);
         }

@@ -2,6 +2,8 @@ package io.seqstore.client.bench;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.client.RestClient;
+import io.seqstore.client.generator.DocumentFile;
+import io.seqstore.client.generator.DocumentSource;
 import io.seqstore.client.generator.LogGenerator;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -32,13 +34,10 @@ public final class BenchRunner {
     private static ObjectNode runPhases(LoadBalancer loadBalancer, BenchOptions options)
             throws IOException, InterruptedException {
         BenchCluster cluster = new BenchCluster(loadBalancer, options);
-        RunContext context = new RunContext(
-                options,
-                loadBalancer,
-                cluster,
-                new LogGenerator(options.seed, options.shape),
-                new RunLedger(),
-                new AtomicLong());
+        LogGenerator generator = new LogGenerator(options.seed, options.shape);
+        DocumentSource documents = options.documentFile == null ? generator : new DocumentFile(options.documentFile);
+        RunContext context =
+                new RunContext(options, loadBalancer, cluster, generator, documents, new RunLedger(), new AtomicLong());
         cluster.createIndices(context.generator());
         long initialStoreBytes = cluster.waitUntilIdle().storeBytes();
         Workload workload = switch (options.workload) {
@@ -75,6 +74,11 @@ public final class BenchRunner {
                 .put("seed", options.seed)
                 .put("documents", phase.getDocumentCount());
         report.put("documents_per_second", Math.round(phase.getDocumentCount() / phase.getElapsedSeconds()));
+        if (documents instanceof DocumentFile file) {
+            report.put(
+                    "repeated_documents",
+                    Math.max(0, context.nextDocumentNumber().get() - file.getDocumentCount()));
+        }
         addCpuTime(report, before, after, phase.getDocumentCount());
         report.put("drain_seconds", roundValue(drainSeconds));
         long storedCount = cluster.countDocuments("{\"match_all\":{}}") * (options.replicaCount + 1);

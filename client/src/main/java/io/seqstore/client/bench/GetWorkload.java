@@ -72,7 +72,7 @@ final class GetWorkload implements AsyncWorkload {
     private boolean hasExactSources(String response, int[] keys) {
         int position = 0;
         for (int key : keys) {
-            String expected = SOURCE_KEY + context.generator().getDocument(key) + "}";
+            String expected = SOURCE_KEY + context.documents().getDocument(key) + "}";
             position = response.indexOf(SOURCE_KEY, position);
             if (!response.startsWith(expected, position)) {
                 return false;

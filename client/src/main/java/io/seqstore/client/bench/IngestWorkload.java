@@ -5,6 +5,7 @@ import io.seqstore.client.ClientResponse;
 import io.seqstore.client.generator.LogGenerator;
 import io.seqstore.client.generator.ZipfSampler;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -46,11 +47,12 @@ final class IngestWorkload implements Workload {
     @Override
     public int executeRequest(RequestSender sender, RandomGenerator random, int documentCount) throws IOException {
         long firstNumber = context.nextDocumentNumber().getAndAdd(documentCount);
-        String indexPath = "/" + options.getIndexName(indexSampler.sampleRank(random));
+        String[] indexNames = new String[options.indexPerDocument ? documentCount : 1];
+        Arrays.setAll(indexNames, _ -> options.getIndexName(indexSampler.sampleRank(random)));
         String routingQuery = options.routingPerBulk ? "?routing=" + random.nextInt(1 << 20) : "";
         List<ItemResult> items = options.workload == BenchOptions.WorkloadType.PUT
-                ? putDocument(sender, indexPath, routingQuery, firstNumber)
-                : sendBulk(sender, indexPath, routingQuery, firstNumber, documentCount);
+                ? putDocument(sender, "/" + indexNames[0], routingQuery, firstNumber)
+                : sendBulk(sender, indexNames, routingQuery, firstNumber, documentCount);
         int acknowledgedCount = 0;
         int sampleIndex = random.nextInt(documentCount);
         for (int index = 0; index < items.size(); index++) {
@@ -69,7 +71,9 @@ final class IngestWorkload implements Workload {
                 if (item.id() != null && slot < SAMPLE_COUNT) {
                     samples.put(
                             (int) slot,
-                            new Sample(indexPath + "/_doc/" + item.id() + routingQuery, firstNumber + index));
+                            new Sample(
+                                    "/" + indexNames[index % indexNames.length] + "/_doc/" + item.id() + routingQuery,
+                                    firstNumber + index));
                 }
             }
         }
@@ -81,9 +85,8 @@ final class IngestWorkload implements Workload {
         checkCount(
                 "{\"match_all\":{}}",
                 levelCounts.stream().mapToLong(LongAdder::sum).sum());
-        for (int index = 0;
-                options.mapping != BenchOptions.MappingType.DISABLED && index < levelCounts.size();
-                index++) {
+        boolean hasKnownLevels = options.mapping != BenchOptions.MappingType.DISABLED && options.documentFile == null;
+        for (int index = 0; hasKnownLevels && index < levelCounts.size(); index++) {
             checkCount(
                     "{\"match\":{\"log.level\":\"" + LogGenerator.LEVELS.get(index) + "\"}}",
                     levelCounts.get(index).sum());
@@ -103,15 +106,19 @@ final class IngestWorkload implements Workload {
     }
 
     private List<ItemResult> sendBulk(
-            RequestSender sender, String indexPath, String routingQuery, long firstNumber, int documentCount)
+            RequestSender sender, String[] indexNames, String routingQuery, long firstNumber, int documentCount)
             throws IOException {
-        for (long number = firstNumber; number < firstNumber + documentCount; number++) {
-            sender.addItem(options.clientIds ? context.formatId(number) : null, number);
+        for (int index = 0; index < documentCount; index++) {
+            long number = firstNumber + index;
+            sender.addItem(
+                    options.indexPerDocument ? indexNames[index] : null,
+                    options.clientIds ? context.formatId(number) : null,
+                    number);
         }
         String filterQuery = options.filterResponse
                 ? (routingQuery.isEmpty() ? "?" : "&") + "filter_path=errors,items.*.error,items.*.status"
                 : "";
-        return sender.sendBulk(indexPath + "/_bulk" + routingQuery + filterQuery);
+        return sender.sendBulk("/" + indexNames[0] + "/_bulk" + routingQuery + filterQuery);
     }
 
     private List<ItemResult> putDocument(

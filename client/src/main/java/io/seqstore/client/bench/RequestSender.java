@@ -80,12 +80,19 @@ final class RequestSender {
     }
 
     void addDocument(long documentNumber) {
-        context.generator().appendDocument(body, documentNumber);
+        context.documents().appendDocument(body, documentNumber);
     }
 
     /** Adds a bulk item; a negative {@code documentNumber} adds a delete. */
     void addItem(@Nullable String id, long documentNumber) {
+        addItem(null, id, documentNumber);
+    }
+
+    void addItem(@Nullable String indexName, @Nullable String id, long documentNumber) {
         body.appendAscii(documentNumber < 0 ? "{\"delete\":{" : "{\"index\":{");
+        if (indexName != null) {
+            body.appendAscii("\"_index\":\"").appendAscii(indexName).appendAscii(id == null ? "\"" : "\",");
+        }
         if (id != null) {
             body.appendAscii("\"_id\":\"").appendAscii(id).appendAscii("\"");
         }

@@ -69,6 +69,7 @@ final class SearchLoad {
         long intervalNanos = (long) (1e9 / context.options().searchesPerSecond);
         Deque<Acknowledgment> acknowledgments = new ArrayDeque<>();
         long visibleDocumentNumber = -1;
+        List<SearchKind> kinds = context.options().getSearchKinds();
         try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
             for (int index = 0; startNanos + (index + 1) * intervalNanos < endNanos; index++) {
                 long intendedNanos = startNanos + (index + 1) * intervalNanos;
@@ -81,9 +82,7 @@ final class SearchLoad {
                 while (nowNanos - acknowledgments.getFirst().observedNanos > REFRESH_INTERVAL_NANOS) {
                     visibleDocumentNumber = acknowledgments.removeFirst().documentNumber;
                 }
-                SearchKind kind = context.options()
-                        .searchKinds
-                        .get(index % context.options().searchKinds.size());
+                SearchKind kind = kinds.get(index % kinds.size());
                 long documentNumber = visibleDocumentNumber;
                 executor.execute(() -> executeSearch(kind, documentNumber, intendedNanos));
             }
@@ -195,7 +194,7 @@ final class SearchLoad {
     }
 
     private void checkMessages(JsonNode hits, String phrase) {
-        Pattern pattern = Pattern.compile(phrase.replace(" ", "\\W+"));
+        Pattern pattern = Pattern.compile(phrase.replace(" ", "\\W+"), Pattern.CASE_INSENSITIVE);
         for (JsonNode hit : hits) {
             if (!pattern.matcher(hit.at("/_source/message").asText()).find()) {
                 context.ledger().recordWrongAnswer("hit lacks [" + phrase + "]: " + hit);

@@ -13,7 +13,7 @@ import java.util.random.RandomGenerator;
  * Generates log documents with Zipf-distributed services, hosts, users and paths. A document is a pure function of the seed
  * and its number, so a check can regenerate it. Thread-safe.
  */
-public final class LogGenerator {
+public final class LogGenerator implements DocumentSource {
     public static final List<String> LEVELS = List.of("INFO", "DEBUG", "WARN", "ERROR");
     public static final String COMMON_PHRASE = MessageGenerator.COMMON_PHRASE;
 
@@ -62,12 +62,7 @@ public final class LogGenerator {
         return appendTraceId(new TextBuffer(), createRandom(documentNumber)).toString();
     }
 
-    public String getDocument(long documentNumber) {
-        TextBuffer output = new TextBuffer();
-        appendDocument(output, documentNumber);
-        return output.toString();
-    }
-
+    @Override
     public void appendDocument(TextBuffer output, long documentNumber) {
         RandomGenerator random = createRandom(documentNumber + (1L << 62));
         long timeMillis = documentNumber + random.nextInt(2_000);

@@ -27,9 +27,9 @@ import org.junit.jupiter.api.io.TempDir;
 /** The cluster is secured, because only such a cluster announces credentials. */
 @Tag("external")
 class MixedReleaseMessageIT {
-    /** The message types of release 0.3.0, as inclusive ranges. */
+    /** The message types of release 0.3.0, as inclusive ranges. A handshake has 0. */
     private static final List<Integer> KNOWN_TYPES = Stream.of(new int[][] {
-                {1, 9}, {11, 12}, {18, 20}, {40, 48}, {60, 60}, {90, 98}, {100, 113}, {120, 121}, {130, 131}, {140, 142}
+                {0, 9}, {11, 12}, {18, 20}, {40, 48}, {60, 60}, {90, 98}, {100, 113}, {120, 121}, {130, 131}, {140, 142}
             })
             .flatMap(range -> IntStream.rangeClosed(range[0], range[1]).boxed())
             .toList();

@@ -55,6 +55,10 @@ final class CopyGuard {
         return !closed && failure == null;
     }
 
+    boolean hasFailed() {
+        return failure != null;
+    }
+
     boolean hasIoFailure() {
         StoreException cause = failure;
         return cause != null && !isPermanentCorruption(cause) && cause.getCause() instanceof IOException;

@@ -26,7 +26,7 @@ final class CopyWriter implements Closeable {
     private final StableHistory history;
     private SegmentAppender appender;
     private Manifest manifest;
-    private volatile int installCount;
+    private volatile ContentRetention retention = new ContentRetention();
 
     CopyWriter(
             CopyDirectory directory,
@@ -116,16 +116,18 @@ final class CopyWriter implements Closeable {
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();
             appender = createAppender(files);
-            installCount = getInstallCount() + 1;
+            // The operations of another history may have been rolled back, so no reader keeps them.
+            retention.endContent(old.historyId() == historyId ? history : null);
+            retention = new ContentRetention();
             log.loadManifest(manifest);
             guard.getReclaimer().retireFiles(oldFiles, true);
             context.wal.commitThrough(log.appendBaseRecord());
         });
     }
 
-    /** Returns the number of file copies that have replaced the content. It rises before the new content is readable. */
-    int getInstallCount() {
-        return installCount;
+    /** Identifies the present content. A file copy replaces it before the new content is readable. */
+    ContentRetention getRetention() {
+        return retention;
     }
 
     /** The old history can hold acknowledged writes that the new one lacks. */
@@ -191,6 +193,7 @@ final class CopyWriter implements Closeable {
 
     @Override
     public synchronized void close() throws IOException {
+        retention.endContent(guard.hasFailed() ? null : history);
         FileSet files = history.getFiles();
         FileSet noFiles = new FileSet(
                 List.of(),

@@ -50,6 +50,12 @@ public interface History {
      */
     HistoryLease acquireLease(long seqNo);
 
+    /**
+     * Returns a history that stays readable until it is closed: also after the copy has closed or been deleted, and after a file copy of
+     * the same {@code historyId}. It ends if the copy fails. Throws status 503 if this history has ended already.
+     */
+    RetainedHistory retainContent();
+
     /** Attaches the data that the scrub consults; null detaches it. */
     void setDerivedData(@Nullable DerivedData derivedData);
 

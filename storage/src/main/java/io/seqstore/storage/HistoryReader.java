@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
@@ -8,59 +9,58 @@ import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.StableHistory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link History} by running each read of the {@link StableHistory} under the copy's guard. */
-final class HistoryReader implements History {
+sealed class HistoryReader implements History {
     private static final byte[] NO_SOURCE = new byte[0];
 
-    private final CopyGuard guard;
-    private final LoggedState log;
-    private final StableHistory history;
-    private final CopyCompactor compactor;
+    private final StoredCopy copy;
+    private final ContentRetention retention;
     private final BooleanSupplier isReplaced;
 
-    HistoryReader(
-            CopyGuard guard,
-            LoggedState log,
-            StableHistory history,
-            CopyCompactor compactor,
-            BooleanSupplier isReplaced) {
+    @FunctionalInterface
+    interface Read<T> {
+        T readFrom(StableHistory content) throws IOException;
+    }
+
+    HistoryReader(StoredCopy copy, ContentRetention retention, BooleanSupplier isReplaced) {
+        this.copy = copy;
+        this.retention = retention;
         this.isReplaced = isReplaced;
-        this.guard = guard;
-        this.log = log;
-        this.history = history;
-        this.compactor = compactor;
     }
 
     @Override
     public long getStableCheckpoint() {
-        return log.getGlobalCheckpoint();
+        return copy.log.getGlobalCheckpoint();
     }
 
     @Override
     public long getUnreplayableSeqNo() {
-        return history.getFiles().unreplayableSeqNo();
+        return copy.stableHistory.getFiles().unreplayableSeqNo();
     }
 
     @Override
     public long getCompactedSeqNo() {
-        FileSet files = history.getFiles();
+        FileSet files = copy.stableHistory.getFiles();
         return Math.max(files.compactedSeqNo(), files.unreplayableSeqNo());
     }
 
     @Override
     public long getLiveDocumentCount() {
-        return history.getLiveDocumentCount();
+        return copy.stableHistory.getLiveDocumentCount();
     }
 
     @Override
     public List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
-        return callRead(() -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
+        return callRead(history -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
     }
 
     @Override
@@ -70,7 +70,7 @@ final class HistoryReader implements History {
 
     @Override
     public List<@Nullable StoredOperation> readOperations(long[] seqNos) {
-        return callRead(() -> {
+        return callRead(history -> {
             List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
             SourceReader reader = new SourceReader();
             Batch batch = null;
@@ -94,33 +94,84 @@ final class HistoryReader implements History {
 
     @Override
     public long findLatestSeqNo(String id) {
-        return callRead(() -> Optional.ofNullable(history.findVersion(id)))
+        return callRead(history -> Optional.ofNullable(history.findVersion(id)))
                 .map(DocumentVersion::seqNo)
                 .orElse(Operation.NO_SEQ_NO);
     }
 
     @Override
     public HistoryLease acquireLease(long seqNo) {
-        return compactor.acquireLease(seqNo);
+        return copy.compactor.acquireLease(seqNo);
+    }
+
+    @Override
+    public RetainedHistory retainContent() {
+        if (!retention.tryAddReader()) {
+            throw StoreException.ofUnavailableShard(
+                    "the local copy of shard " + copy.log.getShardId() + " has been closed or replaced");
+        }
+        return new RetainedReader(copy, retention, isReplaced);
     }
 
     @Override
     public void setDerivedData(@Nullable DerivedData derivedData) {
-        compactor.setDerivedData(derivedData);
+        copy.compactor.setDerivedData(derivedData);
     }
 
     @Override
     public byte[] getDerivedSummary() {
-        return history.getFiles().derivedSummary();
+        return copy.stableHistory.getFiles().derivedSummary();
     }
 
     /** The check follows the read, so no result comes from a later history, where a sequence number can name another operation. */
-    private <T> T callRead(CopyGuard.IoSupplier<T> read) {
-        T result = guard.callGuarded(read);
+    <T> T callRead(Read<T> read) {
+        T result = copy.guard.callGuarded(() -> read.readFrom(copy.stableHistory));
         if (isReplaced.getAsBoolean()) {
             throw new StoreException(
-                    503, REPLACED_ERROR_TYPE, "a file copy has replaced the local copy of shard " + log.getShardId());
+                    503,
+                    REPLACED_ERROR_TYPE,
+                    "a file copy has replaced the local copy of shard " + copy.log.getShardId());
         }
         return result;
+    }
+
+    private static final class RetainedReader extends HistoryReader implements RetainedHistory {
+        private final AtomicBoolean isClosed = new AtomicBoolean();
+
+        RetainedReader(StoredCopy copy, ContentRetention retention, BooleanSupplier isReplaced) {
+            super(copy, retention, isReplaced);
+        }
+
+        @Override
+        <T> T callRead(Read<T> read) {
+            try {
+                return super.callRead(read);
+            } catch (StoreException failure) {
+                boolean hasEnded = super.isReplaced.getAsBoolean()
+                        || (!super.copy.guard.isUsable() && !super.copy.guard.hasFailed());
+                // The additional reader keeps the files mapped if this object is closed during the read.
+                if (!hasEnded || isClosed.get() || !super.retention.tryAddReader()) {
+                    throw failure;
+                }
+                try {
+                    StableHistory content = super.retention.waitForFinalContent();
+                    if (content != null) {
+                        return read.readFrom(content);
+                    }
+                } catch (IOException | UncheckedIOException | CorruptDataException | InternalError e) {
+                    failure.addSuppressed(e);
+                } finally {
+                    super.retention.removeReader();
+                }
+                throw failure;
+            }
+        }
+
+        @Override
+        public void close() {
+            if (isClosed.compareAndSet(false, true)) {
+                super.retention.removeReader();
+            }
+        }
     }
 }

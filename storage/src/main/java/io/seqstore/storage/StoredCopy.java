@@ -51,13 +51,13 @@ public final class StoredCopy implements CopyStore {
         log = new LoggedState(shardId, context.wal, stableHistory, manifest);
         writer = new CopyWriter(directory, context, guard, log, stableHistory, manifest);
         compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer);
-        historyReader = new HistoryReader(guard, log, stableHistory, compactor, () -> false);
+        historyReader = new HistoryReader(this, writer.getRetention(), () -> false);
     }
 
     /** Returns the present history, whose reads fail once a file copy has replaced it. */
     public History getHistory() {
-        int installCount = writer.getInstallCount();
-        return new HistoryReader(guard, log, stableHistory, compactor, () -> writer.getInstallCount() != installCount);
+        ContentRetention retention = writer.getRetention();
+        return new HistoryReader(this, retention, () -> !writer.getRetention().equals(retention));
     }
 
     /** Returns the directory of the copy. Subdirectories whose names start with a letter are left to the caller, and deleted with the copy. */

@@ -9,6 +9,7 @@ import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.storage.RetainedHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -50,8 +51,16 @@ record LocalViews(
             throw StoreException.ofUnavailableShard("the copy of shard " + shardId + " changed during the search");
         }
         SearchView openView = view.join();
-        openView.wrapIdResolver(local -> ids -> RemoteSources.readWithFallback(
-                () -> local.apply(ids), () -> remoteSources.findSeqNos(copy, ids, openView.getMaxSeqNo())));
+        RetainedHistory history;
+        try {
+            history = copy.history().retainContent();
+        } catch (StoreException e) {
+            openView.close();
+            throw e;
+        }
+        openView.setIdResolver(ids -> RemoteSources.readWithFallback(
+                () -> indexing.findSeqNos(copy.withHistory(history), ids, openView.getMaxSeqNo()),
+                () -> remoteSources.findSeqNos(copy, ids, openView.getMaxSeqNo())));
         // Few queries need the names. They are kept, so that all pages of a scroll see the same aliases.
         AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
         return new ShardView(
@@ -59,6 +68,7 @@ record LocalViews(
                 index,
                 () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(shardId.indexId()) : names),
                 copy,
+                history,
                 remoteSources);
     }
 

@@ -3,6 +3,7 @@ package io.seqstore.node.search;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -101,6 +102,14 @@ final class SearchContexts {
 
     void removeExpiredContexts() {
         removeContexts(SearchContext::isExpired);
+    }
+
+    /** Keeps the views of deleted indices from retaining their documents. */
+    void releaseHistories(Collection<Long> deletedIndexIds) {
+        contexts.values().stream()
+                .flatMap(context -> context.viewsByShardIndex.values().stream())
+                .filter(view -> deletedIndexIds.contains(view.index().indexId()))
+                .forEach(view -> view.history().close());
     }
 
     void removeAllContexts() {

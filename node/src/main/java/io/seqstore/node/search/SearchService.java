@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -107,6 +108,9 @@ public final class SearchService implements AutoCloseable {
     /** Must receive every metadata version. */
     public void observeMetadata(ClusterMetadata metadata, MetadataDelta delta) {
         refresher.observeMetadata(metadata, delta);
+        if (!delta.deletedIndexIds().isEmpty()) {
+            contexts.releaseHistories(Set.copyOf(delta.deletedIndexIds()));
+        }
     }
 
     /** Returns the task of one request, which the caller closes after it has rendered the response. */

@@ -13,4 +13,8 @@ public record LocalCopy(ShardId shardId, long copyId, long historyId, StoredCopy
     LocalCopy(ShardId shardId, long copyId, long historyId, StoredCopy store) {
         this(shardId, copyId, historyId, store, store.getHistory());
     }
+
+    public LocalCopy withHistory(History newHistory) {
+        return new LocalCopy(shardId, copyId, historyId, store, newHistory);
+    }
 }

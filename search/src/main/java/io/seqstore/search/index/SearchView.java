@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.IndexReader;
 import org.apache.lucene.index.LeafReader;
@@ -43,8 +42,8 @@ public final class SearchView implements AutoCloseable {
     }
 
     /** Call before the view is shared with other threads. */
-    public void wrapIdResolver(UnaryOperator<Function<Collection<String>, long[]>> wrapper) {
-        idResolver = wrapper.apply(idResolver);
+    public void setIdResolver(Function<Collection<String>, long[]> resolver) {
+        idResolver = resolver;
     }
 
     public IndexSearcher getSearcher() {

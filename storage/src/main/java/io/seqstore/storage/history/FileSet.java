@@ -51,6 +51,29 @@ public record FileSet(
                 .writeByteArray(derivedSummary);
     }
 
+    /** Returns a set that stays readable after these files are closed and deleted. The caller closes its files. */
+    FileSet openMappings() throws IOException {
+        FileSet mapped = new FileSet(
+                new ArrayList<>(),
+                new ArrayList<>(),
+                compactedSeqNo,
+                unreplayableSeqNo,
+                forgottenRequestMillis,
+                derivedSummary);
+        try {
+            for (Segment segment : segments) {
+                mapped.segments.add(segment.openMapping());
+            }
+            for (IdRun run : runs) {
+                mapped.runs.add(run.openMapping());
+            }
+        } catch (IOException e) {
+            mapped.getFiles().forEach(DataFile::close);
+            throw e;
+        }
+        return mapped;
+    }
+
     public List<DataFile> getFiles() {
         return Stream.<DataFile>concat(segments.stream(), runs.stream()).toList();
     }

@@ -225,6 +225,21 @@ public final class StableHistory {
         updateHeapBytes();
     }
 
+    /**
+     * Returns the present content, which stays readable after {@link #resetContent} and the deletion of the files. It shares the id
+     * tables, so nothing may be added before that reset. The caller excludes other writers, and closes the files of the result.
+     */
+    public StableHistory duplicateContent() throws IOException {
+        FileSet mappedFiles = files.openMappings();
+        synchronized (this) {
+            StableHistory duplicate = new StableHistory(mappedFiles, liveDocumentCount, new AtomicLong());
+            duplicate.unwrittenByLastSeqNo.putAll(unwrittenByLastSeqNo);
+            duplicate.activeTable = activeTable;
+            duplicate.frozenTable = frozenTable;
+            return duplicate;
+        }
+    }
+
     public FileSet getFiles() {
         return files;
     }

@@ -21,8 +21,17 @@ public final class IdRun implements DataFile {
     private final LazyMapping mapping;
 
     public IdRun(CopyDirectory directory, IdRunInfo info) {
+        this(info, new LazyMapping(directory.disk(), directory.resolveDataFile(info.fileNumber(), EXTENSION), null));
+    }
+
+    private IdRun(IdRunInfo info, LazyMapping mapping) {
         this.info = info;
-        mapping = new LazyMapping(directory.disk(), directory.resolveDataFile(info.fileNumber(), EXTENSION), null);
+        this.mapping = mapping;
+    }
+
+    /** See {@link LazyMapping#openMapping}. */
+    public IdRun openMapping() throws IOException {
+        return new IdRun(info, mapping.openMapping());
     }
 
     public IdRunInfo getInfo() {

@@ -9,15 +9,17 @@ import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** A file that is mapped on first use, so that a restart and a cold file cost nothing. Thread-safe. */
-public final class LazyMapping implements AutoCloseable {
+public final class LazyMapping implements ReadableFile {
     private final Disk disk;
     private final Path path;
+    private final byte @Nullable [] content;
     private volatile @Nullable MappedFile mapping;
 
     /** A non-null {@code content} is used instead of a mapping. */
     public LazyMapping(Disk disk, Path path, byte @Nullable [] content) {
         this.disk = disk;
         this.path = path;
+        this.content = content;
         mapping = content == null ? null : new MappedFile(MemorySegment.ofArray(content), () -> {});
     }
 
@@ -25,6 +27,14 @@ public final class LazyMapping implements AutoCloseable {
         return path;
     }
 
+    @Override
+    public LazyMapping openMapping() throws IOException {
+        LazyMapping duplicate = new LazyMapping(disk, path, content);
+        var _ = duplicate.mapFile();
+        return duplicate;
+    }
+
+    @Override
     public byte[] readBytes(long offset, int length) throws IOException {
         MappedFile current = mapping;
         return (current != null ? current : mapFile()).readBytes(offset, length);

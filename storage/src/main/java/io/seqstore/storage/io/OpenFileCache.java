@@ -39,13 +39,19 @@ public final class OpenFileCache {
     }
 
     /** A file that is opened on demand. */
-    public final class Handle implements AutoCloseable {
+    public final class Handle implements ReadableFile {
         private final Path path;
 
         private Handle(Path path) {
             this.path = path;
         }
 
+        @Override
+        public LazyMapping openMapping() throws IOException {
+            return new LazyMapping(disk, path, null).openMapping();
+        }
+
+        @Override
         public byte[] readBytes(long offset, int length) throws IOException {
             while (true) {
                 DiskFile file = openFile();

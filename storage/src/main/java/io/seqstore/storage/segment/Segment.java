@@ -8,6 +8,7 @@ import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LazyMapping;
 import io.seqstore.storage.io.OpenFileCache;
+import io.seqstore.storage.io.ReadableFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -20,7 +21,7 @@ public final class Segment implements DataFile {
     static final String INDEX_EXTENSION = ".idx";
 
     private final SegmentInfo info;
-    private final OpenFileCache.Handle data;
+    private final ReadableFile data;
     private final LazyMapping index;
 
     public Segment(CopyDirectory directory, SegmentInfo info) {
@@ -32,10 +33,28 @@ public final class Segment implements DataFile {
     }
 
     Segment(CopyDirectory directory, SegmentInfo info, OpenFileCache.Handle data, byte @Nullable [] indexContent) {
+        this(
+                info,
+                data,
+                new LazyMapping(
+                        directory.disk(), directory.resolveDataFile(info.fileNumber(), INDEX_EXTENSION), indexContent));
+    }
+
+    private Segment(SegmentInfo info, ReadableFile data, LazyMapping index) {
         this.info = info;
         this.data = data;
-        index = new LazyMapping(
-                directory.disk(), directory.resolveDataFile(info.fileNumber(), INDEX_EXTENSION), indexContent);
+        this.index = index;
+    }
+
+    /** See {@link ReadableFile#openMapping}. */
+    public Segment openMapping() throws IOException {
+        LazyMapping mappedData = data.openMapping();
+        try {
+            return new Segment(info, mappedData, index.openMapping());
+        } catch (IOException e) {
+            mappedData.close();
+            throw e;
+        }
     }
 
     public SegmentInfo getInfo() {

@@ -3,16 +3,16 @@ package io.seqstore.tests.recovery;
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.http.JsonResponse;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class ReplacedHistoryIT {
     @Test
-    void fileCopyEndsAPointInTime() throws Exception {
+    void pointInTimeKeepsItsDocumentsAfterAFileCopy() throws Exception {
         try (TestCluster cluster =
                 TestCluster.builder(3).withDedicatedControllers().start()) {
             TestIndex index = new TestIndex(cluster, "logs", Map.of("history.retention_period", "0s"));
@@ -28,10 +28,16 @@ class ReplacedHistoryIT {
                     .requireSuccess()
                     .required("id")
                     .asText();
-            Map<String, Object> search =
-                    Map.of("pit", Map.of("id", id), "query", Map.of("ids", Map.of("values", List.of("key-7"))));
-            assertThat(client.post("/_search", search).requireSuccess().at("/hits/hits"))
-                    .hasSize(1);
+            Map<String, Object> search = Map.of(
+                    "pit",
+                    Map.of("id", id),
+                    "seq_no_primary_term",
+                    true,
+                    "query",
+                    Map.of("ids", Map.of("values", List.of("key-7"))));
+            JsonNode expectedHits =
+                    client.post("/_search", search).requireSuccess().at("/hits/hits");
+            assertThat(expectedHits).hasSize(1);
 
             cluster.pauseNode(replica);
             waitUntil("compaction drops operations that the replica lacks", () -> {
@@ -47,8 +53,8 @@ class ReplacedHistoryIT {
                             .asLong())
                     .isPositive();
 
-            JsonResponse response = client.post("/_search", search);
-            assertThat(response.status()).as(response.text()).isEqualTo(404);
+            assertThat(client.post("/_search", search).requireSuccess().at("/hits/hits"))
+                    .isEqualTo(expectedHits);
         }
     }
 }

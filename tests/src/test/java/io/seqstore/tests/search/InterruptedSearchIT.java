@@ -148,13 +148,24 @@ class InterruptedSearchIT {
             assertThat(client.post("/_search", byId).requireSuccess().findValues("_source"))
                     .singleElement()
                     .hasToString("{}");
-            waitUntil("compaction ends the point in time", () -> {
+            waitUntil("the new copy has compacted the first version away", () -> {
                 client.post("/logs/_forcemerge").requireSuccess();
-                return client.post("/_search", Map.of("pit", pointInTime, "timeout", "1m"))
-                                .status()
-                        == 404;
+                return client.get("/logs/_operations?shard=0&from_seq_no=0").status() == 410;
             });
-            assertThat(client.post("/_search", byId).status()).isEqualTo(404);
+            assertThat(client.post("/_search", byId).requireSuccess().findValues("_source"))
+                    .singleElement()
+                    .hasToString("{}");
+
+            client.send("DELETE", "/logs", null).requireSuccess();
+            assertThat(client.post(
+                                    "/_search/scroll",
+                                    Map.of(
+                                            "scroll_id",
+                                            page.getJson()
+                                                    .required("_scroll_id")
+                                                    .asText()))
+                            .status())
+                    .isEqualTo(404);
         }
     }
 

@@ -96,6 +96,16 @@ public final class IndexNames {
         return matcher;
     }
 
+    /** Resolves the date math in one part of an index expression. Throws a 400 if the part names a remote cluster or a selector. */
+    public static String resolveExpressionPart(String part) {
+        String name = resolveDateMath(part);
+        if (name.contains(":")) {
+            throw StoreException.ofIllegalArgument((name.contains("::") ? "the selector" : "the remote cluster")
+                    + " in index expression [" + part + "] is not supported");
+        }
+        return name;
+    }
+
     /** Resolves a name such as <code>&lt;logs-{now/d}&gt;</code>, and returns any other name unchanged. */
     public static String resolveDateMath(String name) {
         if (!name.startsWith("<") || !name.endsWith(">")) {

@@ -119,7 +119,8 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
             @Nullable String expression, BiConsumer<String, Boolean> include, BiConsumer<String, Boolean> exclude) {
         for (String part : (expression == null || expression.isEmpty() ? "*" : expression).split(",")) {
             boolean isExclusion = part.startsWith("-");
-            String name = part.equals("_all") ? "*" : IndexNames.resolveDateMath(part.substring(isExclusion ? 1 : 0));
+            String name =
+                    part.equals("_all") ? "*" : IndexNames.resolveExpressionPart(part.substring(isExclusion ? 1 : 0));
             if (isExclusion) {
                 expandPattern(name, true).forEach(match -> exclude.accept(match, Wildcards.isPattern(name)));
             } else if (Wildcards.isPattern(name)) {

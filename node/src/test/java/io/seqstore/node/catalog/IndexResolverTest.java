@@ -63,6 +63,17 @@ class IndexResolverTest {
     }
 
     @Test
+    void refusesRemoteClustersAndSelectors() {
+        for (String part : List.of("eu:logs-*", "*:logs-*", "eu:logs", "eu:<logs-{now/d}>", "-eu:*")) {
+            assertThatThrownBy(() -> resolveIndices("secret," + part, Map.of("ignore_unavailable", "true")))
+                    .hasMessageContaining("remote cluster");
+        }
+        assertThatThrownBy(() -> resolveIndices("logs-*::failures", Map.of())).hasMessageContaining("selector");
+        assertThat(resolveIndices("secret,<logs-{now/d{uuuu|+02:00}}*>", Map.of()))
+                .containsExactly("secret");
+    }
+
+    @Test
     void authorizesConcreteIndicesAndDataStreams() {
         IndexResolver resolver = new IndexResolver(
                 metadata, IndexOptions.DEFAULT, name -> name.startsWith("logs-") || name.equals("both"));

@@ -278,10 +278,14 @@ public final class SnapshotEndpoints {
 
     /** A backing index is selected by its own name or by that of its data stream. */
     private static List<String> selectIndices(List<String> indexNames, JsonFields fields, RestRequest request) {
+        String expression = String.join(",", fields.getStrings("indices"));
+        Arrays.stream(completeExpression(expression).split(","))
+                .map(part -> part.startsWith("-") ? part.substring(1) : part)
+                .forEach(IndexNames::resolveExpressionPart);
         List<String> selected = selectByName(
                 indexNames,
                 name -> List.of(name, IndexNames.getResourceName(name)),
-                String.join(",", fields.getStrings("indices")),
+                expression,
                 StoreException::ofIndexNotFound);
         selected.forEach(name -> authorizeIndex(request, Privilege.READ, name));
         return selected;

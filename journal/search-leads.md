@@ -15,4 +15,8 @@ Not changed:
 
 - `-ALIAS` excludes all indices of the alias. Excluding fewer would make an existing `DELETE` remove more.
 - A JSON number on a `date` field goes through its format, as in OpenSearch. Some versions of Elasticsearch force epoch milliseconds, which would change every query on `epoch_second`.
-- `_terms_enum` does not normalize its prefix.
+
+## The prefix of `_terms_enum`
+
+`We` listed nothing in a field with the normalizer `lowercase`: the query normalized it, but the `include` of the aggregation did not. The coordinator now normalizes it for each index.
+One `include` for all spellings would list `west` for `We` from an index without the normalizer, so indices that differ get separate aggregations. `CatalogApiIT` has the test.

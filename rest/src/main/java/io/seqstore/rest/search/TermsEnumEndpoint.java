@@ -1,11 +1,13 @@
 package io.seqstore.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
@@ -16,7 +18,12 @@ import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.lucene.util.BytesRef;
 
 /** {@code _terms_enum}: the first values of a keyword field that start with a prefix, found by a {@code terms} aggregation. */
 record TermsEnumEndpoint(SearchService service, Catalog catalog) {
@@ -37,32 +44,62 @@ record TermsEnumEndpoint(SearchService service, Catalog catalog) {
                 .put("size", 0)
                 .put("track_total_hits", false)
                 .put("timeout", fields.getString("timeout"));
-        ArrayNode filters = body.putObject("query")
-                .putObject("bool")
-                .putArray("filter")
-                .addAll(JsonFields.toElements(fields.getNode("index_filter")));
-        filters.addObject().putObject("regexp").put(field, createPattern(prefix, ignoresCase));
-        body.putObject("aggs")
-                .putObject("terms")
-                .putObject("terms")
-                .put("field", field)
-                .put("size", fields.getInt("size", 10, 1))
-                .put("include", createPattern(prefix, ignoresCase))
-                .putObject("order")
-                .put("_key", "asc");
+        ObjectNode query = body.putObject("query").putObject("bool").put("minimum_should_match", 1);
+        query.putArray("filter").addAll(JsonFields.toElements(fields.getNode("index_filter")));
+        int size = fields.getInt("size", 10, 1);
         fields.rejectUnreadKeys();
+        SearchTargets targets = new SearchTargets(catalog, request);
+        Map<String, List<String>> indexNamesByPrefix = groupByNormalizedPrefix(targets, field, prefix);
+        indexNamesByPrefix.forEach((normalizedPrefix, indexNames) -> {
+            String pattern = createPattern(normalizedPrefix, ignoresCase);
+            query.withArrayProperty("should").addObject().putObject("regexp").put(field, pattern);
+            ObjectNode group = body.withObjectProperty("aggs")
+                    .putObject("group" + body.get("aggs").size());
+            ObjectNode terms = indexNamesByPrefix.size() == 1
+                    ? group
+                    : group.putObject("aggs").putObject("terms");
+            if (indexNamesByPrefix.size() > 1) {
+                indexNames.forEach(group.putObject("filter").putObject("terms").putArray("_index")::add);
+            }
+            terms.putObject("terms")
+                    .put("field", field)
+                    .put("size", size)
+                    .put("include", pattern)
+                    .putObject("order")
+                    .put("_key", "asc");
+        });
         try (SearchTask task = service.createTask()) {
             request.addDisconnectListener(task::cancel);
-            SearchResult result = new SearchTargets(catalog, request).executeSearch(service, body, null, task);
+            SearchResult result = targets.executeSearch(service, body, null, task);
             JsonNode search = Json.MAPPER.readTree(
                     RawJson.renderObject(task, generator -> result.renderFields(generator, false, false)));
             ObjectNode response = Json.MAPPER
                     .createObjectNode()
                     .put("complete", search.at("/_shards/failed").asInt() == 0)
                     .set("_shards", search.get("_shards"));
-            search.at("/aggregations/terms/buckets").findValuesAsText("key").forEach(response.putArray("terms")::add);
+            Stream<String> terms = search.path("aggregations").findValuesAsText("key").stream();
+            (indexNamesByPrefix.size() == 1
+                            ? terms
+                            : terms.distinct()
+                                    .sorted(Comparator.comparing(BytesRef::new))
+                                    .limit(size))
+                    .forEach(response.putArray("terms")::add);
             return RestResponse.ofJson(response);
         }
+    }
+
+    /** Returns at least one group. The indices of a pattern can differ in the normalizer of {@code field}. */
+    private Map<String, List<String>> groupByNormalizedPrefix(SearchTargets targets, String field, String prefix) {
+        List<IndexMetadata> indices = targets.resolveIndicesIgnoringFilters();
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+        Map<String, List<String>> groups = indices.stream()
+                .collect(Collectors.groupingBy(
+                        index -> FieldCatalogs.getCatalog(metadata, index).getVariants(field).stream()
+                                .findFirst()
+                                .map(mapping -> mapping.normalizeTerm(prefix).utf8ToString())
+                                .orElse(prefix),
+                        Collectors.mapping(IndexMetadata::name, Collectors.toList())));
+        return groups.isEmpty() ? Map.of(prefix, List.of()) : groups;
     }
 
     private static String createPattern(String prefix, boolean ignoresCase) {

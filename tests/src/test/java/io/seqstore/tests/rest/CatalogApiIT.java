@@ -161,6 +161,21 @@ class CatalogApiIT extends SharedCluster {
     }
 
     @Test
+    void normalizesThePrefixOfTermsEnumInEachIndex() {
+        String mapping = "{'mappings':{'properties':{'host':{'type':'keyword'%s}}}}";
+        first.sendRequest("PUT /terms-lower " + mapping.formatted(",'normalizer':'lowercase'"));
+        first.sendRequest("PUT /terms-plain " + mapping.formatted(""));
+        first.sendRequest("PUT /terms-lower/_doc/1?refresh {'host':['Web-1','WEB-2','db']}");
+        first.sendRequest("PUT /terms-plain/_doc/1?refresh {'host':['West','west']}");
+
+        String request = "POST /%s/_terms_enum {'field':'host','string':'We','size':%d}";
+        second.checkResponse(request.formatted("terms-lower", 9), 200, "{'terms':['web-1','web-2']}");
+        second.checkResponse(request.formatted("terms-*", 9), 200, "{'terms':['West','web-1','web-2']}");
+        second.checkResponse(request.formatted("terms-*", 2), 200, "{'terms':['West','web-1']}");
+        second.checkResponse(request.formatted("terms-none*", 2), 200, "{'terms':[]}");
+    }
+
+    @Test
     void reportsReplicationState() {
         first.sendRequest("PUT /state?wait_for_active_shards=all");
         first.sendRequest(

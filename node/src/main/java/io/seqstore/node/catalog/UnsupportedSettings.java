@@ -15,7 +15,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * Refuses the Elasticsearch settings on which a user would rely for durability or placement, but which have no effect here. Only
+ * Refuses the Elasticsearch settings on which a user would rely for durability, placement or results, but which have no effect here. Only
  * new input is checked, because release 0.1.0 stored them.
  */
 public final class UnsupportedSettings {
@@ -25,7 +25,9 @@ public final class UnsupportedSettings {
             "index.routing.allocation.enable", "all",
             "index.routing.rebalance.enable", "all",
             "index.write.wait_for_active_shards", "1",
-            "index.lifecycle.indexing_complete", "false");
+            "index.lifecycle.indexing_complete", "false",
+            "index.mapping.ignore_malformed", "true",
+            "index.search.default_pipeline", "_none");
 
     /** A misspelled key could be the one that was meant to keep the index. */
     private static final Pattern UNKNOWN_LIFECYCLE_KEY =
@@ -93,6 +95,11 @@ public final class UnsupportedSettings {
     }
 
     static void rejectPolicyActions(JsonNode policy) {
+        policy.path("phases").forEachEntry((phaseName, phase) -> {
+            if (phase.path("actions").hasNonNull("shrink")) {
+                throw StoreException.ofIllegalArgument("action [shrink] in phase [" + phaseName + "] is not supported");
+            }
+        });
         policy.path("phases")
                 .forEachEntry((phaseName, phase) -> phase.at("/actions/allocate")
                         .forEachEntry((key, value) -> {

@@ -22,7 +22,13 @@ class LifecycleApiIT extends SharedCluster {
             first.checkError(
                     request.formatted("{'write.wait_for_active_shards':'all'}"), 400, "wait_for_active_shards");
             first.checkError(request.formatted("{'auto_expand_replicas':'yes'}"), 400, "auto_expand_replicas");
+            first.checkError(request.formatted("{'mapping.ignore_malformed':false}"), 400, "ignore_malformed");
+            first.checkError(request.formatted("{'search.default_pipeline':'redact'}"), 400, "search.default_pipeline");
         }
+        first.checkError(
+                "PUT /_ilm/policy/placed {'policy':{'phases':{'warm':{'actions':{'shrink':{'number_of_shards':1}}}}}}",
+                400,
+                "action [shrink] in phase [warm]");
         String policy = "PUT /_ilm/policy/placed {'policy':{'phases':{'warm':{'actions':{'allocate':%s}}}}}";
         first.checkError(
                 policy.formatted("{'number_of_replicas':1}"), 400, "[number_of_replicas] of action [allocate]");

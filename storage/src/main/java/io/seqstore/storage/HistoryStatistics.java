@@ -4,6 +4,7 @@ package io.seqstore.storage;
  * The size of one copy's stable history, without its search index.
  *
  * @param retainedHistoryBytes the share of {@code sizeBytes} that superseded versions and tombstones take, estimated from their count, or measured if that gives more
+ * @param indexCount the index operations that became stable since the copy was opened, as {@code deleteCount} counts deletes
  */
 public record HistoryStatistics(
         long sizeBytes,
@@ -11,4 +12,6 @@ public record HistoryStatistics(
         long liveDocumentCount,
         long obsoleteOperationCount,
         int segmentCount,
-        int idRunCount) {}
+        int idRunCount,
+        long indexCount,
+        long deleteCount) {}

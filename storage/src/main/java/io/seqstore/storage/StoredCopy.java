@@ -79,7 +79,9 @@ public final class StoredCopy implements CopyStore {
                 liveCount,
                 obsoleteCount,
                 files.segments().size(),
-                files.runs().size());
+                files.runs().size(),
+                stableHistory.getAddedIndexCount(),
+                stableHistory.getAddedDeleteCount());
     }
 
     /** Blocks until the copy's files hold everything appended so far. */

@@ -33,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Statistics and maintenance of the copies on all nodes. Thread-safe. */
 public final class AdminService implements AutoCloseable {
+    /** See {@link DerivedIndices#getBacklogRatio}. */
+    private static final double THROTTLING_BACKLOG_RATIO = 0.5;
+
     private static final Duration STATISTICS_TIMEOUT = Duration.ofSeconds(3);
 
     private static final int CONCURRENT_VERIFICATIONS = 64;
@@ -131,7 +134,8 @@ public final class AdminService implements AutoCloseable {
     private CopyStatistics createStatistics(CopyStatus status) {
         LocalCopy copy = copies.findCopy(status.shardId());
         if (copy == null) {
-            return new CopyStatistics(peers.getLocalNodeName(), status, 0, 0, 0, DerivedIndices.Statistics.EMPTY);
+            return new CopyStatistics(
+                    peers.getLocalNodeName(), status, 0, 0, 0, DerivedIndices.Statistics.EMPTY, 0, 0, false);
         }
         var stored = copy.store().getStatistics();
         DerivedIndices.Statistics searchIndex = searchIndices.getStatistics(status.shardId());
@@ -141,7 +145,10 @@ public final class AdminService implements AutoCloseable {
                 stored.liveDocumentCount(),
                 stored.sizeBytes() + searchIndex.storeBytes(),
                 stored.retainedHistoryBytes(),
-                searchIndex);
+                searchIndex,
+                stored.indexCount(),
+                stored.deleteCount(),
+                searchIndices.getBacklogRatio() > THROTTLING_BACKLOG_RATIO);
     }
 
     private CompletableFuture<CopyCounts> maintainIndices(

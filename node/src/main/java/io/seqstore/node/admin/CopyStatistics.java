@@ -11,6 +11,8 @@ import io.seqstore.replication.port.CopyStatus;
  * @param documentCount the live documents at the copy's global checkpoint
  * @param storeBytes segments, id index and search index
  * @param retainedHistoryBytes the estimated size of the superseded versions and tombstones that are still stored
+ * @param indexCount the index operations that became stable since the copy was opened, as {@code deleteCount} counts deletes
+ * @param isThrottled whether the indexing backlog of the node delays writes
  */
 public record CopyStatistics(
         String nodeName,
@@ -18,7 +20,10 @@ public record CopyStatistics(
         long documentCount,
         long storeBytes,
         long retainedHistoryBytes,
-        DerivedIndices.Statistics searchIndex) {
+        DerivedIndices.Statistics searchIndex,
+        long indexCount,
+        long deleteCount,
+        boolean isThrottled) {
     static CopyStatistics readFrom(WireReader reader) {
         return reader.readRecord(CopyStatistics::readFields);
     }
@@ -30,7 +35,10 @@ public record CopyStatistics(
                 reader.readVarLong(),
                 reader.readVarLong(),
                 reader.readVarLong(),
-                DerivedIndices.Statistics.readFrom(reader));
+                DerivedIndices.Statistics.readFrom(reader),
+                reader.hasRemaining() ? reader.readVarLong() : DerivedIndices.UNMEASURED,
+                reader.hasRemaining() ? reader.readVarLong() : DerivedIndices.UNMEASURED,
+                reader.hasRemaining() && reader.readBoolean());
     }
 
     void writeTo(WireWriter writer) {
@@ -41,5 +49,6 @@ public record CopyStatistics(
         status.writeTo(writer.writeString(nodeName));
         writer.writeVarLong(documentCount).writeVarLong(storeBytes).writeVarLong(retainedHistoryBytes);
         searchIndex.writeTo(writer);
+        writer.writeVarLong(indexCount).writeVarLong(deleteCount).writeBoolean(isThrottled);
     }
 }

@@ -136,7 +136,10 @@ final class CopyIndexer implements DerivedData {
         boolean merging = tasks.isMerging()
                 || (current != null && current.index().getMerger().needsMerge());
         return new DerivedIndices.Statistics(
-                current == null ? 0 : current.index().getSizeBytes(), getBacklog(), merging ? 1 : 0);
+                current == null ? 0 : current.index().getSizeBytes(),
+                getBacklog(),
+                merging ? 1 : 0,
+                tasks.getCompletedWork());
     }
 
     boolean isSearched() {

@@ -1,10 +1,12 @@
 package io.seqstore.node.indexing;
 
 import io.seqstore.common.FatalErrors;
+import io.seqstore.node.shard.DerivedIndices;
 import java.io.IOException;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +23,9 @@ final class CopyTasks {
     private final Set<Kind> activeKinds = EnumSet.noneOf(Kind.class);
     private final Consumer<Throwable> failureListener;
     private final Runnable completionListener;
+    private long indexingNanos;
+    private long mergeCount;
+    private long mergeNanos;
 
     /** A task of kind {@code INDEX} that has not started, and that any other task of that kind replaces. */
     private @Nullable IORunnable replaceableTask;
@@ -70,7 +75,13 @@ final class CopyTasks {
         return activeKinds.add(Kind.INDEX);
     }
 
+    synchronized DerivedIndices.Work getCompletedWork() {
+        return new DerivedIndices.Work(
+                TimeUnit.NANOSECONDS.toMillis(indexingNanos), mergeCount, TimeUnit.NANOSECONDS.toMillis(mergeNanos));
+    }
+
     private void runTask(Kind kind, IORunnable task) {
+        long startNanos = System.nanoTime();
         try {
             task.run();
         } catch (IOException | RuntimeException | Error e) { // A mapped read fails with InternalError.
@@ -79,6 +90,12 @@ final class CopyTasks {
         }
         synchronized (this) {
             activeKinds.remove(kind);
+            if (kind == Kind.INDEX) {
+                indexingNanos += System.nanoTime() - startNanos;
+            } else if (kind == Kind.MERGE) {
+                mergeCount++;
+                mergeNanos += System.nanoTime() - startNanos;
+            }
         }
         completionListener.run();
     }

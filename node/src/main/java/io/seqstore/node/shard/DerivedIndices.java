@@ -7,16 +7,28 @@ import java.util.concurrent.CompletableFuture;
 
 /** The search indices of this node's copies, as write admission and administration see them. Thread-safe. */
 public interface DerivedIndices {
+    /** The value of a counter that a node does not report. */
+    long UNMEASURED = -1;
+
+    /** The tasks that the search index of a copy has completed since the copy was opened. */
+    record Work(long indexingMillis, long mergeCount, long mergeMillis) {}
+
     /** The search index of one copy. {@code backlogOperationCount} counts stable operations not yet indexed. */
-    record Statistics(long storeBytes, long backlogOperationCount, int runningMergeCount) {
-        public static final Statistics EMPTY = new Statistics(0, 0, 0);
+    record Statistics(long storeBytes, long backlogOperationCount, int runningMergeCount, Work work) {
+        public static final Statistics EMPTY = new Statistics(0, 0, 0, new Work(0, 0, 0));
 
         public static Statistics readFrom(WireReader reader) {
             return reader.readRecord(Statistics::readFields);
         }
 
         private static Statistics readFields(WireReader reader) {
-            return new Statistics(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
+            return new Statistics(
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readVarInt(),
+                    reader.hasRemaining()
+                            ? new Work(reader.readVarLong(), reader.readVarLong(), reader.readVarLong())
+                            : new Work(UNMEASURED, UNMEASURED, UNMEASURED));
         }
 
         public void writeTo(WireWriter writer) {
@@ -25,6 +37,9 @@ public interface DerivedIndices {
 
         private void writeFields(WireWriter writer) {
             writer.writeVarLong(storeBytes).writeVarLong(backlogOperationCount).writeVarInt(runningMergeCount);
+            writer.writeVarLong(work.indexingMillis)
+                    .writeVarLong(work.mergeCount)
+                    .writeVarLong(work.mergeMillis);
         }
     }
 

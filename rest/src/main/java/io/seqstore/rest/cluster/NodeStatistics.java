@@ -1,5 +1,7 @@
 package io.seqstore.rest.cluster;
 
+import static io.seqstore.node.shard.DerivedIndices.UNMEASURED;
+
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.sun.management.UnixOperatingSystemMXBean;
 import io.seqstore.common.FaultPoints;
@@ -20,9 +22,11 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryUsage;
 import java.time.Duration;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** Measures this node in the shape of Elasticsearch's node statistics, and fetches the same from other nodes. */
@@ -34,15 +38,15 @@ public final class NodeStatistics {
 
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(5);
 
-    /** The Java client refuses a section without them. */
+    /** The Java client refuses a section without them, so they are reported as -1. */
     private static final Map<String, String> UNMEASURED_COUNTERS = Map.of(
             "store",
             "reserved_in_bytes",
             "indexing",
-            "index_total index_time_in_millis index_current index_failed delete_total delete_time_in_millis"
+            "index_current index_failed delete_time_in_millis"
                     + " delete_current noop_update_total throttle_time_in_millis",
             "merges",
-            "current_docs current_size_in_bytes total total_docs total_size_in_bytes total_time_in_millis"
+            "current_docs current_size_in_bytes total_docs total_size_in_bytes"
                     + " total_stopped_time_in_millis total_throttled_time_in_millis total_auto_throttle_in_bytes");
 
     private final Node node;
@@ -83,42 +87,44 @@ public final class NodeStatistics {
 
     static ObjectNode sumCopies(List<CopyStatistics> copies) {
         ObjectNode totals = Json.MAPPER.createObjectNode();
+        long storeBytes = sumValues(copies, CopyStatistics::storeBytes);
         totals.putObject("docs")
-                .put(
-                        "count",
-                        copies.stream().mapToLong(CopyStatistics::documentCount).sum());
+                .put("count", sumValues(copies, CopyStatistics::documentCount))
+                .put("total_size_in_bytes", storeBytes);
         totals.putObject("shard_stats").put("total_count", copies.size());
         totals.putObject("store")
-                .put(
-                        "size_in_bytes",
-                        copies.stream().mapToLong(CopyStatistics::storeBytes).sum())
+                .put("size_in_bytes", storeBytes)
                 .put(
                         "search_index_size_in_bytes",
-                        copies.stream()
-                                .mapToLong(copy -> copy.searchIndex().storeBytes())
-                                .sum())
-                .put(
-                        "retained_history_size_in_bytes",
-                        copies.stream()
-                                .mapToLong(CopyStatistics::retainedHistoryBytes)
-                                .sum());
+                        sumValues(copies, copy -> copy.searchIndex().storeBytes()))
+                .put("retained_history_size_in_bytes", sumValues(copies, CopyStatistics::retainedHistoryBytes));
         totals.putObject("indexing")
                 .put(
                         "backlog_operations",
-                        copies.stream()
-                                .mapToLong(copy -> copy.searchIndex().backlogOperationCount())
-                                .sum());
-        totals.putObject("merges")
+                        sumValues(copies, copy -> copy.searchIndex().backlogOperationCount()))
+                .put("index_total", sumValues(copies, CopyStatistics::indexCount))
                 .put(
-                        "current",
-                        copies.stream()
-                                .mapToLong(copy -> copy.searchIndex().runningMergeCount())
-                                .sum());
-        totals.withObjectProperty("docs").set("total_size_in_bytes", totals.at("/store/size_in_bytes"));
-        totals.withObjectProperty("indexing").put("is_throttled", false);
+                        "index_time_in_millis",
+                        sumValues(copies, copy -> copy.searchIndex().work().indexingMillis()))
+                .put("delete_total", sumValues(copies, CopyStatistics::deleteCount))
+                .put("is_throttled", copies.stream().anyMatch(CopyStatistics::isThrottled));
+        totals.putObject("merges")
+                .put("current", sumValues(copies, copy -> copy.searchIndex().runningMergeCount()))
+                .put(
+                        "total",
+                        sumValues(copies, copy -> copy.searchIndex().work().mergeCount()))
+                .put(
+                        "total_time_in_millis",
+                        sumValues(copies, copy -> copy.searchIndex().work().mergeMillis()));
         UNMEASURED_COUNTERS.forEach((section, names) -> Stream.of(names.split(" "))
-                .forEach(name -> totals.withObjectProperty(section).put(name, 0)));
+                .forEach(name -> totals.withObjectProperty(section).put(name, UNMEASURED)));
         return totals;
+    }
+
+    /** A partial sum would look like a real one, so one unmeasured value makes the sum unmeasured. */
+    private static long sumValues(List<CopyStatistics> copies, ToLongFunction<CopyStatistics> measure) {
+        LongSummaryStatistics values = copies.stream().mapToLong(measure).summaryStatistics();
+        return values.getMin() == UNMEASURED ? UNMEASURED : values.getSum();
     }
 
     private ObjectNode measureNode(List<CopyStatistics> copies) {

@@ -35,6 +35,8 @@ public final class StableHistory {
     private long unwrittenBytes;
     private long unwrittenOperationCount;
     private long heapBytes;
+    private long addedOperationCount;
+    private long addedDeleteCount;
 
     /** @param nodeHeapBytes the sum of {@link #getHeapBytes} over the node, which this object keeps current */
     public StableHistory(FileSet files, long liveDocumentCount, AtomicLong nodeHeapBytes) {
@@ -54,6 +56,7 @@ public final class StableHistory {
         } else {
             addOperations(batch);
         }
+        addedOperationCount += operationCount;
         unwrittenByLastSeqNo.put(batch.getLastSeqNo(), batch);
         unwrittenBytes += batch.getEncodedLength();
         unwrittenOperationCount += operationCount;
@@ -77,6 +80,7 @@ public final class StableHistory {
             } else {
                 activeTable.putEntry(remainingKeys.next(), DocumentVersion.of(batch, index));
             }
+            addedDeleteCount += batch.getType(index) == OperationType.DELETE ? 1 : 0;
             liveDocumentCount += (batch.getType(index) == OperationType.INDEX ? 1 : 0)
                     - (batch.getPreviousSeqNo(index) >= 0 ? 1 : 0);
             if (index + 1 == batch.getOperationCount()
@@ -251,6 +255,15 @@ public final class StableHistory {
     /** Returns the number of superseded versions and tombstones. */
     public synchronized long getObsoleteOperationCount() {
         return files.getOperationCount() + unwrittenOperationCount - liveDocumentCount;
+    }
+
+    /** Returns the index operations that this object has received through {@link #addBatch}. */
+    public synchronized long getAddedIndexCount() {
+        return addedOperationCount - addedDeleteCount;
+    }
+
+    public synchronized long getAddedDeleteCount() {
+        return addedDeleteCount;
     }
 
     public synchronized long getSizeBytes() {

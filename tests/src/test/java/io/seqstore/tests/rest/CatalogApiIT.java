@@ -1,5 +1,6 @@
 package io.seqstore.tests.rest;
 
+import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -173,6 +174,25 @@ class CatalogApiIT extends SharedCluster {
         second.checkResponse(request.formatted("terms-*", 9), 200, "{'terms':['West','web-1','web-2']}");
         second.checkResponse(request.formatted("terms-*", 2), 200, "{'terms':['West','web-1']}");
         second.checkResponse(request.formatted("terms-none*", 2), 200, "{'terms':[]}");
+    }
+
+    @Test
+    void countsOperationsAndMerges() {
+        first.sendRequest("PUT /counted {'settings':{'number_of_shards':1,'number_of_replicas':0}}");
+        first.sendRequest("POST /counted/_bulk?refresh {'create':{}}\n{}\n{'create':{}}\n{}\n");
+        first.sendRequest("POST /counted/_bulk?refresh {'index':{'_id':'1'}}\n{}\n{'delete':{'_id':'1'}}\n");
+        first.sendRequest("POST /counted/_forcemerge");
+
+        second.checkResponse(
+                "GET /counted/_stats",
+                200,
+                "{'_all':{'total':{'indexing':{'index_total':3,'delete_total':1,'index_failed':-1},'merges':{'total_docs':-1}}}}");
+        waitUntil(
+                "the merge is counted",
+                () -> second.sendRequest("GET /counted/_stats")
+                                .at("/_all/total/merges/total")
+                                .asLong()
+                        > 0);
     }
 
     @Test

@@ -276,7 +276,8 @@ public final class DistributedSearch implements AutoCloseable {
                     remainingTime.plus(Objects.requireNonNullElse(scrollKeepAlive, Duration.ZERO)),
                     source.from() > 0 || source.order().collapses()
                             ? 0
-                            : usesOneNode ? source.size() : EAGER_FETCH_HIT_COUNT);
+                            : usesOneNode ? source.size() : EAGER_FETCH_HIT_COUNT,
+                    request.owner());
         }
 
         @Override

@@ -1,7 +1,10 @@
 package io.seqstore.node.search;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
@@ -23,17 +26,18 @@ public final class PointsInTime {
 
     private final Peers peers;
     private final SearchContexts contexts;
-    private final int maxCount;
 
-    /** @param maxCount of the contexts that points in time may hold on this node */
-    PointsInTime(Peers peers, ShardRunner runner, int maxCount) {
+    PointsInTime(Peers peers, ShardRunner runner) {
         this.peers = peers;
         this.contexts = runner.contexts();
-        this.maxCount = maxCount;
+        SearchMessage.CLOSE_ALL_POINTS_IN_TIME.registerHandler(
+                peers, message -> message.respond(new WireWriter().writeVarInt(contexts.removeAllPointsInTime())));
         SearchMessage.OPEN_POINT_IN_TIME.registerHandler(
                 peers,
                 message -> runner.handleRequest(
-                        message, (payload, _) -> new OpenOperation(Duration.ofMillis(payload.readVarLong()))));
+                        message,
+                        (payload, _) -> new OpenOperation(
+                                Duration.ofMillis(payload.readVarLong()), QueryRequest.readOwner(payload))));
         SearchMessage.CLOSE_POINT_IN_TIME.registerHandler(peers, message -> {
             WireReader payload = message.getPayload();
             message.respond(new WireWriter()
@@ -58,7 +62,7 @@ public final class PointsInTime {
                     @Override
                     void writeRequest(String nodeName, long contextId, WireWriter writer) {
                         unusedContexts.add(new RemoteContext(nodeName, contextId));
-                        writer.writeVarLong(keepAlive.toMillis());
+                        writer.writeVarLong(keepAlive.toMillis()).writeString(request.owner());
                     }
 
                     @Override
@@ -94,6 +98,20 @@ public final class PointsInTime {
                         CLOSE_TIMEOUT));
             }
         });
+        return sumViewCounts(responses);
+    }
+
+    /** Closes the points in time of all owners on the reachable nodes, and returns the number of their views. Blocks. */
+    public int closeAllPointsInTime() {
+        FeatureLevels.requireLevel(peers.getMetadata(), Release.FEATURE_LEVEL_0_4_0, "closing all points in time");
+        return sumViewCounts(peers.getMetadata().getNodes().stream()
+                .filter(NodeMetadata::isReachable)
+                .map(node -> SearchMessage.CLOSE_ALL_POINTS_IN_TIME.sendRequest(
+                        peers, node.name(), new WireWriter(), CLOSE_TIMEOUT))
+                .toList());
+    }
+
+    private static int sumViewCounts(List<CompletableFuture<WireReader>> responses) {
         return responses.stream()
                 .mapToInt(response -> response.join().readVarInt())
                 .sum();
@@ -101,8 +119,10 @@ public final class PointsInTime {
 
     private final class OpenOperation implements ShardRunner.ShardOperation {
         private final Duration keepAlive;
+        private final String owner;
 
-        OpenOperation(Duration keepAlive) {
+        OpenOperation(Duration keepAlive, String owner) {
+            this.owner = owner;
             this.keepAlive = keepAlive;
         }
 
@@ -118,7 +138,7 @@ public final class PointsInTime {
 
         @Override
         public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
-            contexts.retainAsPointInTime(context, keepAlive, maxCount);
+            contexts.retainAsPointInTime(context, keepAlive, owner);
             return CompletableFuture.completedFuture(response);
         }
     }

@@ -131,7 +131,7 @@ final class QueryHandler {
             int hitCount = result.getHits().size();
 
             if (request.isScroll()) {
-                runner.contexts().retainAsScroll(context);
+                runner.contexts().retainAsScroll(context, request.owner());
             }
             context.setKeepAlive(request.keepAlive());
             // The body's timeout limits only the query phase.

@@ -13,7 +13,13 @@ import java.time.Duration;
  * @param eagerFetchLimit a node with at most this many hits renders them at once, which saves the fetch round trip
  */
 record QueryRequest(
-        byte[] body, long nowMillis, SearchState state, boolean isScroll, Duration keepAlive, int eagerFetchLimit) {
+        byte[] body,
+        long nowMillis,
+        SearchState state,
+        boolean isScroll,
+        Duration keepAlive,
+        int eagerFetchLimit,
+        String owner) {
     static QueryRequest readFrom(WireReader reader) {
         return new QueryRequest(
                 reader.readByteArray(),
@@ -21,11 +27,20 @@ record QueryRequest(
                 SearchState.readFrom(reader),
                 reader.readBoolean(),
                 Duration.ofMillis(reader.readVarLong()),
-                reader.readVarInt());
+                reader.readVarInt(),
+                readOwner(reader));
+    }
+
+    /** Reads the last field of a message, which release 0.3.0 does not write. */
+    static String readOwner(WireReader reader) {
+        return reader.hasRemaining() ? reader.readString() : SearchRequest.NO_OWNER;
     }
 
     void writeTo(WireWriter writer) {
         state.writeTo(writer.writeByteArray(body).writeLong(nowMillis));
-        writer.writeBoolean(isScroll).writeVarLong(keepAlive.toMillis()).writeVarInt(eagerFetchLimit);
+        writer.writeBoolean(isScroll)
+                .writeVarLong(keepAlive.toMillis())
+                .writeVarInt(eagerFetchLimit)
+                .writeString(owner);
     }
 }

@@ -37,8 +37,7 @@ public final class Scrolls {
 
     private static final class Scroll {
         final DistributedSearch search;
-        /** Holds the heap reservation of the request body. */
-        final SearchTask reservation;
+        final SearchContexts.Reservation reservation;
 
         final AtomicBoolean inUse = new AtomicBoolean();
         final ScrollCursor cursor = new ScrollCursor();
@@ -48,7 +47,7 @@ public final class Scrolls {
         volatile Duration keepAlive;
         volatile long lastUseNanos = System.nanoTime();
 
-        Scroll(DistributedSearch search, SearchTask reservation, Duration keepAlive) {
+        Scroll(DistributedSearch search, SearchContexts.Reservation reservation, Duration keepAlive) {
             this.search = search;
             this.reservation = reservation;
             this.keepAlive = keepAlive;
@@ -65,13 +64,15 @@ public final class Scrolls {
 
     private final Peers peers;
     private final Supplier<SearchTask> taskFactory;
-    private final int maxScrollCount;
+    private final SearchContexts contexts;
+    private final SharedQuota quota;
     private final Map<String, Scroll> scrolls = new ConcurrentHashMap<>();
 
-    Scrolls(Peers peers, Supplier<SearchTask> taskFactory, int maxScrollCount) {
+    Scrolls(Peers peers, SearchContexts contexts, Supplier<SearchTask> taskFactory, int maxScrollCount) {
         this.peers = peers;
         this.taskFactory = taskFactory;
-        this.maxScrollCount = maxScrollCount;
+        this.contexts = contexts;
+        quota = new SharedQuota(maxScrollCount, "open scrolls", SearchSettings.MAX_OPEN_SCROLLS.key());
         SearchMessage.CONTINUE_SCROLL.registerHandler(
                 peers, message -> Thread.startVirtualThread(() -> handleContinuation(message)));
         SearchMessage.LIST_SCROLL_INDICES.registerHandler(peers, message -> {
@@ -96,13 +97,8 @@ public final class Scrolls {
     }
 
     /** Takes ownership of {@code search} and returns an id that cannot be guessed. */
-    synchronized String registerScroll(DistributedSearch search, Duration keepAlive, long heapBytes) {
-        if (scrolls.size() >= maxScrollCount) {
-            throw StoreException.ofOverload("this node has [" + scrolls.size()
-                    + "] open scrolls, the limit of [search.max_open_scroll_context]");
-        }
-        SearchTask reservation = taskFactory.get();
-        reservation.reserveBytes(heapBytes);
+    String registerScroll(DistributedSearch search, Duration keepAlive, String owner, long heapBytes) {
+        SearchContexts.Reservation reservation = contexts.reserveRetention(quota, owner, heapBytes);
         String key = UUID.randomUUID().toString();
         scrolls.put(key, new Scroll(search, reservation, keepAlive));
         return new ScrollId(1, key, peers.getLocalNodeName()).toString();

@@ -6,6 +6,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,7 @@ final class SearchContext {
     private volatile Duration keepAlive = Duration.ZERO;
     private volatile long expiryNanos;
     private SearchTask task;
-    private @Nullable SearchTask reservation;
+    private SearchContexts.@Nullable Reservation reservation;
     private @Nullable SearchSource pendingFetch;
     private int referenceCount = 2;
 
@@ -45,12 +46,10 @@ final class SearchContext {
         expiryNanos = System.nanoTime() + keepAlive.toNanos();
     }
 
-    /** Lets the context outlive its request. Throws status 429 if {@code budget} has no room for its views. */
-    synchronized void retainViews(SearchTask.Budget budget) {
+    /** Lets the context outlive its request. {@code reserver} takes the heap bytes of the views, and may throw status 429. */
+    synchronized void retainViews(LongFunction<SearchContexts.Reservation> reserver) {
         if (reservation == null) {
-            SearchTask newReservation = new SearchTask(budget, Duration.ZERO);
-            newReservation.reserveBytes(BYTES_PER_SHARD * viewsByShardIndex.size());
-            reservation = newReservation;
+            reservation = reserver.apply(BYTES_PER_SHARD * viewsByShardIndex.size());
         }
         isRetained = true;
     }

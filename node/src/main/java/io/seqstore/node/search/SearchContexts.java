@@ -4,21 +4,42 @@ import io.seqstore.common.StoreException;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** The open {@link SearchContext}s of a data node. Their limit also bounds the queue of the search threads. Thread-safe. */
 final class SearchContexts {
+    private static final int MAX_CONCURRENT_SEARCH_COUNT = 2000;
+
+    /** What a scroll or point in time holds of the node's limits. */
+    interface Reservation extends AutoCloseable {
+        @Override
+        void close();
+    }
+
     private final Map<Long, SearchContext> contexts = new ConcurrentHashMap<>();
     private final int maxContextCount;
-
     private final SearchTask.Budget budget;
+    private final SharedQuota heapQuota;
+    private final SharedQuota pointInTimeQuota;
 
-    SearchContexts(int maxContextCount, SearchTask.Budget budget) {
-        this.budget = budget;
-        this.maxContextCount = maxContextCount;
+    /** The scrolls of all coordinators that have views here. */
+    private final SharedQuota scrollQuota;
+
+    SearchContexts(int maxScrollCount, long memoryLimitBytes) {
+        String countKey = SearchSettings.MAX_OPEN_SCROLLS.key();
+        maxContextCount = MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount;
+        budget = new SearchTask.Budget(memoryLimitBytes);
+        heapQuota = new SharedQuota(
+                memoryLimitBytes, "bytes in scrolls and points in time", SearchSettings.MEMORY_LIMIT.key());
+        pointInTimeQuota = new SharedQuota(maxScrollCount, "open points in time", countKey);
+        scrollQuota = new SharedQuota(maxContextCount, "scrolls with open views", countKey);
     }
 
     static StoreException createMissingError(Object id) {
@@ -54,17 +75,32 @@ final class SearchContexts {
         return context;
     }
 
-    void retainAsScroll(SearchContext context) {
-        context.retainViews(budget);
+    /** Charges one of {@code countQuota}, and {@code heapBytes}, to {@code owner}. Throws status 429 if either has no room. */
+    Reservation reserveRetention(SharedQuota countQuota, String owner, long heapBytes) {
+        Deque<Runnable> releasers = new ConcurrentLinkedDeque<>();
+        Reservation reservation = () ->
+                Stream.generate(releasers::poll).takeWhile(Objects::nonNull).forEach(Runnable::run);
+        try {
+            countQuota.acquireShare(owner, 1);
+            releasers.add(() -> countQuota.releaseShare(owner, 1));
+            heapQuota.acquireShare(owner, heapBytes);
+            releasers.add(() -> heapQuota.releaseShare(owner, heapBytes));
+            SearchTask task = createTask(Duration.ZERO);
+            releasers.add(task::close);
+            task.reserveBytes(heapBytes);
+            return reservation;
+        } catch (StoreException e) {
+            reservation.close();
+            throw e;
+        }
     }
 
-    /** Throws status 429 if {@code maxCount} points in time are open. */
-    synchronized void retainAsPointInTime(SearchContext context, Duration keepAlive, int maxCount) {
-        if (contexts.values().stream().filter(other -> other.isPointInTime).count() >= maxCount) {
-            throw StoreException.ofOverload("this node has [" + maxCount
-                    + "] open points in time, the limit of [search.max_open_scroll_context]");
-        }
-        context.retainViews(budget);
+    void retainAsScroll(SearchContext context, String owner) {
+        context.retainViews(heapBytes -> reserveRetention(scrollQuota, owner, heapBytes));
+    }
+
+    void retainAsPointInTime(SearchContext context, Duration keepAlive, String owner) {
+        context.retainViews(heapBytes -> reserveRetention(pointInTimeQuota, owner, heapBytes));
         context.isPointInTime = true;
         context.setKeepAlive(keepAlive);
     }
@@ -77,6 +113,16 @@ final class SearchContexts {
         }
         removeContext(contextId);
         return targets.size();
+    }
+
+    /** Returns the number of views that they held. */
+    int removeAllPointsInTime() {
+        int viewCount = contexts.values().stream()
+                .filter(context -> context.isPointInTime)
+                .mapToInt(context -> context.viewsByShardIndex.size())
+                .sum();
+        removeContexts(context -> context.isPointInTime);
+        return viewCount;
     }
 
     /** The caller must release its reference. */

@@ -23,7 +23,8 @@ enum SearchMessage {
     OPEN_POINT_IN_TIME,
     CLOSE_POINT_IN_TIME,
     READ_SOURCES,
-    FIND_SEQ_NOS;
+    FIND_SEQ_NOS,
+    CLOSE_ALL_POINTS_IN_TIME;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param allowPartialResults null allows partial results only when the body's {@code timeout} expires
  * @param scrollKeepAlive not null to open a scroll
  * @param pointInTime not null to read its views instead of recent ones
+ * @param owner the user or API key to which a new scroll or point in time is charged
  */
 public record SearchRequest(
         List<IndexMetadata> indices,
@@ -27,7 +28,11 @@ public record SearchRequest(
         List<String> routing,
         @Nullable Boolean allowPartialResults,
         @Nullable Duration scrollKeepAlive,
-        @Nullable PointInTimeUse pointInTime) {
+        @Nullable PointInTimeUse pointInTime,
+        String owner) {
+    /** The owner of every request while security is off, and of those that a node of release 0.3.0 coordinates. */
+    public static final String NO_OWNER = "";
+
     public SearchRequest(
             List<IndexMetadata> indices,
             ObjectNode body,
@@ -35,7 +40,7 @@ public record SearchRequest(
             List<String> routing,
             @Nullable Boolean allowPartialResults,
             @Nullable Duration scrollKeepAlive) {
-        this(indices, body, preference, routing, allowPartialResults, scrollKeepAlive, null);
+        this(indices, body, preference, routing, allowPartialResults, scrollKeepAlive, null, NO_OWNER);
     }
 
     /** @param keepAlive null keeps the previous value */

@@ -42,7 +42,6 @@ public final class SearchService implements AutoCloseable {
     /** After this time, no copy answers a search from an earlier read barrier. */
     public static final Duration BARRIER_EXPIRY_DELAY = Refresher.EXPIRY_DELAY;
 
-    private static final int MAX_CONCURRENT_SEARCH_COUNT = 2000;
     private static final int MAX_ATTEMPT_COUNT = 3;
     /** Lets a copy that failed during a fetch close, so that the next attempt uses another. */
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
@@ -78,9 +77,8 @@ public final class SearchService implements AutoCloseable {
                     throw StoreException.ofUnavailableShard("node [" + peers.getLocalNodeName() + "] is stopping");
                 });
         contexts = new SearchContexts(
-                MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount,
-                new SearchTask.Budget(memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit));
-        scrolls = new Scrolls(peers, this::createTask, maxScrollCount);
+                maxScrollCount, memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit);
+        scrolls = new Scrolls(peers, contexts, this::createTask, maxScrollCount);
         LocalViews views =
                 new LocalViews(peers::getMetadata, copies, indexing, new RemoteSources(peers, copies, indexing));
         ViewRenewer renewer =
@@ -94,7 +92,7 @@ public final class SearchService implements AutoCloseable {
             }
         });
         ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, contexts, searchThreads);
-        pointsInTime = new PointsInTime(peers, runner, maxScrollCount);
+        pointsInTime = new PointsInTime(peers, runner);
         QueryHandler queryHandler = new QueryHandler(runner);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
@@ -183,6 +181,7 @@ public final class SearchService implements AutoCloseable {
         return scrolls.registerScroll(
                 search,
                 request.scrollKeepAlive(),
+                request.owner(),
                 QueryHandler.PARSED_BYTES_PER_BODY_BYTE * bodyLength
                         + SearchContext.BYTES_PER_SHARD * search.getShardCount());
     }

@@ -14,6 +14,11 @@ public interface Authorizer extends CommitGuard {
      */
     boolean isAllowed(Privilege privilege, String indexName);
 
+    /** Returns a text that identifies the user or API key, or the empty string while security is off. */
+    default String describeCaller() {
+        return "";
+    }
+
     @Override
     default void requireValid(ClusterMetadata metadata) {}
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.search.PointInTime;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
@@ -23,6 +24,15 @@ record PointInTimeEndpoints(SearchService service, Catalog catalog) {
                 .acceptParameters("keep_alive", "max_concurrent_shard_requests")
                 .handleBlocking(this::openPointInTime);
         router.addRoute(Privilege.READ, "DELETE", "/_pit").acceptBody().handleBlocking(this::closePointInTime);
+        router.addRoute(Privilege.ADMIN, "DELETE", "/_pit/_all").handleBlocking(this::closeAllPointsInTime);
+    }
+
+    private RestResponse closeAllPointsInTime(RestRequest request) {
+        IndexResolver.checkAuthorization(request::isIndexAllowed, "*");
+        return RestResponse.ofJson(Json.MAPPER
+                .createObjectNode()
+                .put("succeeded", true)
+                .put("num_freed", service.getPointsInTime().closeAllPointsInTime()));
     }
 
     private RestResponse openPointInTime(RestRequest request) throws InterruptedException {

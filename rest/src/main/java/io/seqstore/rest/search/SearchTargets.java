@@ -160,7 +160,8 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                 List.of(),
                 search.allowPartialResults(),
                 null,
-                new SearchRequest.PointInTimeUse(pointInTime, keepAlive));
+                new SearchRequest.PointInTimeUse(pointInTime, keepAlive),
+                search.owner());
     }
 
     /** As in Elasticsearch, a sort in a point in time ends with {@code _shard_doc}, unless {@code search_after} lacks its value. */
@@ -217,7 +218,9 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                 parameters.apply("preference"),
                 routing == null || routing.isEmpty() ? List.of() : List.of(routing.split(",")),
                 parseAllowPartialResults(),
-                scrollKeepAlive);
+                scrollKeepAlive,
+                null,
+                request.getAuthorizer().describeCaller());
     }
 
     private @Nullable Boolean parseAllowPartialResults() {

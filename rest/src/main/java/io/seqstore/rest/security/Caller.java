@@ -64,6 +64,11 @@ record Caller(
     }
 
     @Override
+    public String describeCaller() {
+        return apiKeyId == null ? "user [" + name + "]" : "API key [" + apiKeyId + "]";
+    }
+
+    @Override
     public void requireValid(ClusterMetadata metadata) {
         if (secretHash == null) {
             return;

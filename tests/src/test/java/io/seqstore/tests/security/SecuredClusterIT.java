@@ -37,6 +37,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -63,6 +64,7 @@ class SecuredClusterIT {
         cluster = TestCluster.builder(3)
                 .withSetting("security.directory", securityDirectory + "/{node}")
                 .withSetting("indices.lifecycle.poll_interval", "230ms")
+                .withSetting("search.max_open_scroll_context", "20")
                 .withSetting("path.repo", directory.resolve("backups").toString())
                 .create();
         cluster.startNodes("node-1", "node-2", "node-3");
@@ -181,6 +183,34 @@ class SecuredClusterIT {
         admin.send("DELETE", "/_security/api_key", "{\"name\": \"shipper\"}").requireSuccess();
         assertThat(writer.get("/").status()).isEqualTo(401);
         assertThat(createApiKey("expired", "0s", "{}").get("/").text()).contains("expired at");
+    }
+
+    @Test
+    void oneKeyLeavesScrollsAndPointsInTimeForOthers() {
+        admin.put("/contexts", "{\"settings\": {\"number_of_shards\": 1}}").requireSuccess();
+        JsonClient firstKey = createIndexKey("contexts", "read");
+        JsonClient secondKey = createIndexKey("contexts", "read");
+        Map.of("/contexts/_pit?keep_alive=24h", "/_pit/_all", "/contexts/_search?scroll=24h", "/_search/scroll/_all")
+                .forEach((openingPath, clearingPath) -> {
+                    JsonResponse refusal = Stream.generate(() -> firstKey.post(openingPath + "&preference=_local"))
+                            .limit(30)
+                            .filter(response -> !response.isSuccessful())
+                            .findFirst()
+                            .orElseThrow();
+                    assertThat(refusal.status()).as(refusal.text()).isEqualTo(429);
+                    secondKey.post(openingPath + "&preference=_local").requireSuccess();
+
+                    for (JsonClient tenant : List.of(firstKey, createIndexKey("contexts", "all"))) {
+                        assertThat(tenant.send("DELETE", clearingPath, null).status())
+                                .isEqualTo(403);
+                    }
+                    assertThat(admin.send("DELETE", clearingPath, null)
+                                    .requireSuccess()
+                                    .path("num_freed")
+                                    .asInt())
+                            .isGreaterThan(1);
+                    firstKey.post(openingPath + "&preference=_local").requireSuccess();
+                });
     }
 
     @Test

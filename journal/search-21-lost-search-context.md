@@ -3,7 +3,6 @@
 The promise checker reported one `LOST_SEARCH_CONTEXT` with `--seed 17361 --seconds 240 --power-loss` on a busy machine. Its history was not kept.
 
 **Search.** The same command on three cores reported none: all twelve contexts that ended had met a restart.
-RESULTS
 
 | Suspect | Verdict |
 |---|---|

@@ -20,8 +20,8 @@ The rejected ones were not built.
 The prefix is ASCII, so the existing automata and the text builder work unchanged. 56 bits would have kept more terms inline in the term table, but collide among 100 million paths.
 
 A path past the limit has no type, so each value is indexed under its own: text with positions, `.keyword`, and numbers as sortable terms. Which kinds a shard holds
-depends on routing, so an aggregation could not be the same on every shard count. It gets a 400 that names the limit. A query on all fields would expand to millions of clauses, so it reads one
-more text field that has all such values.
+depends on routing, so an aggregation could not be the same on every shard count. It gets a 400 that names the limit. A query on all fields would expand to millions of clauses, so it read one
+more text field that had all such values, until [analyzer-3](analyzer-3-terms-of-different-untyped-paths.md).
 
 ## Measurements
 

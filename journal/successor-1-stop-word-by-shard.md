@@ -5,6 +5,6 @@ The independent test of the attempted fix of [analyzer-4](analyzer-4-stop-word-o
 
 **Cause.** That attempt dropped a clause according to the live documents of one shard.
 
-**Fix.** The attempt is undone.
+**Fix.** The attempt was undone. The later fix of analyzer-4 decides for all shards together.
 
-**Test.** `KeyedFieldsTest.allFieldsRequireATermWhateverTheOtherDocumentsOfTheShard`.
+**Test.** `FieldLimitPropertyTest` and `KeyedFieldsTest.allFieldsRequireATermThatAPathOfAnyShardKeeps`.

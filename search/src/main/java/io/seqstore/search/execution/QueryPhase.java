@@ -31,6 +31,7 @@ public final class QueryPhase {
     private final SearchTask task;
     private final QueryResult nodeResult;
     private final AtomicLong nodeHitCount = new AtomicLong();
+    private boolean hasPreviousRelease;
     private @Nullable StoreException mergeFailure;
 
     public QueryPhase(SearchSource source, SearchState state, SearchTask task) {
@@ -38,6 +39,11 @@ public final class QueryPhase {
         this.state = state;
         this.task = task;
         this.nodeResult = new QueryResult(source);
+    }
+
+    /** Call before the first shard; see {@link QueryContext#assumePreviousRelease}. */
+    public void assumePreviousRelease() {
+        hasPreviousRelease = true;
     }
 
     /** If this throws, the shard has contributed nothing, or {@link #getResult} throws too. */
@@ -61,6 +67,9 @@ public final class QueryPhase {
             int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
         context.setKnownTypes(state.knownTypes(), nodeResult.getFieldTypes());
+        if (hasPreviousRelease) {
+            context.assumePreviousRelease();
+        }
         ShardAggregator aggregator =
                 new ShardAggregator(source.aggregations(), source.query(), context, shardIndex, documentLoader);
         HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);

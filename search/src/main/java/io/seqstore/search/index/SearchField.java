@@ -89,10 +89,9 @@ public final class SearchField {
         return keyedTerms == null ? value : keyedTerms.addPrefix(value);
     }
 
-    /** Returns the field in which a query on all fields searches the values of this untyped path. */
-    public SearchField getCommonField() {
-        FieldMapping common = KeyedFields.getCommonField(mapping);
-        return common.equals(KeyedFields.UNTYPED_TEXT) ? new SearchField(common) : ofUntypedPath(common);
+    /** Returns this untyped field with queries that lack the prefix of its path, for {@link UntypedPathCursor#getTerms}. */
+    public SearchField removePrefix() {
+        return new SearchField(mapping, null, untyped);
     }
 
     /** Returns whether the field has the markers that {@link NumericStrings} describes. */

@@ -37,16 +37,6 @@ public record ViewFields(
 
     /** Returns the variants of a field, multi-field, alias, flattened key or untyped path. The first is its type. */
     public List<SearchField> getVariants(String name) {
-        if (name.equals(KeyedFields.UNTYPED_NAME)) {
-            return List.of(new SearchField(KeyedFields.UNTYPED_TEXT));
-        }
-        if (KeyedFields.isCommonName(name)) {
-            FieldMapping commonField =
-                    catalog.getMapping().getDynamicRules().getCommonFields().get(name);
-            return commonField != null && hasUntypedValues(commonField)
-                    ? List.of(SearchField.ofUntypedPath(commonField))
-                    : List.of();
-        }
         List<SearchField> variants = new ArrayList<>();
         catalog.getVariants(name).forEach(field -> variants.add(new SearchField(field)));
         if (FieldCatalog.isMetadataName(name)) {
@@ -95,14 +85,11 @@ public record ViewFields(
 
     /**
      * Passes the matching names that are not in the catalog, possibly more than once. There can be millions. The keys of a
-     * flattened field that matches are omitted, and {@code *} gives one name for all untyped paths, since those fields
-     * have the same values.
+     * flattened field that matches are omitted, since that field has the same values. For {@code *}, use {@link
+     * UntypedPathCursor} instead.
      */
     public void forEachKeyedName(String pattern, Consumer<String> consumer) {
         if (pattern.equals("*")) {
-            if (!untypedSegments.isEmpty()) {
-                consumer.accept(KeyedFields.UNTYPED_NAME);
-            }
             return;
         }
         String prefix = getLiteralPrefix(pattern);
@@ -258,7 +245,7 @@ public record ViewFields(
     }
 
     /** Returns the fields and multi-fields that the dynamic rules can give to values at {@code path}. */
-    private Stream<FieldMapping> streamCandidates(String path) {
+    public Stream<FieldMapping> streamCandidates(String path) {
         DynamicRules rules = catalog.getMapping().getDynamicRules();
         return rules.listValueTypes().stream()
                 .map(type -> rules.createField(path, type))

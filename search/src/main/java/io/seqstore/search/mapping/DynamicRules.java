@@ -8,9 +8,9 @@ import io.seqstore.common.Wildcards;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
@@ -39,7 +39,7 @@ public final class DynamicRules {
     private final boolean numericDetection;
     private final List<DateFormat> dateFormats;
     private final List<Template> templates = new ArrayList<>();
-    private volatile @Nullable Map<String, FieldMapping> commonFields;
+    private final Set<String> multiFieldNames = new HashSet<>(Set.of("keyword"));
 
     DynamicRules(JsonNode root) {
         numericDetection = root.path("numeric_detection").asBoolean(false);
@@ -142,24 +142,23 @@ public final class DynamicRules {
         return createField(path, valueType, findDefinition(path, valueType));
     }
 
-    /** Returns, by name, the keyed fields in which a query on all fields can find untyped values. */
-    public Map<String, FieldMapping> getCommonFields() {
-        Map<String, FieldMapping> fields = commonFields;
-        if (fields == null) {
-            Stream<FieldMapping> dateFields = templates.stream()
-                    .map(Template::mapping)
-                    .filter(mapping -> mapping.findValue("format") != null || mapping.findValue("locale") != null)
-                    .flatMap(mapping -> listValueTypes().stream().map(type -> createField("template", type, mapping)))
-                    .flatMap(field -> Stream.concat(Stream.of(field), field.multiFields().stream()))
-                    .filter(field -> field.kind().isDate())
-                    .flatMap(field -> Stream.of(field, addDateFormats(field)))
-                    .map(KeyedFields::createCommonDate);
-            fields = Stream.concat(KeyedFields.COMMON_FIELDS.stream(), dateFields)
-                    .collect(Collectors.toMap(
-                            FieldMapping::name, field -> field, (first, _) -> first, LinkedHashMap::new));
-            commonFields = fields;
+    /**
+     * Returns a key that is equal for paths whose fields and multi-fields are defined alike. Null if the definitions can
+     * depend on more than the templates that match {@code path}.
+     */
+    public @Nullable BitSet classifyPath(String path) {
+        for (String multiFieldName : multiFieldNames) {
+            if (multiFieldName.contains(NAME_PLACEHOLDER) || path.endsWith("." + multiFieldName)) {
+                return null;
+            }
         }
-        return fields;
+        String name = path.substring(path.lastIndexOf('.') + 1);
+        BitSet matchingTemplates = new BitSet();
+        for (int index = 0; index < templates.size(); index++) {
+            Template template = templates.get(index);
+            matchingTemplates.set(index, template.name.test(name) && template.path.test(path));
+        }
+        return matchingTemplates;
     }
 
     private static FieldMapping createField(String path, ValueType valueType, @Nullable ObjectNode templateDefinition) {
@@ -250,6 +249,7 @@ public final class DynamicRules {
         } else if (!parseForEachValueType(name, mapping).getFirst().isContainer() && !mapping.isEmpty()) {
             valueTypes = valueTypes.and(VALUE_TYPES::contains);
         }
+        mapping.path("fields").fieldNames().forEachRemaining(multiFieldNames::add);
         boolean regex = definition.path("match_pattern").asText().equals("regex");
         templates.add(new Template(
                 valueTypes,

@@ -1,7 +1,5 @@
 package io.seqstore.search.query;
 
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.index.LeafReaderContext;
@@ -11,7 +9,6 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.QueryVisitor;
 import org.apache.lucene.search.ScoreMode;
-import org.apache.lucene.search.Scorer;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BitSetIterator;
@@ -37,21 +34,6 @@ final class DocumentSetQuery extends Query {
             context.reserveBytes(segment.reader().maxDoc() / Byte.SIZE);
             return new FixedBitSet(segment.reader().maxDoc());
         });
-    }
-
-    void addMatches(Query query) {
-        IndexSearcher searcher = context.getSearcher();
-        try {
-            Weight weight = searcher.createWeight(searcher.rewrite(query), ScoreMode.COMPLETE_NO_SCORES, 1);
-            for (LeafReaderContext segment : searcher.getLeafContexts()) {
-                Scorer scorer = weight.scorer(segment);
-                if (scorer != null) {
-                    getDocuments(segment).or(scorer.iterator());
-                }
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     @Override

@@ -1,11 +1,11 @@
 package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
-import io.seqstore.search.mapping.KeyedFields;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.Function;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
@@ -14,28 +14,30 @@ import org.jspecify.annotations.Nullable;
 record FieldPatterns(List<String> patterns) {
     /** Queries on all fields are lenient by default. */
     boolean selectsAllFields(QueryContext context) {
-        return resolvePatterns(context).stream().anyMatch(pattern -> pattern.equals("*") || pattern.startsWith("*^"));
+        return resolvePatterns(context).stream().anyMatch(FieldPatterns::isAllFields);
+    }
+
+    private static boolean isAllFields(String pattern) {
+        return pattern.equals("*") || pattern.startsWith("*^");
+    }
+
+    private static float parseBoost(String pattern) {
+        int separator = pattern.indexOf('^');
+        return separator < 0 ? 1 : Float.parseFloat(pattern.substring(separator + 1));
     }
 
     private Map<String, Float> resolveBoosts(QueryContext context) {
         Map<String, Float> boosts = new LinkedHashMap<>();
         for (String pattern : resolvePatterns(context)) {
             String[] parts = pattern.split("\\^", 2);
-            float boost = parts.length == 1 ? 1 : Float.parseFloat(parts[1]);
             for (String name : context.expandFieldPattern(parts[0])) {
                 SearchField field = context.getView().getField(name);
                 if (field == null
                         ? FieldQueries.isVirtualField(name)
                         : (field.getMapping().isSearchable() || name.equals(parts[0]))) {
-                    boosts.merge(name, boost, (left, right) -> left * right);
+                    boosts.merge(name, parseBoost(pattern), (left, right) -> left * right);
                 }
             }
-        }
-        Float untypedBoost = boosts.get(KeyedFields.UNTYPED_NAME);
-        if (untypedBoost != null) {
-            context.getView().getCatalog().getMapping().getDynamicRules().getCommonFields().values().stream()
-                    .filter(field -> context.getView().getField(field.name()) != null)
-                    .forEach(field -> boosts.put(field.name(), untypedBoost));
         }
         return boosts;
     }
@@ -51,17 +53,48 @@ record FieldPatterns(List<String> patterns) {
                         .split(","));
     }
 
-    /** Returns null if {@code factory} does for every field, which means that the text has no terms. */
+    /**
+     * Returns null if {@code factory} does for every field of the index, which means that the text has no terms.
+     *
+     * @param operand tells this query from others on these fields, alike on every shard
+     */
     @Nullable
-    Query combineFields(QueryContext context, float tieBreaker, Function<String, @Nullable Query> factory) {
-        Map<String, Float> boosts = resolveBoosts(context);
+    Query combineFields(
+            QueryContext context, float tieBreaker, String operand, Function<FieldVariants, @Nullable Query> factory) {
         List<Query> queries = new ArrayList<>();
-        boosts.forEach((name, boost) -> {
-            Query query = factory.apply(name);
-            if (query != null) {
-                queries.add(Queries.applyBoost(query, boost));
+        ClauseOutcome typedOutcome = ClauseOutcome.NO_FIELD;
+        ClauseOutcome untypedOutcome = ClauseOutcome.NO_FIELD;
+        for (Map.Entry<String, Float> entry : resolveBoosts(context).entrySet()) {
+            FieldVariants variants = FieldVariants.resolve(context, entry.getKey());
+            Query query = factory.apply(variants);
+            if (variants.isUntyped()) {
+                untypedOutcome = untypedOutcome.addQuery(query);
+            } else {
+                typedOutcome = typedOutcome.addQuery(query);
             }
-        });
-        return boosts.isEmpty() ? Queries.NONE : Queries.selectBestMatch(queries, tieBreaker);
+            if (query != null) {
+                queries.add(Queries.applyBoost(query, entry.getValue()));
+            }
+        }
+        ClauseOutcome outcome = typedOutcome;
+        if (context.getView().getCatalog().isLimitReached()) {
+            String clause = context.getIndex().name() + "#" + patterns + "#" + operand;
+            if (selectsAllFields(context)) {
+                UntypedPathsQuery query = new UntypedPathsQuery(context, clause, tieBreaker, factory);
+                for (String pattern : resolvePatterns(context)) {
+                    if (isAllFields(pattern)) {
+                        queries.add(Queries.applyBoost(query, parseBoost(pattern)));
+                    }
+                }
+                // Release 0.3.0 keeps such a clause, and does not report its paths.
+                untypedOutcome = outcome == ClauseOutcome.KEPT || context.hasPreviousRelease()
+                        ? ClauseOutcome.KEPT
+                        : query.findOutcome();
+            }
+            outcome = outcome.mergeUntypedOutcomes(context.getFieldTypes(), clause, untypedOutcome);
+        }
+        return outcome == ClauseOutcome.DROPPED
+                ? null
+                : Objects.requireNonNullElse(Queries.selectBestMatch(queries, tieBreaker), Queries.NONE);
     }
 }

@@ -85,6 +85,13 @@ public final class FieldTypes {
         return false;
     }
 
+    /** Returns the recorded names that start with {@code prefix}. */
+    List<String> listNames(String prefix) {
+        return formatsByField.keySet().stream()
+                .filter(name -> name.startsWith(prefix))
+                .toList();
+    }
+
     /** Returns the union of the flags that are recorded for {@code name}. */
     int getFlags(String name) {
         return formatsByField.getOrDefault(name, Set.of()).stream()

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.FieldKind;
-import io.seqstore.search.mapping.KeyedFields;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -15,35 +14,49 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Predicate;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The variants of a queried field. A query matches in any of them, and fails if it fits none, or if the type of the field
  * cannot tell whether it matches.
+ *
+ * @param isProbe see {@link #toProbe}
  */
-record FieldVariants(QueryContext context, String name, List<SearchField> fields) {
+record FieldVariants(QueryContext context, String name, List<SearchField> fields, boolean isProbe) {
+    /** An untyped path also gets the kinds that it has in other shards, so that every shard reads the query alike. */
     static FieldVariants resolve(QueryContext context, String name) {
         context.countClauses(1);
-        List<SearchField> fields = context.getView().getFieldVariants(name);
-        FieldQueries.rejectUnindexedMetadata(context, name);
+        FieldVariants variants =
+                new FieldVariants(context, name, context.getView().getFieldVariants(name), false);
+        return variants.isUntyped()
+                ? ofUntypedPath(
+                        context,
+                        variants.fields.getFirst().getName(),
+                        UntypedKinds.mergeKinds(context, variants.fields))
+                : variants;
+    }
+
+    /** Strings are last. */
+    static FieldVariants ofUntypedPath(QueryContext context, String name, Predicate<FieldKind> kinds) {
         return new FieldVariants(
                 context,
                 name,
-                !fields.isEmpty() && fields.getFirst().isUntyped() && !KeyedFields.isCommonName(name)
-                        ? listUntypedVariants(context, fields)
-                        : fields);
+                context.getView().getFields().createUntypedVariants(name, kinds).stream()
+                        .sorted(Comparator.comparing(FieldQueries::isString))
+                        .toList(),
+                false);
     }
 
-    /** Adds the kinds that the path has in other shards, so that every shard reads the query alike. Strings are last. */
-    private static List<SearchField> listUntypedVariants(QueryContext context, List<SearchField> localFields) {
-        return context
-                .getView()
-                .getFields()
-                .createUntypedVariants(localFields.getFirst().getName(), context.resolveUntypedKinds(localFields))
-                .stream()
-                .sorted(Comparator.comparing(FieldQueries::isString))
-                .toList();
+    /** Returns these untyped variants for {@link UntypedPathFilter}. Their queries record no errors. */
+    FieldVariants toProbe() {
+        return new FieldVariants(
+                context, name, fields.stream().map(SearchField::removePrefix).toList(), true);
+    }
+
+    boolean isUntyped() {
+        return !fields.isEmpty() && fields.getFirst().isUntyped();
     }
 
     boolean isSecondaryString(SearchField field) {
@@ -60,6 +73,7 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
      */
     @Nullable
     Query combineQueries(String operand, boolean lenient, VariantQuery factory) {
+        rejectUnindexedMetadata();
         List<Query> queries = new ArrayList<>();
         List<SearchField> acceptingFields = new ArrayList<>();
         StoreException typeError = null;
@@ -84,7 +98,14 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
                 queries.add(lenient ? Queries.NONE : factory.createPartialQuery(field));
             }
         }
-        if (!lenient && !fields.isEmpty()) {
+        if (!lenient && isProbe) {
+            if (unknownMatch != null) {
+                // Any value of such a kind can make the query an error.
+                fields.stream()
+                        .filter(field -> !FieldQueries.isString(field))
+                        .forEach(field -> queries.add(field.newTermRangeQuery(null, null, true, true)));
+            }
+        } else if (!lenient && !fields.isEmpty()) {
             // No variant of an untyped path is its type, and a boolean lies in no range of numbers or dates.
             boolean isTypeRequired = typeError instanceof VariantQuery.UnknownMatchException
                     && !fields.getFirst().isUntyped()
@@ -114,6 +135,7 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
             List<JsonNode> values,
             BiConsumer<SearchField, JsonNode> validator,
             BiFunction<SearchField, List<JsonNode>, Query> factory) {
+        rejectUnindexedMetadata();
         List<Query> queries = new ArrayList<>();
         Map<JsonNode, StoreException> errorsByValue = new LinkedHashMap<>();
         Set<JsonNode> nonDateValues = new LinkedHashSet<>(values);
@@ -166,6 +188,12 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
             context.reportTypeError(type, "unanswerable " + use, error);
         } else if (!type.isUntyped()) {
             context.reportTypeError(type, type.getKind().isDate() ? nonDateUse : use, error);
+        }
+    }
+
+    private void rejectUnindexedMetadata() {
+        if (fields.isEmpty()) {
+            FieldQueries.rejectUnindexedMetadata(context, name);
         }
     }
 

@@ -2,7 +2,6 @@ package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.TermIntervalQuery;
-import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -37,6 +36,8 @@ public final class HighlightTerms {
 
     private final List<Clause> clauses = new ArrayList<>();
 
+    private final List<UntypedPathsQuery> untypedQueries = new ArrayList<>();
+
     /** Omits prohibited clauses. */
     public static HighlightTerms ofQuery(Query root) {
         HighlightTerms result = new HighlightTerms();
@@ -59,6 +60,13 @@ public final class HighlightTerms {
                 return EMPTY_VISITOR;
             }
             return super.getSubVisitor(occur, parent);
+        }
+
+        @Override
+        public void visitLeaf(Query query) {
+            if (query instanceof UntypedPathsQuery untypedQuery) {
+                untypedQueries.add(untypedQuery);
+            }
         }
 
         @Override
@@ -102,17 +110,15 @@ public final class HighlightTerms {
 
     public HighlightTerms selectField(SearchField field, boolean requiresFieldMatch) {
         HighlightTerms selection = new HighlightTerms();
-        List<SearchField> searchedFields = field.isUntyped() && field.getKind() == FieldKind.TEXT
-                ? List.of(field, field.getCommonField())
-                : List.of(field);
-        for (Clause clause : clauses) {
-            List<SearchField> fields = searchedFields.stream()
-                    .filter(searched -> searched.getIndexedName().equals(clause.field))
-                    .toList();
-            if (!fields.isEmpty()) {
+        HighlightTerms pathTerms = new HighlightTerms();
+        if (field.isUntyped()) {
+            untypedQueries.forEach(query -> query.visitField(field, pathTerms.new ClauseVisitor()));
+        }
+        for (Clause clause :
+                Stream.concat(clauses.stream(), pathTerms.clauses.stream()).toList()) {
+            if (field.getIndexedName().equals(clause.field)) {
                 List<Predicate<BytesRef>> matchers = clause.terms.stream()
-                        .<Predicate<BytesRef>>map(matcher -> term ->
-                                fields.stream().anyMatch(searched -> matcher.test(searched.toIndexedTerm(term))))
+                        .<Predicate<BytesRef>>map(matcher -> term -> matcher.test(field.toIndexedTerm(term)))
                         .toList();
                 selection.clauses.add(new Clause(clause.field, matchers, clause.positions, clause.slop));
             } else if (!requiresFieldMatch) {

@@ -33,6 +33,11 @@ record MatchOptions(
                 ZoneOffset.UTC);
     }
 
+    /** Returns the operand for {@link FieldVariants#combineQueries}. */
+    String describeOperand(String text) {
+        return fuzziness.isExact() ? text : "fuzzy" + text;
+    }
+
     /** The default can depend on the settings of the index. */
     static Predicate<QueryContext> parseLeniency(JsonFields fields, Predicate<QueryContext> defaultLeniency) {
         boolean lenient = fields.getBoolean("lenient", false);

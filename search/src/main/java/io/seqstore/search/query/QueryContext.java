@@ -5,7 +5,6 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
-import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -40,6 +39,7 @@ public final class QueryContext implements AutoCloseable {
     private FieldTypes fieldTypes = new FieldTypes();
     private FieldTypes nodeTypes = fieldTypes;
     private int clauseCount;
+    private boolean hasPreviousRelease;
 
     /** Whether creating a scorer enumerates terms, which can cost far more than using it. */
     boolean expandsTerms;
@@ -148,16 +148,17 @@ public final class QueryContext implements AutoCloseable {
         this.nodeTypes = nodeTypes;
     }
 
-    /** Returns a test of whether any shard of the index has a kind at the untyped path of {@code localFields}. */
-    Predicate<FieldKind> resolveUntypedKinds(List<SearchField> localFields) {
-        String name = "_untyped#" + index.name() + "#" + localFields.getFirst().getName();
-        int localKinds = fieldTypes.getFlags(name);
-        for (SearchField field : localFields) {
-            localKinds |= field.getKind().toFlag();
-        }
-        int kinds = nodeTypes.mergeFlags(name, localKinds);
-        nodeTypes.reserveMergedBytes(task);
-        return kind -> (kinds & kind.toFlag()) != 0;
+    FieldTypes getNodeTypes() {
+        return nodeTypes;
+    }
+
+    /** Call before resolving any field, if a node of release 0.3.0 can search other shards of the index. */
+    public void assumePreviousRelease() {
+        hasPreviousRelease = true;
+    }
+
+    boolean hasPreviousRelease() {
+        return hasPreviousRelease;
     }
 
     DocumentBatch getScratchBatch() {

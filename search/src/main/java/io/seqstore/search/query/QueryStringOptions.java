@@ -64,7 +64,8 @@ record QueryStringOptions(
         return fields.combineFields(
                 context,
                 tieBreaker,
-                name -> FieldVariants.resolve(context, name).combineQueries(operand, leniency.test(context), factory));
+                operand,
+                variants -> variants.combineQueries(operand, leniency.test(context), factory));
     }
 
     @Nullable
@@ -72,7 +73,7 @@ record QueryStringOptions(
         MatchOptions options =
                 new MatchOptions(isPhrase, slop, operator, null, fuzziness.withEditCount(0), leniency, zone);
         return fields.combineFields(
-                context, tieBreaker, name -> TextQueries.createMatchQuery(context, name, terms, options));
+                context, tieBreaker, terms, variants -> TextQueries.createMatchQuery(variants, terms, options));
     }
 
     @Nullable
@@ -89,14 +90,14 @@ record QueryStringOptions(
         return fields.combineFields(
                 context,
                 tieBreaker,
-                name -> FieldQueries.isVirtualField(name)
-                        ? FieldQueries.createPatternQuery(context, name, type, pattern, automata)
-                        : FieldVariants.resolve(context, name)
-                                .combineQueries(
-                                        type + pattern,
-                                        leniency.test(context),
-                                        field -> FieldQueries.matchPattern(
-                                                context, field, type, automata.apply(normalizeText(field, pattern)))));
+                type + pattern,
+                variants -> FieldQueries.isVirtualField(variants.name())
+                        ? FieldQueries.createPatternQuery(context, variants.name(), type, pattern, automata)
+                        : variants.combineQueries(
+                                type + pattern,
+                                leniency.test(context),
+                                field -> FieldQueries.matchPattern(
+                                        context, field, type, automata.apply(normalizeText(field, pattern)))));
     }
 
     @Nullable

@@ -5,12 +5,8 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.Analyzers;
-import io.seqstore.search.mapping.KeyedFields;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -135,8 +131,6 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
             @Nullable String upper,
             boolean includesLower,
             boolean includesUpper) {
-        boolean hasNumberOrDate =
-                Stream.of(lower, upper).anyMatch(bound -> bound != null && RangeBounds.isNumberOrDate(bound));
         boolean lenient = options.leniency().test(context);
         RangeQuery range = new RangeQuery(
                 context,
@@ -148,29 +142,12 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
                         null,
                         options.zone()),
                 lenient);
-        Function<String, @Nullable Query> factory =
-                path -> FieldVariants.resolve(context, path).combineQueries(lower + " TO " + upper, lenient, range);
-        return selectFields(name).combineFields(context, options.tieBreaker(), path -> {
-            if (hasNumberOrDate && path.equals(KeyedFields.UNTYPED_NAME)) {
-                return matchUntypedPaths(factory);
-            }
-            return hasNumberOrDate && KeyedFields.isCommonName(path) ? Queries.NONE : factory.apply(path);
-        });
-    }
-
-    /** How a string compares with a number or date depends on its path. Running one query at a time needs no clauses. */
-    private Query matchUntypedPaths(Function<String, @Nullable Query> factory) {
-        DocumentSetQuery matches = new DocumentSetQuery(context);
-        context.getSearcher().getLeafContexts().forEach(matches::getDocuments); // These reservations are not temporary.
-        Set<String> paths = new HashSet<>();
-        // Unlike "*", this pattern gives each path.
-        context.getView().getFields().forEachKeyedName("**", path -> {
-            if (paths.add(path)) {
-                context.runTemporaryQueries(
-                        () -> matches.addMatches(Objects.requireNonNullElse(factory.apply(path), Queries.NONE)));
-            }
-        });
-        return matches;
+        if (context.hasPreviousRelease()
+                && selectFields(name).selectsAllFields(context)
+                && Stream.of(lower, upper).anyMatch(bound -> bound != null && RangeBounds.isNumberOrDate(bound))) {
+            UntypedKinds.reportAllPaths(context);
+        }
+        return options.combineFields(context, selectFields(name), lower + " TO " + upper, range);
     }
 
     private static @Nullable JsonNode toBound(SearchField target, @Nullable String text) {

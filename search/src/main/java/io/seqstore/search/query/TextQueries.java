@@ -44,7 +44,8 @@ final class TextQueries {
         MatchOptions options = MatchOptions.parse(fields, type.equals("match_phrase"), _ -> false);
         fields.rejectKeys(options.isPhrase() ? List.of("operator", "minimum_should_match") : List.of("slop"));
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
-        return context -> Objects.requireNonNullElse(createMatchQuery(context, name, text, options), zeroTermsQuery);
+        return context -> Objects.requireNonNullElse(
+                createMatchQuery(FieldVariants.resolve(context, name), text, options), zeroTermsQuery);
     }
 
     /** The last term is a prefix of any number of terms; {@code max_expansions} would make the result depend on the shards. */
@@ -113,10 +114,11 @@ final class TextQueries {
         float tieBreaker = (float) fields.getDouble("tie_breaker", type.equals("most_fields") ? 1 : 0);
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(
-                patterns.combineFields(context, tieBreaker, name -> {
-                    Query query = createMatchQuery(context, name, text, options);
-                    return query == null && zeroTermsQuery.equals(Queries.ALL) ? zeroTermsQuery : query;
-                }),
+                patterns.combineFields(
+                        context, tieBreaker, options.describeOperand(text) + zeroTermsQuery, variants -> {
+                            Query query = createMatchQuery(variants, text, options);
+                            return query == null && zeroTermsQuery.equals(Queries.ALL) ? zeroTermsQuery : query;
+                        }),
                 zeroTermsQuery);
     }
 
@@ -125,42 +127,38 @@ final class TextQueries {
     }
 
     /** Returns null if {@code text} has no terms. */
-    static @Nullable Query createMatchQuery(QueryContext context, String name, String text, MatchOptions options) {
-        if (FieldQueries.isVirtualField(name)) {
-            return FieldQueries.createTermQuery(context, name, TextNode.valueOf(text));
+    static @Nullable Query createMatchQuery(FieldVariants variants, String text, MatchOptions options) {
+        QueryContext context = variants.context();
+        if (FieldQueries.isVirtualField(variants.name())) {
+            return FieldQueries.createTermQuery(context, variants.name(), TextNode.valueOf(text));
         }
-        return FieldVariants.resolve(context, name)
-                .combineQueries(
-                        options.fuzziness().isExact() ? text : "fuzzy" + text,
-                        options.leniency().test(context),
-                        new VariantQuery() {
-                            @Override
-                            public @Nullable Query createQuery(SearchField field) {
-                                return FieldQueries.isString(field)
-                                                || !options.fuzziness().isExact()
-                                        ? matchText(context, field, text, options)
-                                        : FieldQueries.matchValue(
-                                                context, field, TextNode.valueOf(text), options.zone());
-                            }
+        return variants.combineQueries(
+                options.describeOperand(text), options.leniency().test(context), new VariantQuery() {
+                    @Override
+                    public @Nullable Query createQuery(SearchField field) {
+                        return FieldQueries.isString(field)
+                                        || !options.fuzziness().isExact()
+                                ? matchText(context, field, text, options)
+                                : FieldQueries.matchValue(context, field, TextNode.valueOf(text), options.zone());
+                    }
 
-                            @Override
-                            public Query createPartialQuery(SearchField field) {
-                                return options.isPhrase()
-                                                || !options.fuzziness().isExact()
-                                        ? Queries.NONE
-                                        : matchWords(context, field, text, options);
-                            }
+                    @Override
+                    public Query createPartialQuery(SearchField field) {
+                        return options.isPhrase() || !options.fuzziness().isExact()
+                                ? Queries.NONE
+                                : matchWords(context, field, text, options);
+                    }
 
-                            @Override
-                            public @Nullable Query createSecondaryQuery(SearchField field, boolean isTypedOperand) {
-                                if (field.hasNumericMarkers()
-                                        && options.fuzziness().isExact()
-                                        && NumericStrings.isDecimal(text)) {
-                                    return matchNumber(context, field, text);
-                                }
-                                return isTypedOperand ? matchWholeValue(context, field, text) : createQuery(field);
-                            }
-                        });
+                    @Override
+                    public @Nullable Query createSecondaryQuery(SearchField field, boolean isTypedOperand) {
+                        if (field.hasNumericMarkers()
+                                && options.fuzziness().isExact()
+                                && NumericStrings.isDecimal(text)) {
+                            return matchNumber(context, field, text);
+                        }
+                        return isTypedOperand ? matchWholeValue(context, field, text) : createQuery(field);
+                    }
+                });
     }
 
     /** A number, date or address is one value, so a text must have all of its tokens in order. Tokens have no sign. */

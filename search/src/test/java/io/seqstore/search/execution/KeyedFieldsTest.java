@@ -2,10 +2,10 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.query.sort.Hit;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -281,10 +281,7 @@ class KeyedFieldsTest extends LocalSearchTestBase {
                 {"typed": ["one two", "three"], "untyped": ["one two", "three"]}""");
         assertThat(countHits("{'match_phrase':{'typed':'two three'}}")).isOne();
         assertThat(countHits("{'match_phrase':{'untyped':'one two'}}")).isOne();
-
-        long hitCount = countHits("{'match_phrase':{'untyped':'two three'}}");
-
-        assertThrows(AssertionError.class, () -> assertThat(hitCount).isOne(), "known bug scan-2 no longer shows");
+        assertThat(countHits("{'match_phrase':{'untyped':'two three'}}")).isOne();
     }
 
     @Test
@@ -292,21 +289,68 @@ class KeyedFieldsTest extends LocalSearchTestBase {
         addUntypedShard("'analyzer':'english'", "{'v':'the disk is full'}");
 
         assertThat(countHits("{'query_string':{'query':'full AND disks'}}")).isOne();
+        assertThat(countHits("{'query_string':{'query':'the AND disks'}}")).isOne();
+    }
 
-        long hitCount = countHits("{'query_string':{'query':'the AND disks'}}");
+    /** A typed field of any shard keeps a clause in all shards, so an untyped path does too. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void allFieldsRequireATermThatAPathOfAnyShardKeeps(int shardCount) throws IOException {
+        TestIndex shard = addUntypedShard("'analyzer':'stop'", "{'v':'the disk is full'}");
+        String query = "{'query_string':{'query':'disk AND 500'}}";
+        assertThat(countHits(query)).isOne();
 
-        assertThrows(AssertionError.class, () -> assertThat(hitCount).isOne(), "known bug analyzer-4 no longer shows");
+        (shardCount == 1 ? shard : addUntypedShard("'analyzer':'stop'", "{}")).index("standard", "{\"other\":\"web\"}");
+
+        assertThat(countHits(query)).isZero();
     }
 
     @Test
-    void allFieldsRequireATermWhateverTheOtherDocumentsOfTheShard() throws IOException {
-        TestIndex shard = addUntypedShard("'analyzer':'stop'", "{'v':'the disk is full'}");
-        String query = "{'query_string':{'query':'disk AND 500'}}";
-        long hitCount = countHits(query);
+    void allFieldsReadAStringByTheKindsOfItsPathInOtherShards() throws IOException {
+        addUntypedShard("", "{'code':'-7'}");
+        assertThat(countHits("{'query_string':{'query':'7'}}")).isOne();
 
-        shard.index("standard", "{\"other\":\"web\"}");
+        addUntypedShard("", "{'code':1}");
+        nodeCount = 2;
 
-        assertThat(countHits(query)).isZero().isEqualTo(hitCount);
+        assertThat(countHits("{'query_string':{'query':'7'}}")).isZero();
+    }
+
+    @Test
+    void allFieldsKeepAStopWordBesideThePreviousRelease() throws IOException {
+        addUntypedShard("'analyzer':'english'", "{'v':'the disk is full'}");
+        hasPreviousRelease = true;
+
+        assertThat(countHits("{'query_string':{'query':'the AND disks'}}")).isZero();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void rangeReportsPathsWithoutMatchesOnlyToThePreviousRelease(boolean isMixed) throws IOException {
+        addUntypedShard("", "{'code':1}");
+        hasPreviousRelease = isMixed;
+
+        QueryResult result = runSearch("{'query':{'query_string':{'query':'>500'}}}");
+
+        assertThat(result.getFieldTypes().findFormat("_untyped#logs#code") != null)
+                .isEqualTo(isMixed);
+    }
+
+    @Test
+    void allFieldsScoreByTheBestUntypedPath() throws IOException {
+        addShard("{'a':'disk','b':'full'}", "{'c':'disk full'}").getHistory().setFieldLimit(0);
+
+        assertThat(runSearch("{'query':{'multi_match':{'query':'disk full'}}}").getHits())
+                .extracting(Hit::document)
+                .containsExactly(1, 0);
+    }
+
+    @Test
+    void allFieldsWithoutLeniencyRefuseAPatternThatCanMatchAnUntypedNumber() throws IOException {
+        addUntypedShard("", "{'code':503}");
+
+        assertThatThrownBy(() -> countHits("{'query_string':{'query':'5*','lenient':false}}"))
+                .hasMessageContaining("[code]");
     }
 
     @Test
@@ -324,18 +368,14 @@ class KeyedFieldsTest extends LocalSearchTestBase {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            analyzer-3 | {'v':'disk','w':'full'}           | disk full
-            analyzer-6 | {'v':-10000000000000000000000000} | 10000000000000000000000000
+            {'v':'disk','w':'full'}           | disk full
+            {'v':-10000000000000000000000000} | 10000000000000000000000000
             """)
-    void allFieldsMatchOnlyWhatSomeUntypedPathMatches(String bugId, String source, String operand) throws IOException {
+    void allFieldsMatchOnlyWhatSomeUntypedPathMatches(String source, String operand) throws IOException {
         addUntypedShard("", source);
         String query = "{'multi_match':{'query':'" + operand + "','operator':'and','fields':";
         assertThat(countHits(query + "['v','w']}}")).isZero();
-
-        long hitCount = countHits(query + "['*']}}");
-
-        assertThrows(
-                AssertionError.class, () -> assertThat(hitCount).isZero(), "known bug " + bugId + " no longer shows");
+        assertThat(countHits(query + "['*']}}")).isZero();
     }
 
     /** {@code definition} is the dynamic template of the path "v". */

@@ -43,6 +43,7 @@ abstract class LocalSearchTestBase {
     final SearchTask.Budget budget = new SearchTask.Budget(BUDGET_BYTES);
 
     int nodeCount = 1;
+    boolean hasPreviousRelease;
     IndexMetadata indexMetadata = createIndexMetadata(Map.of());
 
     static IndexMetadata createIndexMetadata(Map<String, String> settings) {
@@ -82,6 +83,9 @@ abstract class LocalSearchTestBase {
                         () -> new QueryPhase(source, new SearchState(knownTypes, null, Integer.MAX_VALUE), task))
                 .limit(nodeCount)
                 .toList();
+        if (hasPreviousRelease) {
+            phases.forEach(QueryPhase::assumePreviousRelease);
+        }
         for (int index = 0; index < shards.size(); index++) {
             try (SearchView view = shards.get(index).acquireView()) {
                 phases.get(index % nodeCount)

@@ -40,6 +40,7 @@ final class DocumentParser {
         scanner.reset(bytes, offset, length);
         resolver.startDocument(length);
         parseObject(resolver.root);
+        resolver.finishDocument();
         for (int index = 0; index < constants.size(); index++) {
             constants.get(index).encoder.encodeValue(constants.get(index).value);
         }

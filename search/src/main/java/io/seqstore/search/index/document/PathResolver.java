@@ -48,6 +48,10 @@ final class PathResolver {
         values.startDocument(sourceBytes);
     }
 
+    void finishDocument() {
+        values.finishDocument();
+    }
+
     /** Returns whether resolved nodes are retained, so that predictions may refer to them. */
     boolean isCaching() {
         return cachedBytes < MAX_CACHED_BYTES;

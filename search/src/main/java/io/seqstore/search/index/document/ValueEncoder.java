@@ -10,7 +10,6 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -32,10 +31,6 @@ public final class ValueEncoder {
 
     final FieldMapping field;
     final ValueEncoder[] multiFields;
-
-    /** For an untyped path, what {@link ValueIndexer} has selected for queries on all fields. */
-    @Nullable
-    List<ValueEncoder> commonEncoders;
 
     private final FieldKind kind;
     private final LongConsumer longs;

@@ -1,7 +1,5 @@
 package io.seqstore.search.index.document;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.mapping.DynamicRules;
@@ -11,10 +9,6 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
-import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -25,18 +19,6 @@ final class ValueIndexer {
     private static final int VALUE_OVERHEAD_BYTES = 8;
     private static final long VALUE_BYTES_PER_SOURCE_BYTE = 6;
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
-
-    private static final List<String> ENCODING_PARAMETERS = List.of(
-            "type",
-            "format",
-            "locale",
-            "scaling_factor",
-            "normalizer",
-            "ignore_above",
-            "coerce",
-            "null_value",
-            "analyzer",
-            "search_analyzer");
 
     /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
     record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {
@@ -53,7 +35,6 @@ final class ValueIndexer {
     private final ValueEncoder flattenedPaths;
     private final ValueEncoder untypedPaths;
     private final ValueEncoder undecidedObjects;
-    private final Map<JsonNode, List<ValueEncoder>> commonEncoders = new HashMap<>();
     private @Nullable String lastUndecidedObject;
 
     private @Nullable PathNode lastKeyedNode;
@@ -76,6 +57,10 @@ final class ValueIndexer {
         lastUndecidedObject = null;
         ignoredReportCount = 0;
         remainingValueBytes = VALUE_BYTES_PER_SOURCE_BYTE * sourceBytes + EXTRA_VALUE_BYTES;
+    }
+
+    void finishDocument() {
+        keyedSink.flushTexts();
     }
 
     boolean isDocumentFull() {
@@ -149,11 +134,6 @@ final class ValueIndexer {
             return;
         }
         indexMultiFields(fallback.encoder, value);
-        if (!node.hiddenByNesting) {
-            for (ValueEncoder multiField : fallback.encoder.multiFields) {
-                indexCommonValue(multiField, value, List.of());
-            }
-        }
         node.copyTargets = fallback.encoder.field.getCopyTargets().toArray(String[]::new);
     }
 
@@ -221,65 +201,10 @@ final class ValueIndexer {
             }
             return false;
         }
-        if (fallback.untyped && !node.hiddenByNesting) {
-            indexCommonValue(fallback.encoder, value, List.of());
-        }
         if (node.encoder == null) {
             node.copyTargets = fallback.encoder.field.getCopyTargets().toArray(String[]::new);
         }
         return true;
-    }
-
-    /** Indexes an untyped value for queries on all fields, unless {@code parentEncoders} have done the same. */
-    private void indexCommonValue(ValueEncoder encoder, JsonScalar value, List<ValueEncoder> parentEncoders) {
-        FieldMapping field = encoder.field;
-        List<ValueEncoder> encoders = encoder.commonEncoders;
-        if (encoders == null) {
-            encoders = !field.isSearchable()
-                    ? List.of()
-                    : commonEncoders.computeIfAbsent(
-                            field.definition().<ObjectNode>deepCopy().retain(ENCODING_PARAMETERS),
-                            definition -> createCommonEncoders(field, definition));
-            encoder.commonEncoders = encoders;
-        }
-        if (!isDocumentFull() && !encoders.equals(parentEncoders)) {
-            var _ = encoders.stream()
-                    .allMatch(common -> field.kind() == FieldKind.TEXT
-                            ? encodeWithinLimit(common, value)
-                            : common.encodeValue(value));
-        }
-        for (ValueEncoder multiField : encoder.multiFields) {
-            indexCommonValue(multiField, value, encoders);
-        }
-    }
-
-    /** Each encoder after the first receives only what that accepts. */
-    private List<ValueEncoder> createCommonEncoders(FieldMapping field, JsonNode definition) {
-        FieldMapping common = KeyedFields.getCommonField(field);
-        if (field.kind() == FieldKind.TEXT) {
-            return List.of(new ValueEncoder(common, common.equals(KeyedFields.UNTYPED_TEXT) ? sink : keyedSink));
-        }
-        List<ValueEncoder> encoders = new ArrayList<>();
-        encoders.add(new ValueEncoder(FieldMapping.parse(common.name(), definition), keyedSink, false));
-        if (field.kind().isDate()) {
-            String name = KeyedFields.createCommonDate(field).name();
-            if (rules.getCommonFields().containsKey(name)) {
-                encoders.add(new ValueEncoder(FieldMapping.parse(name, definition), keyedSink, false));
-            }
-        }
-        // A query knows neither the date format of a replaced template nor any rounding, so it finds the literal as a
-        // keyword.
-        boolean needsLiteral = field.kind().isDate()
-                ? !splitDateFormats(rules.addDateFormats(common)).containsAll(splitDateFormats(field))
-                : field.kind().isFloatingPoint() && !field.typeName().equals(common.typeName());
-        if (needsLiteral) {
-            encoders.add(new ValueEncoder(KeyedFields.getCommonField(FieldKind.KEYWORD), keyedSink));
-        }
-        return encoders;
-    }
-
-    private static List<String> splitDateFormats(FieldMapping field) {
-        return List.of(field.dateFormat().getPattern().split("\\|\\|", -1));
     }
 
     private FieldMapping createField(PathNode node, ValueType valueType) {

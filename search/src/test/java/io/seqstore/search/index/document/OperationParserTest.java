@@ -105,12 +105,8 @@ class OperationParserTest {
         List<String> values = parseQuoted("{}", source, "{'f99999':2,'f0':3}");
 
         assertThat(values)
-                .hasSize(1_000 + 3 * 99_001 + 1)
-                .endsWith(
-                        "_untyped#keyword=f99999",
-                        "_keyed_values#keyword=f99999#long:2",
-                        "_keyed_values#keyword=_untyped#all#long#long:2",
-                        "f0#long=3");
+                .hasSize(1_000 + 2 * 99_001 + 1)
+                .endsWith("_untyped#keyword=f99999", "_keyed_values#keyword=f99999#long:2", "f0#long=3");
         assertThat(values.subList(999, 1001)).containsExactly("f999#long=1", "_untyped#keyword=f1000");
     }
 
@@ -245,8 +241,7 @@ class OperationParserTest {
     /** The prefix is a hash, so it is decoded only for the fields that the tests name. */
     private static String formatKeyedTerm(byte[] term) {
         int start = KeyedFields.PREFIX_BYTES;
-        for (FieldMapping field : Stream.concat(KEYED_FIELDS.stream(), KeyedFields.COMMON_FIELDS.stream())
-                .toList()) {
+        for (FieldMapping field : KEYED_FIELDS) {
             if (Arrays.equals(KeyedFields.computePrefix(field), Arrays.copyOf(term, start))) {
                 return field.getIndexedName() + ":"
                         + (field.kind().isNumeric()

@@ -1,0 +1,69 @@
+package io.seqstore.search.query;
+
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.UntypedPathCursor;
+import io.seqstore.search.index.ViewFields;
+import io.seqstore.search.mapping.FieldKind;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Exchanges the kinds of untyped paths among the shards of an index, through the {@link FieldTypes} of a search. They decide
+ * how a string is compared with a number or date. Each reported path takes about 1 KB of the search's memory.
+ */
+final class UntypedKinds {
+    private UntypedKinds() {}
+
+    /** Reports the kinds of {@code localFields}, and returns a test of whether any shard has a kind at their path. */
+    static Predicate<FieldKind> mergeKinds(QueryContext context, List<SearchField> localFields) {
+        String name = formatPrefix(context) + localFields.getFirst().getName();
+        int localKinds = context.getFieldTypes().getFlags(name);
+        for (SearchField field : localFields) {
+            localKinds |= field.getKind().toFlag();
+        }
+        int kinds = context.getNodeTypes().mergeFlags(name, localKinds);
+        context.getNodeTypes().reserveMergedBytes(context.getTask());
+        return kind -> (kinds & kind.toFlag()) != 0;
+    }
+
+    /** As {@link #mergeKinds}, for a path that other shards may skip. The query phase is repeated for their kinds. */
+    static Predicate<FieldKind> requestKinds(QueryContext context, List<SearchField> localFields) {
+        context.getFieldTypes().recordPresence(formatRequestName(context));
+        return mergeKinds(context, localFields);
+    }
+
+    /** Every shard calls this before {@link #requestKinds}. It reports the paths that an earlier query phase requested. */
+    static void reportRequestedPaths(QueryContext context) {
+        if (context.getFieldTypes().isPresent(formatRequestName(context))) {
+            String prefix = formatPrefix(context);
+            context.getFieldTypes()
+                    .listNames(prefix)
+                    .forEach(name -> reportName(context, name.substring(prefix.length())));
+        }
+    }
+
+    /** For a range of numbers or dates on all fields, for which a node of release 0.3.0 requests nothing. */
+    static void reportAllPaths(QueryContext context) {
+        ViewFields fields = context.getView().getFields();
+        UntypedPathCursor paths = new UntypedPathCursor(fields);
+        while (paths.nextPath()) {
+            fields.listUntypedNames(paths.getPath()).forEach(name -> reportName(context, name));
+        }
+    }
+
+    private static void reportName(QueryContext context, String name) {
+        context.getTask().checkActive();
+        List<SearchField> fields = context.getView().getFieldVariants(name);
+        if (!fields.isEmpty() && fields.getFirst().isUntyped()) {
+            var _ = mergeKinds(context, fields);
+        }
+    }
+
+    private static String formatPrefix(QueryContext context) {
+        return "_untyped#" + context.getIndex().name() + "#";
+    }
+
+    private static String formatRequestName(QueryContext context) {
+        return "_untyped_request#" + context.getIndex().name();
+    }
+}

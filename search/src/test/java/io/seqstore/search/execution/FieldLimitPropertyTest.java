@@ -1,0 +1,159 @@
+package io.seqstore.search.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A query on several fields has equal hits at any field limit and shard count. */
+class FieldLimitPropertyTest extends LocalSearchTestBase {
+    private static final int DOCUMENT_COUNT = 14;
+    private static final int QUERY_COUNT = 60;
+    private static final int TEXT_PATH_COUNT = 4;
+    private static final List<String> WORDS = List.of("the", "is", "disk", "Disks", "full", "web-3", "500", "-7");
+    private static final List<String> NUMBERS =
+            List.of("7", "-7", "500", "10000000000000000000000000", "-10000000000000000000000000");
+    private static final List<String> OTHER_OPERANDS = List.of("1e25", "7", NUMBERS.get(3), "2027-01-08", "true");
+    private static final List<String> DEFINITIONS = List.of(
+            "'analyzer':'english'",
+            "'analyzer':'stop','position_increment_gap':0",
+            "'analyzer':'english','position_increment_gap':1",
+            "'analyzer':'whitespace','position_increment_gap':2",
+            "'position_increment_gap':0,'fields':{'stem':{'type':'text','analyzer':'english'}}",
+            "'analyzer':'standard','search_analyzer':'stop'",
+            "'type':'keyword','normalizer':'lowercase'");
+
+    private Random random = new Random(0);
+
+    static IntStream listSeeds() {
+        return IntStream.range(0, 12);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void hitsAreEqualAtAnyFieldLimitAndShardCount(int seed) throws IOException {
+        random = new Random(new SplittableRandom(seed).nextLong());
+        // Only an index in which nearly all paths drop stop words can drop a clause.
+        boolean dropsStopWords = seed % 3 == 0;
+        String mapping = IntStream.range(0, TEXT_PATH_COUNT)
+                .mapToObj(number -> "{'t%d':{'match':'t%d','mapping':{%s}}}"
+                        .formatted(
+                                number,
+                                number,
+                                pickElement(
+                                        dropsStopWords && (number > 0 || seed % 2 == 0)
+                                                ? DEFINITIONS.subList(0, 3)
+                                                : DEFINITIONS)))
+                .collect(Collectors.joining(",", "{'dynamic_templates':[", "]}"));
+        List<String> documents = new ArrayList<>();
+        if (!dropsStopWords) {
+            documents.add("{'number':1,'day':'2027-01-08','flag':true}");
+        }
+        while (documents.size() < DOCUMENT_COUNT) {
+            documents.add(createDocument(dropsStopWords));
+        }
+        List<TestIndex> expectedIndex = createIndex(mapping, documents, 1000, 1);
+        List<List<TestIndex>> indices = List.of(
+                createIndex(mapping, documents, 0, 1),
+                createIndex(mapping, documents, 1 + random.nextInt(4), 1),
+                createIndex(mapping, documents, 0, 2 + random.nextInt(6)));
+
+        int matchingQueryCount = 0;
+        for (int count = 0; count < QUERY_COUNT; count++) {
+            String query = createQuery();
+            nodeCount = 1 + random.nextInt(3);
+            Set<String> expected = findMatches(query, expectedIndex);
+            matchingQueryCount += expected.isEmpty() ? 0 : 1;
+            for (List<TestIndex> index : indices) {
+                assertThat(findMatches(query, index))
+                        .as("%s on index %d of %s with %s", query, indices.indexOf(index), documents, mapping)
+                        .isEqualTo(expected);
+            }
+        }
+        assertThat(matchingQueryCount).isGreaterThan(QUERY_COUNT / 10);
+    }
+
+    /** The values of a path can alternate with those of other paths. */
+    private String createDocument(boolean hasOnlyTexts) {
+        List<String> members = new ArrayList<>();
+        members.add(Stream.generate(() -> "{'t%d':'%s'}".formatted(random.nextInt(TEXT_PATH_COUNT), createText()))
+                .limit(random.nextInt(5))
+                .collect(Collectors.joining(",", "'o':[", "]")));
+        if (!hasOnlyTexts && random.nextBoolean()) {
+            members.add("'number':" + (random.nextBoolean() ? pickElement(NUMBERS) : "'retry " + createText() + "'"));
+        }
+        if (!hasOnlyTexts && random.nextBoolean()) {
+            members.add("'plain':'" + createText() + "'");
+        }
+        return "{" + String.join(",", members) + "}";
+    }
+
+    private String createText() {
+        return Stream.generate(() -> pickElement(WORDS))
+                .limit(1 + random.nextInt(3))
+                .collect(Collectors.joining(" "));
+    }
+
+    private String createQuery() {
+        String fields = pickElement(List.of("*", "*", "*", "*^2", "o.*", "o.t1"));
+        String first = pickElement(random.nextInt(4) == 0 ? OTHER_OPERANDS : WORDS);
+        String second = pickElement(WORDS);
+        String text = random.nextInt(4) == 0 ? first : first + " " + second;
+        String multiMatch = "{'multi_match':{'lenient':true,'fields':['" + fields + "'],'query':'" + text + "',%s}}";
+        String queryString = "{'query_string':{'lenient':true,'fields':['" + fields + "'],'query':'%s'}}";
+        return pickElement(List.of(
+                multiMatch.formatted("'operator':'and'"),
+                multiMatch.formatted("'type':'most_fields','minimum_should_match':2"),
+                multiMatch.formatted("'type':'phrase','slop':" + pickElement(List.of(0, 0, 1, 3, 200))),
+                multiMatch.formatted("'zero_terms_query':'all'").replace("['" + fields + "']", "['*']"),
+                queryString.formatted("\\\"" + first + "\\\" AND \\\"" + second + "\\\""),
+                queryString.formatted("NOT \\\"" + first + "\\\""),
+                queryString.formatted(
+                        pickElement(List.of("dis*", "?ull", "dusk~1", "/w.*/", "[6 TO 8]", "[e TO j]")))));
+    }
+
+    private <T> T pickElement(List<T> elements) {
+        return elements.get(random.nextInt(elements.size()));
+    }
+
+    private List<TestIndex> createIndex(String mapping, List<String> documents, int fieldLimit, int shardCount)
+            throws IOException {
+        List<TestIndex> index = new ArrayList<>();
+        while (index.size() < shardCount) {
+            TestIndex shard = addShard();
+            shard.getHistory().addMapping(Mapping.parse(mapping.replace('\'', '"')));
+            shard.getHistory().setFieldLimit(fieldLimit);
+            index.add(shard);
+        }
+        for (int number = 0; number < documents.size(); number++) {
+            index.get(number % shardCount)
+                    .index("id-" + number, documents.get(number).replace('\'', '"'));
+        }
+        return index;
+    }
+
+    /** Returns the ids of the matching documents. */
+    private Set<String> findMatches(String query, List<TestIndex> index) throws IOException {
+        List<TestIndex> allShards = List.copyOf(shards);
+        shards.retainAll(index);
+        try {
+            return runSearch("{'size':100,'sort':'_seq_no','query':" + query + "}").getHits().stream()
+                    .map(hit -> "id-" + (hit.sortValues()[0].number() * index.size() + hit.shardIndex()))
+                    .collect(Collectors.toSet());
+        } finally {
+            shards.clear();
+            shards.addAll(allShards);
+        }
+    }
+}

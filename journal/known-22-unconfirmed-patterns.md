@@ -15,7 +15,7 @@ Found by a review of the documented limits. With all its data nodes cut off from
 
 **Cost.** Without a quorum, a listing waits up to 500 ms longer for a silent controller, and one that names an index needs every data node.
 
-**Remains.** A listing is stale if all data nodes are cut off together from every node that has seen the change. They receive the same
+**Remained in 0.3.0.** A listing was stale if all data nodes are cut off together from every node that has seen the change. They receive the same
 messages whether the controllers are down or run behind a partition, so they answer alike, and the manual promises an answer in the first case.
 In the second, the metadata changes without any request: the leader must mark them absent, or its health would stay green after they had all failed.
 `_cat/nodes` and `_cat/shards` therefore cannot be both available and current.
@@ -30,4 +30,13 @@ The old data nodes receive the same messages in runs 1 and 3, so they answer. Th
 which that answer omits. A lease does not help, since run 1 can outlast it. Waiting for the operator to remove the old nodes would refuse the writes of run 2,
 and the removal gives up their data. Every fix therefore refuses a request of run 1 or run 2.
 
-**Test.** `StaleMetadataIT.listsNothingIf*`; `MetadataChangeIT.resolvesNoPatternOrAliasFromStaleMetadata`, in which the listing is expected to fail.
+**Fix in 0.4.0.** Run 1 is refused, as in Elasticsearch: a listing needs a quorum, unless `local=true` accepts stale metadata. The confirmation by
+data nodes is deleted. The 503 names the parameter, and that of the status page names the nodes that do not answer.
+
+That confirmation had also protected partial searches. Without it, a cut-off node would search an index that an alias has left, apply an old
+filter, or answer 404 for a new index, and none of those is a part of the right answer. A partial search therefore uses local metadata only for
+indices that it reaches by their name, a pattern or a data stream.
+
+**Cost.** A shipper that checks its template when it connects waits for the quorum, although its writes would not.
+
+**Test.** `StaleMetadataIT.listsNothingIf*`; `MetadataChangeIT.resolvesNoPatternOrAliasFromStaleMetadata`; `HealthReportingIT.showsNothingAsGreenWithoutAQuorum`.

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -20,18 +21,24 @@ final class VerifyCommand implements Callable<Integer> {
     @Parameters(paramLabel = "INDEX", arity = "0..1", description = "Index name or pattern (default: all).")
     String index = "_all";
 
+    @Option(
+            names = "--local",
+            description = "Without a controller quorum, compare the copies that the node last knew (local=true).")
+    boolean isLocal;
+
     @Override
     public Integer call() throws IOException {
         try (RestClient client = connection.openClient()) {
-            JsonNode result = client.requestJson("POST", "/" + RestClient.encodeComponent(index) + "/_verify", "");
+            JsonNode result = client.requestJson(
+                    "POST", "/" + RestClient.encodeComponent(index) + "/_verify" + (isLocal ? "?local=true" : ""), "");
             boolean consistent = result.required("consistent").asBoolean();
             for (JsonNode shard : result.path("shards")) {
                 if (!shard.path("consistent").asBoolean(consistent)) {
                     System.out.println(shard.toPrettyString());
                 }
             }
-            long omittedCount = client.getJson(
-                            "/_cat/shards/" + RestClient.encodeComponent(index) + "?format=json&h=state")
+            long omittedCount = client.getJson("/_cat/shards/" + RestClient.encodeComponent(index)
+                            + "?format=json&h=state&local=" + isLocal)
                     .valueStream()
                     .filter(copy -> !copy.path("state").asText().equals("STARTED"))
                     .count();

@@ -1,5 +1,6 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -13,18 +14,22 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves names to indices against current metadata, and creates missing write targets. Thread-safe. */
 public final class Catalog {
+    private static final long PARTIAL_SEARCH_CONFIRMATION_TIMEOUT_MILLIS = 500;
 
     private final MetadataAccess metadataAccess;
     private final AliasMoves aliasMoves;
@@ -70,7 +75,7 @@ public final class Catalog {
      * Resolves an expression as {@link IndexResolver} does. Stale metadata would omit new indices from a pattern, alias or
      * data stream, or report one as missing, so only the name of a known index is resolved without the controller.
      *
-     * @param isQuorumRequired false to accept the result of {@link MetadataAccess#fetchReportMetadata}
+     * @param isQuorumRequired false to accept, without a quorum, a result that is marked as unconfirmed
      * @param executor resolves the expression if the metadata arrives later, because that can take long
      */
     public CompletableFuture<ResolvedIndices> resolveIndices(
@@ -80,17 +85,52 @@ public final class Catalog {
             boolean isQuorumRequired,
             Executor executor) {
         ClusterMetadata local = metadataAccess.getMetadata();
-        CompletableFuture<MetadataAccess.Report> current = expression != null && local.findIndex(expression) != null
-                ? CompletableFuture.completedFuture(new MetadataAccess.Report(local, /* isConfirmed= */ true))
-                : isQuorumRequired ? metadataAccess.fetchConfirmedReport() : metadataAccess.fetchReport();
-        return current.thenApplyAsync(
-                report -> {
-                    ResolvedIndices resolved =
-                            new IndexResolver(report.metadata(), options, isAllowed).resolveExpression(expression);
-                    return new ResolvedIndices(
-                            resolved.metadata, resolved.indices, resolved.filters, !report.isConfirmed());
-                },
-                current.isDone() ? Runnable::run : executor);
+        Function<ClusterMetadata, ResolvedIndices> resolver =
+                metadata -> new IndexResolver(metadata, options, isAllowed).resolveExpression(expression);
+        CompletableFuture<ClusterMetadata> current = expression != null && local.findIndex(expression) != null
+                ? CompletableFuture.completedFuture(local)
+                : metadataAccess.fetchConfirmedMetadata();
+        CompletableFuture<ResolvedIndices> confirmed =
+                current.thenApplyAsync(resolver, current.isDone() ? Runnable::run : executor);
+        if (isQuorumRequired) {
+            return confirmed;
+        }
+        return current.copy()
+                .orTimeout(PARTIAL_SEARCH_CONFIRMATION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
+                .thenApply(_ -> confirmed)
+                .exceptionallyAsync(
+                        _ -> resolveUnconfirmedIndices(expression, options, isAllowed)
+                                .map(CompletableFuture::completedFuture)
+                                .orElse(confirmed),
+                        executor)
+                .thenCompose(Function.identity());
+    }
+
+    /**
+     * Resolves {@code expression} in the local metadata, if that can only omit indices. A stale alias could select an index that
+     * has lost it or apply an old filter, and a missing name could exist.
+     */
+    private Optional<ResolvedIndices> resolveUnconfirmedIndices(
+            @Nullable String expression, IndexOptions options, Predicate<String> isAllowed) {
+        ClusterMetadata local = metadataAccess.getMetadata();
+        IndexResolver resolver = new IndexResolver(local, options, isAllowed);
+        try {
+            ResolvedIndices resolved = resolver.resolveExpression(expression);
+            Set<String> directNames = new HashSet<>();
+            for (String name : resolver.resolveNames(expression)) {
+                IndexGroup group = IndexGroup.ENTRIES.findValue(local, name);
+                if (group == null || group.isDataStream()) {
+                    directNames.addAll(group == null ? List.of(name) : group.listIndexNames());
+                }
+            }
+            return local.getVersion() > 0
+                            && resolved.indices.stream().allMatch(index -> directNames.contains(index.name()))
+                    ? Optional.of(
+                            new ResolvedIndices(local, resolved.indices, resolved.filters, /* isUnconfirmed= */ true))
+                    : Optional.empty();
+        } catch (StoreException _) {
+            return Optional.empty();
+        }
     }
 
     /** Returns the index that receives the writes to an index, alias or data stream, or null if the name is unused. */

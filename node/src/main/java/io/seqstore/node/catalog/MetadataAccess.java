@@ -35,7 +35,6 @@ public final class MetadataAccess {
     /** Longer than the election that follows the silent failure of a controller leader. */
     private static final Duration QUORUM_CHECK_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final long REPORT_FETCH_TIMEOUT_MILLIS = 500;
     private static final Duration CONFIRMATION_RETRY_INTERVAL = Duration.ofMillis(200);
     private static final int SAMPLED_PEER_COUNT = 8;
 
@@ -44,10 +43,7 @@ public final class MetadataAccess {
     private final Transport transport;
     private final UUID processId = UUID.randomUUID();
 
-    /** @param isConfirmed false if only the data nodes, and no controller quorum, have confirmed {@code metadata} */
-    record Report(ClusterMetadata metadata, boolean isConfirmed) {}
-
-    private record PeerState(String nodeName, long metadataVersion, long wallClockMillis, boolean isUnconfigured) {}
+    private record PeerState(String nodeName, long wallClockMillis, boolean isUnconfigured) {}
 
     MetadataAccess(List<NodeAddress> configuredControllers, ControllerClient controller, Transport transport) {
         this.configuredControllers = configuredControllers;
@@ -89,45 +85,16 @@ public final class MetadataAccess {
                 .completeOnTimeout(false, QUORUM_CHECK_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
     }
 
-    /**
-     * As {@link #fetchConfirmedMetadata}, but keeps reports available without a controller quorum: the local metadata
-     * is then used if every other data node answers and no node has seen a newer version. They can all be stale together, so an
-     * answer about documents must not depend on it.
-     */
-    public CompletableFuture<ClusterMetadata> fetchReportMetadata() {
-        return fetchReport().thenApply(Report::metadata);
-    }
-
-    CompletableFuture<Report> fetchReport() {
-        return fetchConfirmedReport()
-                .orTimeout(REPORT_FETCH_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
-                .exceptionallyCompose(failure -> confirmMetadataWithDataNodes());
-    }
-
-    CompletableFuture<Report> fetchConfirmedReport() {
-        return fetchConfirmedMetadata().thenApply(metadata -> new Report(metadata, /* isConfirmed= */ true));
-    }
-
-    private CompletableFuture<Report> confirmMetadataWithDataNodes() {
-        boolean isInitialized = getMetadata().getVersion() > 0;
-        List<NodeMetadata> dataNodes = listPeers(node -> node.descriptor().hasDataRole());
-        CompletableFuture<List<PeerState>> otherPeers = queryPeers(
-                listPeers(node -> !node.descriptor().hasDataRole()), 0, Duration.ofMillis(REPORT_FETCH_TIMEOUT_MILLIS));
-        return queryPeers(dataNodes, 0, PEER_TIMEOUT)
-                .thenCombine(
-                        otherPeers,
-                        (peers, others) -> isInitialized
-                                && peers.size() == dataNodes.size()
-                                && !hasNewerVersion(peers)
-                                && !hasNewerVersion(others))
-                .thenCompose(isCurrent -> isCurrent
-                        ? CompletableFuture.completedFuture(new Report(getMetadata(), /* isConfirmed= */ false))
-                        : fetchConfirmedReport());
-    }
-
-    private boolean hasNewerVersion(List<PeerState> peers) {
+    /** Returns the other registered nodes that do not answer this one. It needs no quorum. Blocks. */
+    public List<String> listSilentNodes() {
+        List<NodeMetadata> peers = listPeers(_ -> true);
+        Set<String> answeringNames = queryPeers(peers, 0, PEER_TIMEOUT).join().stream()
+                .map(PeerState::nodeName)
+                .collect(Collectors.toSet());
         return peers.stream()
-                .anyMatch(peer -> peer.metadataVersion > getMetadata().getVersion());
+                .map(NodeMetadata::name)
+                .filter(name -> !answeringNames.contains(name))
+                .toList();
     }
 
     /** As {@link #commitUnannouncedChanges}, and waits for the reachable nodes to have the changes. */
@@ -262,10 +229,11 @@ public final class MetadataAccess {
                                 WAIT_FOR_VERSION_MESSAGE,
                                 new WireWriter().writeVarLong(minimumVersion),
                                 timeout)
-                        .thenApply(reader -> new PeerState(
-                                peer.name(),
-                                reader.readVarLong(),
-                                reader.readLong(),
-                                reader.hasRemaining() && reader.readBoolean())));
+                        .thenApply(reader -> {
+                            // The witnessed version, which only release 0.3.0 uses.
+                            reader.readVarLong();
+                            return new PeerState(
+                                    peer.name(), reader.readLong(), reader.hasRemaining() && reader.readBoolean());
+                        }));
     }
 }

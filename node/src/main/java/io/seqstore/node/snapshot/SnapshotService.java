@@ -119,7 +119,7 @@ public final class SnapshotService implements AutoCloseable {
     }
 
     public Map<String, String> fetchLocations() {
-        return LOCATIONS.getValues(metadataAccess.fetchReportMetadata().join());
+        return LOCATIONS.getValues(metadataAccess.fetchConfirmedMetadata().join());
     }
 
     private String fetchLocation(String repositoryName) {

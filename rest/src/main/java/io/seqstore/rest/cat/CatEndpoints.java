@@ -23,6 +23,7 @@ import io.seqstore.rest.cluster.HealthEndpoint;
 import io.seqstore.rest.cluster.NodeStatistics;
 import io.seqstore.rest.cluster.StatisticsEndpoints;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -246,8 +247,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
 
     private RestResponse renderTemplates(RestRequest request) {
         List<String> patterns = List.of(request.getParameter("name", "*").split(","));
-        ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReportMetadata().join();
+        ClusterMetadata metadata = Listings.fetchMetadata(catalog.getMetadataAccess(), request);
         return TEMPLATES.renderRows(
                 request,
                 Templates.listHeaders(metadata)
@@ -256,7 +256,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
     }
 
     private List<NodeRow> fetchNodeRows(RestRequest request, Predicate<NodeMetadata> isSelected) throws IOException {
-        List<NodeMetadata> members = catalog.getMetadataAccess().fetchReportMetadata().join().getNodes().stream()
+        List<NodeMetadata> members = Listings.fetchMetadata(catalog.getMetadataAccess(), request).getNodes().stream()
                 .filter(isSelected.and(NodeMetadata::isReachable))
                 .toList();
         LargeResponses.reserveMemory(request, NodeStatistics.REPORT_BYTES * members.size());
@@ -283,7 +283,7 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
         List<String> patterns = List.of(request.getParameter("name", "*").split(","));
         List<AliasRow> rows = new ArrayList<>();
         IndexGroup.ENTRIES
-                .getValues(catalog.getMetadataAccess().fetchReportMetadata().join())
+                .getValues(Listings.fetchMetadata(catalog.getMetadataAccess(), request))
                 .forEach((name, group) -> {
                     if (!group.isDataStream() && Wildcards.isSelected(patterns, name)) {
                         LargeResponses.reserveElements(request, group.members().size());

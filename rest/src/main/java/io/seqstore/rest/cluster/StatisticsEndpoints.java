@@ -18,6 +18,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.rest.http.HttpLimits;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -44,7 +45,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                         "/_nodes/http",
                         "/_nodes/{nodes}",
                         "/_nodes/{nodes}/http")
-                .acceptParameters("timeout")
+                .acceptParameters("timeout", Listings.LOCAL_PARAMETER)
                 .handleBlocking(this::getNodeInfo);
         router.addRoute(
                         Privilege.CLUSTER_MONITOR,
@@ -53,7 +54,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                         "/_nodes/stats/{metrics}",
                         "/_nodes/{nodes}/stats",
                         "/_nodes/{nodes}/stats/{metrics}")
-                .acceptParameters("timeout")
+                .acceptParameters("timeout", Listings.LOCAL_PARAMETER)
                 .handleBlocking(this::getNodeStatistics);
         router.addRoute(
                         Privilege.CLUSTER_MONITOR,
@@ -124,8 +125,11 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                     default -> selector;
                 })
                 .toList();
-        ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReportMetadata().join();
+        ClusterMetadata local = catalog.getMetadataAccess().getMetadata();
+        // A node knows itself without a quorum.
+        ClusterMetadata metadata = patterns.equals(List.of(node.getName())) && local.findNode(node.getName()) != null
+                ? local
+                : Listings.fetchMetadata(catalog.getMetadataAccess(), request);
         for (String selector : request.getListParameter("nodes")) {
             if (patterns.contains(selector)
                     && !selector.startsWith("-")

@@ -12,10 +12,10 @@ import io.seqstore.node.catalog.AliasOptions;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
-import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -55,7 +55,7 @@ public record AliasEndpoints(Catalog catalog) {
                 .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::changeAliases);
         router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", "/_resolve/index/{index}")
-                .acceptParameters(IndexOptions.PARAMETERS)
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::resolveNames);
     }
 
@@ -196,8 +196,7 @@ public record AliasEndpoints(Catalog catalog) {
     }
 
     private RestResponse resolveNames(RestRequest request) {
-        ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReportMetadata().join();
+        ClusterMetadata metadata = Listings.fetchMetadata(catalog.getMetadataAccess(), request);
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode indices = response.putArray("indices");
         ArrayNode aliases = response.putArray("aliases");

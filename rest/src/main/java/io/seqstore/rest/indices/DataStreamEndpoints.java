@@ -21,6 +21,7 @@ import io.seqstore.node.catalog.RolloverConditions;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.Templates;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -50,7 +51,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .acceptParameters("dry_run", "timeout", "master_timeout", IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::rollOverIndex);
         router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", "/{index}/_ilm/explain")
-                .acceptParameters("only_managed", "only_errors", "master_timeout")
+                .acceptParameters("only_managed", "only_errors", "master_timeout", Listings.LOCAL_PARAMETER)
                 .handleBlocking(this::explainLifecycle);
     }
 
@@ -114,8 +115,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
     }
 
     private RestResponse getDataStreams(RestRequest request) {
-        ClusterMetadata metadata =
-                catalog.getMetadataAccess().fetchReportMetadata().join();
+        ClusterMetadata metadata = Listings.fetchMetadata(catalog.getMetadataAccess(), request);
         ObjectNode response = Json.MAPPER.createObjectNode();
         boolean hasQuorum = catalog.getMetadataAccess().checkQuorum();
         ArrayNode dataStreams = response.putArray("data_streams");

@@ -9,6 +9,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.util.List;
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
 /** Reads the parameters that index-level requests share. */
 public final class IndexParameters {
     public static final List<String> READ_PARAMETERS = Stream.concat(
-                    IndexOptions.PARAMETERS.stream(), Stream.of("local", "master_timeout"))
+                    IndexOptions.PARAMETERS.stream(), Stream.of(Listings.LOCAL_PARAMETER, "master_timeout"))
             .toList();
     static final List<String> CHANGE_PARAMETERS = Stream.concat(
                     IndexOptions.PARAMETERS.stream(), Stream.of("timeout", "master_timeout"))
@@ -32,45 +33,46 @@ public final class IndexParameters {
 
     /** Resolves the {@code index} parameter. Blocks. */
     public static Catalog.ResolvedIndices resolveIndices(Catalog catalog, RestRequest request) {
-        return resolveIndices(
-                catalog, request, IndexOptions.parse(request::getParameter), /* isQuorumRequired= */ true);
+        return resolveIndices(catalog, request, IndexOptions.parse(request::getParameter));
     }
 
-    /** As {@link #resolveIndices}, for an answer that no shard confirms, so that even a known name needs current metadata. */
+    /** As {@link #resolveIndices}, for a {@linkplain Listings listing}, in which even a known name needs current metadata. */
     static Catalog.ResolvedIndices resolveCurrentIndices(Catalog catalog, RestRequest request) {
-        ClusterMetadata local = catalog.getMetadataAccess().getMetadata();
-        String expression = request.getParameter("index", "");
-        return local.findIndex(expression) == null
-                ? resolveIndices(catalog, request)
-                : createResolver(
-                                catalog.getMetadataAccess()
-                                        .fetchReportMetadata()
-                                        .join(),
-                                request)
-                        .resolveExpression(expression);
+        return resolveForListing(catalog, request, IndexOptions.parse(request::getParameter));
     }
 
-    /** As {@link #resolveIndices}, but for a report: it needs no quorum, and wildcards match hidden indices. */
-    public static Catalog.ResolvedIndices resolveAllIndices(Catalog catalog, RestRequest request) {
-        IndexOptions options = IndexOptions.parse(name ->
-                name.equals("expand_wildcards") ? request.getParameter(name, "all") : request.getParameter(name));
-        return resolveIndices(catalog, request, options, /* isQuorumRequired= */ false);
-    }
-
-    /** As {@link #resolveAllIndices}, but even a known name needs current metadata. */
+    /** As {@link #resolveCurrentIndices}, but wildcards match hidden indices. */
     public static Catalog.ResolvedIndices resolveListedIndices(Catalog catalog, RestRequest request) {
-        return catalog.getMetadataAccess().getMetadata().findIndex(request.getParameter("index", "")) == null
-                ? resolveAllIndices(catalog, request)
-                : resolveCurrentIndices(catalog, request);
+        return resolveForListing(catalog, request, parseOptionsWithHiddenIndices(request));
     }
 
-    private static Catalog.ResolvedIndices resolveIndices(
-            Catalog catalog, RestRequest request, IndexOptions options, boolean isQuorumRequired) {
+    /** As {@link #resolveIndices}, but wildcards match hidden indices, and {@code local=true} needs no quorum. */
+    public static Catalog.ResolvedIndices resolveAllIndices(Catalog catalog, RestRequest request) {
+        return request.getBooleanParameter(Listings.LOCAL_PARAMETER, false)
+                ? resolveListedIndices(catalog, request)
+                : resolveIndices(catalog, request, parseOptionsWithHiddenIndices(request));
+    }
+
+    private static IndexOptions parseOptionsWithHiddenIndices(RestRequest request) {
+        return IndexOptions.parse(name ->
+                name.equals("expand_wildcards") ? request.getParameter(name, "all") : request.getParameter(name));
+    }
+
+    private static Catalog.ResolvedIndices resolveForListing(
+            Catalog catalog, RestRequest request, IndexOptions options) {
+        Catalog.ResolvedIndices resolved = new IndexResolver(
+                        Listings.fetchMetadata(catalog.getMetadataAccess(), request), options, request::isIndexAllowed)
+                .resolveExpression(request.getParameter("index"));
+        LargeResponses.reserveElements(request, resolved.indices().size());
+        return resolved;
+    }
+
+    private static Catalog.ResolvedIndices resolveIndices(Catalog catalog, RestRequest request, IndexOptions options) {
         Catalog.ResolvedIndices resolved = catalog.resolveIndices(
                         request.getParameter("index"),
                         options,
                         request::isIndexAllowed,
-                        isQuorumRequired,
+                        /* isQuorumRequired= */ true,
                         request.createCancellableExecutor())
                 .join();
         LargeResponses.reserveElements(request, resolved.indices().size());

@@ -37,7 +37,7 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
                 .acceptParameters("shard", "from_seq_no", "size", "preference")
                 .handleBlocking(this::readOperations);
         router.addRoute(Privilege.ADMIN, "POST", "/_verify", "/{index}/_verify")
-                .acceptParameters(IndexOptions.PARAMETERS)
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::verifyIndices);
         router.addRoute(Privilege.ADMIN, "GET,POST", "/_flush", "/{index}/_flush")
                 .acceptParameters(IndexOptions.PARAMETERS)

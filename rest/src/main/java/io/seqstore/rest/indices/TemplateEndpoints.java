@@ -17,6 +17,7 @@ import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.Templates;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -95,7 +96,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     }
 
     private RestResponse getValues(RestRequest request, Resource resource) {
-        ClusterMetadata metadata = metadataAccess.fetchReportMetadata().join();
+        ClusterMetadata metadata = Listings.fetchMetadata(metadataAccess, request);
         Map<String, JsonNode> values = new LinkedHashMap<>();
         for (String name : selectNames(metadata, request, resource)) {
             values.put(

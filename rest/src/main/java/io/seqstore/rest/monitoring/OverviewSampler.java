@@ -31,7 +31,11 @@ final class OverviewSampler {
     /** Fails with status 503 unless a controller confirms the metadata, because local metadata can show dead nodes as in sync. */
     JsonNode getOverview() {
         if (!node.isReady() || !metadataAccess.checkQuorum()) {
-            String problem = node.isReady() ? "has lost the controller quorum" : "is not a member of its cluster";
+            String problem = node.isReady()
+                    ? "has lost the controller quorum, and gets no answer from the nodes "
+                            + metadataAccess.listSilentNodes()
+                            + "; GET /_cat/shards?v&local=true shows the last known shards"
+                    : "is not a member of its cluster";
             throw new StoreException(
                     503, "master_not_discovered_exception", "node [" + node.getName() + "] " + problem);
         }

@@ -17,6 +17,7 @@ import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.LargeResponses;
+import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -89,6 +90,7 @@ public final class SecurityEndpoints {
         router.addRoute(Privilege.CLUSTER_ADMIN, methods, paths)
                 .acceptBodyIf(methods.contains("POST") || (methods.equals("DELETE") && paths[0].equals(API_KEY_PATH)))
                 .acceptParameters("refresh")
+                .acceptParameters(methods.equals("GET") ? List.of(Listings.LOCAL_PARAMETER) : List.of())
                 .handleBlocking(request -> {
                     getCaller(request).authorizeCredentialManagement();
                     return handler.apply(request);
@@ -182,7 +184,7 @@ public final class SecurityEndpoints {
     private RestResponse listApiKeys(RestRequest request) {
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode keys = response.putArray("api_keys");
-        API_KEYS.getValues(metadataAccess.fetchReportMetadata().join())
+        API_KEYS.getValues(Listings.fetchMetadata(metadataAccess, request))
                 .forEach((id, key) -> keys.add(LargeResponses.deferNode(() -> renderApiKey(id, key)
                         .put("creation", key.creationMillis())
                         .put("invalidated", false)
@@ -227,7 +229,7 @@ public final class SecurityEndpoints {
             RestRequest request, EntryType<T> type, BiFunction<String, T, JsonNode> renderer) {
         List<String> names = request.getListParameter("name");
         ObjectNode response = Json.MAPPER.createObjectNode();
-        type.getValues(metadataAccess.fetchReportMetadata().join()).forEach((name, value) -> {
+        type.getValues(Listings.fetchMetadata(metadataAccess, request)).forEach((name, value) -> {
             if (names.isEmpty() || names.contains(name)) {
                 response.set(name, LargeResponses.deferNode(() -> renderer.apply(name, value)));
             }

@@ -6,7 +6,6 @@ import static io.seqstore.tests.faults.FaultScenario.REGISTERS;
 import static io.seqstore.tests.faults.FaultScenario.ROUND_COUNT;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -164,8 +163,15 @@ class MetadataChangeIT {
             current.post("/_aliases?accept_data_loss=true", ALIAS_SWITCH).requireSuccess();
             current.put("/app/_doc/1?refresh=true", "{}").requireSuccess();
 
-            assertThat(Stream.of("/app-*/_count", "/app/_search", "/app/_doc/1", "/app-*/_refresh")
-                            .gather(Gatherers.mapConcurrent(4, stale::get)))
+            assertThat(Stream.of(
+                                    "/app-*/_count",
+                                    "/app/_search",
+                                    "/app/_doc/1",
+                                    "/app-*/_refresh",
+                                    "/_cat/indices",
+                                    "/app/_search?allow_partial_search_results=true",
+                                    "/app-new/_search?allow_partial_search_results=true")
+                            .gather(Gatherers.mapConcurrent(7, stale::get)))
                     .allMatch(response -> response.status() == 503);
             assertThat(Stream.of("/app-old/_count", "/app-old/_doc/1").map(stale::get))
                     .allMatch(response -> response.status() == 200);
@@ -174,12 +180,9 @@ class MetadataChangeIT {
                             .at("/_shards/failures/0/reason/type")
                             .asText())
                     .isEqualTo("master_not_discovered_exception");
-            JsonResponse listing = stale.get("/_cat/indices");
-            assertThat(listing.status()).isIn(200, 503);
-            KnownBug.expectFailure(
-                    "known-22",
-                    () -> assertThat(listing.status() == 503 || listing.text().contains("app-new"))
-                            .isTrue());
+            assertThat(stale.get("/_cat/indices?local=true").text())
+                    .contains("app-old")
+                    .doesNotContain("app-new");
             assertThat(stale.put("/_snapshot/backups/stale", Map.of("indices", "app-*"))
                             .status())
                     .isEqualTo(503);

@@ -1,6 +1,7 @@
 package io.seqstore.tests.monitoring;
 
 import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Json;
@@ -8,10 +9,13 @@ import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -19,6 +23,23 @@ import org.junit.jupiter.api.io.TempDir;
 /** Health, readiness, metrics and alerts never show a broken cluster as healthy. */
 class HealthReportingIT {
     private static final String INDEX = "{\"settings\": {\"number_of_shards\": 4}}";
+    private static final List<String> LISTINGS = List.of(
+            "/_cat/indices",
+            "/_cat/shards/logs",
+            "/_cat/recovery",
+            "/_cat/nodes",
+            "/_cat/allocation",
+            "/_cat/aliases",
+            "/_cat/templates",
+            "/_nodes",
+            "/_nodes/stats",
+            "/_alias",
+            "/_data_stream",
+            "/_index_template",
+            "/_ilm/policy",
+            "/_resolve/index/*",
+            "/logs/_settings",
+            "/logs/_ilm/explain");
 
     @Test
     void showsNothingAsGreenWithoutAQuorum() throws Exception {
@@ -43,8 +64,9 @@ class HealthReportingIT {
                             "seqstore_cluster_shards{status=\"green\"} 0.0",
                             "seqstore_cluster_shards{status=\"unknown\"} 5.0");
             assertThat(client.get("/_cat/health?h=status").text()).isEqualToIgnoringWhitespace("red");
-            assertThat(client.get("/_cat/indices/logs?h=health").text()).isEqualToIgnoringWhitespace("red");
-            assertThat(client.get("/_data_stream").requireSuccess().findValuesAsText("status"))
+            assertThat(client.get("/_cat/indices/logs?h=health&local=true").text())
+                    .isEqualToIgnoringWhitespace("red");
+            assertThat(client.get("/_data_stream?local=true").requireSuccess().findValuesAsText("status"))
                     .containsExactly("RED");
             assertThat(client.get("/_cluster/health?local=true&level=shards")
                             .requireSuccess()
@@ -53,11 +75,30 @@ class HealthReportingIT {
             assertThat(client.get("/_cluster/health?local=true&wait_for_status=green&timeout=1s")
                             .status())
                     .isEqualTo(408);
+            assertThat(fetchAll(client, LISTINGS.stream()))
+                    .allSatisfy(response -> assertThat(response.status() + " " + response.text())
+                            .startsWith("503")
+                            .contains("local=true"));
+            assertThat(fetchAll(client, LISTINGS.stream().map(path -> path + "?local=true")))
+                    .allMatch(JsonResponse::isSuccessful);
+            client.get("/_nodes/_local/stats").requireSuccess();
+            assertThat(client.get("/_cluster/overview").text()).contains("nodes [controller-1, controller-2]");
+            assertThat(runSeqstore(
+                                    "verify",
+                                    "--local",
+                                    "--url=" + cluster.getNode("node-1").getHttpUrl())
+                            .requireStatus(0))
+                    .contains("5 shards compared");
             client.post("/logs/_doc", "{}").requireSuccess();
 
             cluster.startAllNodes();
             waitUntil("the node is ready", () -> client.get("/_health/ready").status() == 200);
         }
+    }
+
+    private static List<JsonResponse> fetchAll(JsonClient client, Stream<String> paths) {
+        return paths.gather(Gatherers.mapConcurrent(LISTINGS.size(), client::get))
+                .toList();
     }
 
     @Test

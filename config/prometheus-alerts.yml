@@ -38,6 +38,18 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "{{ $labels.instance }} takes no writes because its disk is at the flood-stage watermark."
+      - alert: SeqstoreCertificateExpiring
+        expr: seqstore_certificate_remaining_seconds > 3 * 86400 < 30 * 86400
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} expires in {{ $value | humanizeDuration }}."
+      - alert: SeqstoreCertificateExpiryImminent
+        expr: seqstore_certificate_remaining_seconds <= 3 * 86400
+        for: 0s
+        labels: {severity: critical}
+        annotations:
+          summary: "The certificate of {{ $labels.instance }} has expired, or does within 3 days. No node or client can then connect to it."
       - alert: SeqstoreWritesFailing
         expr: rate(seqstore_ingest_failures_total[5m]) > 0.01 * rate(seqstore_ingest_documents_total[5m])
         for: 5m

@@ -36,6 +36,7 @@ import io.seqstore.rest.indices.ReplicationEndpoints;
 import io.seqstore.rest.indices.TemplateEndpoints;
 import io.seqstore.rest.monitoring.MonitoringHandlers;
 import io.seqstore.rest.search.SearchEndpoints;
+import io.seqstore.rest.security.CertificateMonitor;
 import io.seqstore.rest.security.NodeSecurity;
 import io.seqstore.rest.security.Revocations;
 import io.seqstore.rest.security.SecurityEndpoints;
@@ -70,6 +71,7 @@ public final class Server implements AutoCloseable {
     private final LifecycleService lifecycle;
     private final SnapshotService snapshots;
     private final HttpServer httpServer;
+    private final CertificateMonitor certificates;
     private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
 
     /** Validates {@code settings} and returns once the node listens for HTTP. It joins its cluster in the background. */
@@ -103,6 +105,7 @@ public final class Server implements AutoCloseable {
                 new HttpStatistics(),
                 node.getTransport().getBusyPolling());
         snapshots = new SnapshotService(node, catalog);
+        certificates = security.startCertificateMonitor(node);
         registerEndpoints(catalog, rollover, revocations);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
@@ -125,7 +128,7 @@ public final class Server implements AutoCloseable {
                 () -> waitForMembership(JOIN_TIMEOUT));
         health.register(router);
         FeatureLevelEndpoints.register(router, node.getController());
-        AllocationEndpoints.register(router, node.getController(), node.getAdminService());
+        AllocationEndpoints.register(router, node.getController(), node.getAdminService(), certificates);
         new WriteEndpoints(
                         catalog,
                         node.getWriteService(),
@@ -150,7 +153,7 @@ public final class Server implements AutoCloseable {
         new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
         new StatisticsEndpoints(node, catalog, nodeStatistics).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
-        MonitoringHandlers.register(router, node, metadataAccess, services.statistics());
+        MonitoringHandlers.register(router, node, metadataAccess, services.statistics(), certificates);
     }
 
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */
@@ -203,6 +206,7 @@ public final class Server implements AutoCloseable {
     @Override
     public void close() {
         lifecycle.close();
+        certificates.close();
         node.leaveCluster();
         httpServer.close();
         snapshots.close();

@@ -138,6 +138,7 @@ public final class Transport implements AutoCloseable {
                     if (tls != null) {
                         channel.pipeline()
                                 .addLast(tls.serverContext()
+                                        .get()
                                         .newHandler(
                                                 channel.alloc(),
                                                 PendingHandshakes.createExecutor(channel, handshakeExecutor)));
@@ -446,6 +447,7 @@ public final class Transport implements AutoCloseable {
                     if (tls != null) {
                         channel.pipeline()
                                 .addLast(tls.clientContext()
+                                        .get()
                                         .newHandler(
                                                 channel.alloc(), endpoint.host(), endpoint.port(), handshakeExecutor));
                     }

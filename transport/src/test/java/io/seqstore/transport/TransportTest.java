@@ -12,7 +12,6 @@ import io.netty.handler.ssl.DelegatingSslContext;
 import io.netty.handler.ssl.IdentityCipherSuiteFilter;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.Release;
@@ -178,7 +177,7 @@ class TransportTest {
                 };
         Transport receiver = Transport.start(
                 Settings.EMPTY.withValue("node.name", "receiver").withValue("transport.port", 0),
-                new TransportTls(serverContext, SslContextBuilder.forClient().build()));
+                new TransportTls(() -> serverContext, () -> serverContext));
         transports.add(receiver);
         Endpoint endpoint = receiver.getLocalAddress().endpoint();
         SSLEngine client = jdkContext.createSSLEngine("receiver.example.org", endpoint.port());

@@ -24,6 +24,7 @@ public final class MessageTypes {
     public static final int NODE_STATISTICS = 121;
     public static final int ANNOUNCE_CREDENTIALS = 130;
     public static final int READ_CREDENTIAL_VERSIONS = 131;
+    public static final int READ_CERTIFICATE_EXPIRATION = 132;
     public static final int SNAPSHOT_SHARD = 140;
     public static final int RESTORE_SHARD = 141;
     public static final int VERIFY_REPOSITORY = 142;

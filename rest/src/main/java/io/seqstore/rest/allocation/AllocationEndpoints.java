@@ -23,6 +23,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.security.CertificateMonitor;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -37,14 +38,17 @@ public final class AllocationEndpoints {
     private final ControllerClient controller;
 
     private final AdminService admin;
+    private final CertificateMonitor certificates;
 
-    private AllocationEndpoints(ControllerClient controller, AdminService admin) {
+    private AllocationEndpoints(ControllerClient controller, AdminService admin, CertificateMonitor certificates) {
         this.admin = admin;
+        this.certificates = certificates;
         this.controller = controller;
     }
 
-    public static void register(Router router, ControllerClient controller, AdminService admin) {
-        var endpoints = new AllocationEndpoints(controller, admin);
+    public static void register(
+            Router router, ControllerClient controller, AdminService admin, CertificateMonitor certificates) {
+        var endpoints = new AllocationEndpoints(controller, admin, certificates);
         router.addRoute(Privilege.CLUSTER_MONITOR, "GET,POST", "/_cluster/allocation/explain")
                 .acceptBody()
                 .acceptParameters("include_yes_decisions")
@@ -215,11 +219,15 @@ public final class AllocationEndpoints {
                         .toList())
                 .join();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
-        ObjectNode body = Json.MAPPER.createObjectNode().put("safe", keepsQuorum && blockingShards.isEmpty());
+        List<String> rejoinObstacles = certificates.listRejoinObstacles(metadata, nodeNames);
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("safe", keepsQuorum && blockingShards.isEmpty() && rejoinObstacles.isEmpty());
         nodeNames.forEach(body.putArray("nodes")::add);
         ArrayNode reasons = body.put("keeps_controller_quorum", keepsQuorum)
                 .put("blocking_shard_count", blockingShards.size())
                 .putArray("reasons");
+        rejoinObstacles.forEach(reasons::add);
         if (!keepsQuorum) {
             reasons.add("only " + remainingVoterCount + " of " + voters.size() + " controllers would remain connected");
         }

@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** An HTTP/1.1 listener. */
@@ -36,9 +37,10 @@ public final class HttpServer implements AutoCloseable {
     /**
      * Binds {@code address} and starts serving.
      *
-     * @param tls null for plain HTTP
+     * @param tls returns the context of each new connection; null for plain HTTP
      */
-    public HttpServer(InetSocketAddress address, int processorCount, @Nullable SslContext tls, HttpServices services)
+    public HttpServer(
+            InetSocketAddress address, int processorCount, @Nullable Supplier<SslContext> tls, HttpServices services)
             throws IOException {
         // More threads would need more wake-ups, and fewer are saturated by gets. See journal/271-get-variance.md.
         eventLoops = new MultiThreadIoEventLoopGroup(
@@ -60,7 +62,7 @@ public final class HttpServer implements AutoCloseable {
                     protected void initChannel(Channel channel) {
                         connections.add(channel);
                         if (tls != null) {
-                            channel.pipeline().addLast(tls.newHandler(channel.alloc()));
+                            channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
                         }
                         channel.pipeline()
                                 .addLast(

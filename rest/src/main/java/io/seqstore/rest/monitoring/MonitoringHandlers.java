@@ -14,6 +14,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.security.CertificateMonitor;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -25,7 +26,12 @@ public final class MonitoringHandlers {
 
     private MonitoringHandlers() {}
 
-    public static void register(Router router, Node node, MetadataAccess metadataAccess, HttpStatistics statistics) {
+    public static void register(
+            Router router,
+            Node node,
+            MetadataAccess metadataAccess,
+            HttpStatistics statistics,
+            CertificateMonitor certificates) {
         CounterWithCallback.builder()
                 .name("seqstore_http_rejections_total")
                 .help("HTTP responses with status 429")
@@ -41,7 +47,7 @@ public final class MonitoringHandlers {
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/live")
                 .handleBlocking(request -> RestResponse.ofText(200, "live\n"));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/ready")
-                .handleBlocking(request -> checkReadiness(node, metadataAccess));
+                .handleBlocking(request -> checkReadiness(node, metadataAccess, certificates));
         addResource(router, "/_ui", "status.html", "text/html");
         addResource(router, "/_ui/logs", "logs.html", "text/html");
         addResource(router, "/_ui/page.css", "page.css", "text/css");
@@ -50,7 +56,11 @@ public final class MonitoringHandlers {
         }
     }
 
-    private static RestResponse checkReadiness(Node node, MetadataAccess metadataAccess) {
+    private static RestResponse checkReadiness(
+            Node node, MetadataAccess metadataAccess, CertificateMonitor certificates) {
+        if (certificates.isExpired()) {
+            return RestResponse.ofText(503, "not ready: the certificate has expired\n");
+        }
         if (!node.isReady()) {
             return RestResponse.ofText(503, "not ready\n");
         }

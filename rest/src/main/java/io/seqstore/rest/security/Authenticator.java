@@ -20,6 +20,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Checks Basic and API key credentials against the node's current metadata. */
 final class Authenticator implements RequestFilter {
@@ -29,7 +30,7 @@ final class Authenticator implements RequestFilter {
     /** It includes the stored hash, so a change of the password invalidates it. */
     private record PasswordCheck(String storedHash, String presentedHash) {}
 
-    private final String adminHash;
+    private final Supplier<String> adminHash;
     private final MetadataAccess metadataAccess;
     private final Revocations revocations;
     private final String cacheSalt = Secrets.generateSecret();
@@ -49,7 +50,7 @@ final class Authenticator implements RequestFilter {
                         "more than " + MAX_QUEUED_PASSWORD_CHECKS + " password checks are waiting");
             });
 
-    Authenticator(String adminHash, MetadataAccess metadataAccess, Revocations revocations) {
+    Authenticator(Supplier<String> adminHash, MetadataAccess metadataAccess, Revocations revocations) {
         this.revocations = revocations;
         this.adminHash = adminHash;
         this.metadataAccess = metadataAccess;
@@ -118,7 +119,7 @@ final class Authenticator implements RequestFilter {
     }
 
     private Caller authenticateAdmin(String password) {
-        if (!Secrets.matchesSecret(password, adminHash)) {
+        if (!Secrets.matchesSecret(password, adminHash.get())) {
             throw createUserError(SecurityDirectory.ADMIN_USER_NAME);
         }
         return new Caller(SecurityDirectory.ADMIN_USER_NAME, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER), null, null);

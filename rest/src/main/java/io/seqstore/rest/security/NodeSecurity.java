@@ -4,6 +4,7 @@ import io.netty.handler.ssl.SslContext;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.node.Node;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.transport.TransportTls;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The security configuration of a node, validated before anything listens. */
@@ -57,19 +59,26 @@ public final class NodeSecurity {
         return directory != null;
     }
 
-    public @Nullable TransportTls createTransportTls() throws IOException {
-        return directory == null ? null : directory.createTransportTls();
+    public @Nullable TransportTls createTransportTls() {
+        return directory == null
+                ? null
+                : new TransportTls(
+                        () -> directory.getIdentity().transportServerContext(),
+                        () -> directory.getIdentity().transportClientContext());
     }
 
-    public @Nullable SslContext createHttpTls() throws IOException {
-        return directory == null ? null : directory.createHttpTls();
+    public @Nullable Supplier<SslContext> createHttpTls() {
+        return directory == null ? null : () -> directory.getIdentity().httpContext();
     }
 
-    public RequestFilter createRequestFilter(MetadataAccess metadataAccess, Revocations revocations)
-            throws IOException {
+    public CertificateMonitor startCertificateMonitor(Node node) {
+        return new CertificateMonitor(node, directory);
+    }
+
+    public RequestFilter createRequestFilter(MetadataAccess metadataAccess, Revocations revocations) {
         RequestFilter authenticator = directory == null
                 ? RequestFilter.ALLOW_ALL
-                : new Authenticator(directory.readAdminHash(), metadataAccess, revocations);
+                : new Authenticator(() -> directory.getIdentity().adminHash(), metadataAccess, revocations);
         return (request, privilege) -> {
             browserGuard.checkRequest(request);
             return authenticator.authenticate(request, privilege);

@@ -1,71 +1,66 @@
 package io.seqstore.rest.security;
 
-import io.netty.handler.ssl.ClientAuth;
-import io.netty.handler.ssl.SslContext;
-import io.netty.handler.ssl.SslContextBuilder;
-import io.seqstore.transport.TransportTls;
-import java.io.File;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
-import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** The files that secure one node, as {@code seqstore security init} writes them. */
-public record SecurityDirectory(Path path) {
+/** The files that secure one node, as {@code seqstore security init} writes them. Thread-safe. */
+public final class SecurityDirectory {
     public static final String CA_CERTIFICATE = "ca.crt";
     public static final String NODE_CERTIFICATE = "node.crt";
     public static final String NODE_KEY = "node.key";
     public static final String ADMIN_HASH = "admin.hash";
     public static final String ADMIN_USER_NAME = "admin";
 
-    private static final String TRANSPORT_PROTOCOL = "TLSv1.3";
+    private static final Logger LOGGER = LoggerFactory.getLogger(SecurityDirectory.class);
+
+    private SecurityFiles loadedFiles;
+    private @Nullable String loggedProblem;
+    private volatile SecurityFiles.Identity identity;
+
+    SecurityDirectory(Path path) throws IOException {
+        loadedFiles = SecurityFiles.readFiles(path);
+        identity = loadedFiles.createIdentity();
+    }
 
     /** Returns the first certificate of a PEM file, which must be valid now. */
     public static X509Certificate readCertificate(Path file) throws IOException {
-        try (InputStream input = Files.newInputStream(file)) {
-            X509Certificate certificate =
-                    (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(input);
-            certificate.checkValidity();
-            return certificate;
-        } catch (GeneralSecurityException e) {
-            throw new IOException(file + " is not a valid certificate: " + e.getMessage(), e);
+        return SecurityFiles.parseCertificates(file, Files.readString(file, ISO_8859_1))
+                .getFirst();
+    }
+
+    SecurityFiles.Identity getIdentity() {
+        return identity;
+    }
+
+    /** Uses changed files for later connections and requests. Keeps the previous ones while those are unusable. Blocks. */
+    synchronized void reloadChangedFiles() {
+        try {
+            SecurityFiles files = SecurityFiles.readFiles(loadedFiles.path());
+            if (!files.equals(loadedFiles)) {
+                SecurityFiles.Identity reloaded = files.createIdentity();
+                files.requireConsistent(reloaded);
+                identity = reloaded;
+                loadedFiles = files;
+                LOGGER.info(
+                        "reloaded security.directory={}; the certificate expires at {}",
+                        files.path(),
+                        reloaded.expiration());
+            }
+            loggedProblem = null;
+        } catch (IOException failure) {
+            if (!Objects.equals(loggedProblem, failure.toString())) {
+                loggedProblem = failure.toString();
+                LOGGER.warn(
+                        "keeping the previous files of security.directory={}: {}", loadedFiles.path(), loggedProblem);
+            }
         }
-    }
-
-    SslContext createHttpTls() throws IOException {
-        return createServerBuilder().build();
-    }
-
-    TransportTls createTransportTls() throws IOException {
-        File authority = resolveFile(CA_CERTIFICATE);
-        return new TransportTls(
-                createServerBuilder()
-                        .trustManager(authority)
-                        .clientAuth(ClientAuth.REQUIRE)
-                        .protocols(TRANSPORT_PROTOCOL)
-                        .build(),
-                SslContextBuilder.forClient()
-                        .keyManager(resolveFile(NODE_CERTIFICATE), resolveFile(NODE_KEY))
-                        .trustManager(authority)
-                        .endpointIdentificationAlgorithm("HTTPS")
-                        .protocols(TRANSPORT_PROTOCOL)
-                        .build());
-    }
-
-    String readAdminHash() throws IOException {
-        return Files.readString(path.resolve(ADMIN_HASH)).strip();
-    }
-
-    private SslContextBuilder createServerBuilder() throws IOException {
-        readCertificate(path.resolve(CA_CERTIFICATE));
-        readCertificate(path.resolve(NODE_CERTIFICATE));
-        return SslContextBuilder.forServer(resolveFile(NODE_CERTIFICATE), resolveFile(NODE_KEY));
-    }
-
-    private File resolveFile(String name) {
-        return path.resolve(name).toFile();
     }
 }

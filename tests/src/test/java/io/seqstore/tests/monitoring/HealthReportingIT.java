@@ -4,13 +4,9 @@ import static io.seqstore.tests.Polling.waitUntil;
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.common.Json;
-import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.harness.TestTools;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -117,12 +113,11 @@ class HealthReportingIT {
     @Test
     @Tag("external")
     void shippedRulesAlertOnAnAbsentNodeAndOnALostQuorum(@TempDir Path directory) throws Exception {
-        Path promtool = TestTools.getPath("debian/usr/bin/promtool");
         try (TestCluster cluster = TestCluster.start(3)) {
             JsonClient client = cluster.getClient("node-1");
             client.put("/logs", INDEX).requireSuccess();
             cluster.waitForGreen();
-            verifyAlerts(promtool, directory, client, List.of());
+            AlertRules.verifyAlerts(directory, client, List.of());
 
             cluster.killNodes("node-3");
             waitUntil("node-3 is absent", () -> client.get("/metrics").text().contains("{node=\"node-3\"} 1.0"));
@@ -131,50 +126,14 @@ class HealthReportingIT {
                     "every shard has a reconciled primary",
                     () -> client.post("/logs/_refresh").isSuccessful()
                             && client.get("/logs/_count").isSuccessful());
-            verifyAlerts(promtool, directory, client, List.of("SeqstoreNodeAbsent warning"));
+            AlertRules.verifyAlerts(directory, client, List.of("SeqstoreNodeAbsent warning"));
             waitUntil(
                     "no checkpoint lags",
                     () -> client.get("/metrics").text().contains("seqstore_checkpoint_lag_operations 0.0"));
 
             cluster.killNodes("node-2");
-            verifyAlerts(
-                    promtool, directory, client, List.of("SeqstoreNodeAbsent warning", "SeqstoreNoQuorum critical"));
+            AlertRules.verifyAlerts(
+                    directory, client, List.of("SeqstoreNodeAbsent warning", "SeqstoreNoQuorum critical"));
         }
-    }
-
-    /** Evaluates the rules on the node's present metrics, held constant for ten minutes. */
-    private static void verifyAlerts(Path promtool, Path directory, JsonClient client, List<String> expectedAlerts)
-            throws Exception {
-        var series = client.get("/metrics")
-                .text()
-                .lines()
-                .filter(line -> !line.startsWith("#"))
-                .map(line -> Map.of(
-                        "series",
-                        line.substring(0, line.lastIndexOf(' ')),
-                        "values",
-                        line.substring(line.lastIndexOf(' ') + 1) + "+0x10"))
-                .toList();
-        var samples = expectedAlerts.stream()
-                .map(alert -> Map.of("value", 1, "labels", "{alertname=\"%s\", severity=\"%s\"}".formatted((Object[])
-                                alert.split(" "))))
-                .toList();
-        var expectation = Map.of(
-                "expr", "max by (alertname, severity) (ALERTS{alertstate=\"firing\"})",
-                "eval_time", "10m",
-                "exp_samples", samples);
-        Path testFile = directory.resolve("alerts-test.yml");
-        Files.writeString(
-                testFile,
-                Json.MAPPER.writeValueAsString(Map.of(
-                        "rule_files",
-                        List.of(CommandResult.HOME
-                                .resolve("config/prometheus-alerts.yml")
-                                .toString()),
-                        "tests",
-                        List.of(Map.of(
-                                "interval", "1m", "input_series", series, "promql_expr_test", List.of(expectation))))));
-        CommandResult.runCommand(List.of(promtool.toString(), "test", "rules", testFile.toString()))
-                .requireStatus(0);
     }
 }

@@ -31,7 +31,22 @@ answered 200 with `unconfirmed_nodes`. The entry lists the nodes that have not c
 **Eviction.** The independent test of security suspected, and a test showed, that 10,000 later announcements evicted a record while the lease
 still held. A node whose metadata is older than an evicted record now accepts no stored credential.
 
-**Assumption.** A removed node is stopped, as the procedure demands. No rule can do without it. Most data nodes that run cut off cannot tell that from a lost
+**Assumption of 0.3.0.** A removed node is stopped, as the procedure demands. No rule can do without it. Most data nodes that run cut off cannot tell that from a lost
 quorum, in which they must serve. The controllers cannot tell it from the loss of those nodes, after whose removal a revocation must succeed.
 
-**Test.** `CredentialPartitionIT`, in which the revocation on a removed node is expected to fail; `LeaseQuorumTest`; `CredentialVersionsTest`.
+**Fix in 0.4.0.** The operator states it instead. The controller writes an entry (`RemovedNodes`) when it removes a node whose final position was
+not recorded, and that name counts as unconfirmed. A minority of such nodes costs nothing: half of the old set confirms a later quorum,
+which ends their leases, and the entries are deleted. Otherwise a revocation gets 503 until `removed_nodes_stopped=true` deletes them.
+
+| Option | Outcome |
+|---|---|
+| Count every unregistered member as unconfirmed | It needs no entry, but cannot tell an orderly shutdown, and a new node with the old name would confirm for the old process. |
+| The node records its own stop | A transaction at every shutdown and start, and a rollback would leave the record of a running node. |
+| An entry at the removal | Chosen. A name with an entry stays out of the quorum until the entry is gone. A replacement with a new disk and address gets one too. |
+
+A removed node that still reached the other data nodes had a second gap: all registered nodes confirmed, so the revocation did not wait for
+its lease. An entry is now deleted only one lease after half of the quorum has confirmed a version above it.
+
+**Remains.** A leader of 0.3.0 writes no entry. A replacement at the same address is taken as the end of the old process.
+
+**Test.** `CredentialPartitionIT`; `RemovedNodesTest`; `LeaseQuorumTest`; `CredentialVersionsTest`.

@@ -121,6 +121,11 @@ final class NodeRegistry {
                 throw StoreException.ofIllegalArgument(
                         "node [" + name + "] holds shard copies: drain it before removing [data] from node.roles");
             }
+            if (!sameDisk
+                    && !previous.positionFinal
+                    && !node.transportEndpoint().equals(command.descriptor().transportEndpoint())) {
+                RemovedNodes.recordRemoval(editor, name);
+            }
         }
         if (returnedDisk != null) {
             // Only incarnations from a lower bound on are trusted. An unused one puts this disk's copies above those of
@@ -264,6 +269,10 @@ final class NodeRegistry {
                     "node [" + nodeName + "] is running: drain and stop it before removing it");
         }
         if (shards.unassignLostNode(nodeName)) {
+            Registration registration = registrations.get(nodeName);
+            if (registration == null || !registration.positionFinal) {
+                RemovedNodes.recordRemoval(editor, nodeName);
+            }
             registrations.remove(nodeName);
             editor.deleteNode(nodeName);
         }

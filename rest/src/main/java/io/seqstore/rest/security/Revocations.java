@@ -12,6 +12,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.state.Command;
+import io.seqstore.controller.state.RemovedNodes;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.shard.Futures;
@@ -27,7 +28,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,6 +38,8 @@ import org.slf4j.LoggerFactory;
  * leader or with more than half of that quorum. So it learns of the change, or its lease ends. Thread-safe.
  */
 public final class Revocations {
+    static final String REMOVED_NODES_STOPPED_PARAMETER = "removed_nodes_stopped";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Revocations.class);
     private static final String FILE_NAME = "credential.versions";
     private static final long LEADER_TIMEOUT_MILLIS = 500;
@@ -120,19 +122,33 @@ public final class Revocations {
         if (isRevocation && !unconfirmedNames.isEmpty()) {
             LeaseQuorum quorum = LeaseQuorum.findQuorum(committed);
             if (quorum == null || !quorum.enforcesAnnouncement(unconfirmedNames)) {
-                throw createUnavailableError(
-                        "the change is stored, but nodes " + unconfirmedNames
-                                + " do not answer and may still accept the old credential; start or remove them, and repeat it");
+                List<String> removedNames = RemovedNodes.listNames(committed);
+                throw createUnavailableError("the change is stored, but nodes " + unconfirmedNames
+                        + " do not answer and may still accept the old credential; "
+                        + (removedNames.isEmpty()
+                                ? "start or remove them, and repeat it"
+                                : "make sure that the removed nodes " + removedNames
+                                        + " are stopped, and repeat it with [" + REMOVED_NODES_STOPPED_PARAMETER
+                                        + "=true]"));
             }
-            Futures.runDelayed(
-                            CredentialLease.DURATION_MILLIS + LEASE_MARGIN_MILLIS,
-                            () -> CompletableFuture.completedFuture(true))
-                    .join();
+            waitForLeaseExpiry();
         }
         return unconfirmedNames;
     }
 
-    /** Returns the nodes that do not confirm it. Blocks. */
+    /** Records the operator's statement that no removed node runs. Blocks. */
+    void declareRemovedNodesStopped() {
+        metadataAccess.commitChanges(metadata -> listDeletions(metadata, RemovedNodes.ENTRY_KIND));
+    }
+
+    private static void waitForLeaseExpiry() {
+        Futures.runDelayed(
+                        CredentialLease.DURATION_MILLIS + LEASE_MARGIN_MILLIS,
+                        () -> CompletableFuture.completedFuture(true))
+                .join();
+    }
+
+    /** Returns the nodes that do not confirm it, including the removed ones that may still run. Blocks. */
     private List<String> sendAnnouncement(ClusterMetadata committed, Collection<EntryKey> keys) {
         var announcement = new EntryConditions(CredentialVersions.computeMinimumVersions(committed, keys));
         List<NodeMetadata> confirmed = Futures.collectSuccesses(
@@ -144,7 +160,13 @@ public final class Revocations {
                                         node.isReachable() ? ANNOUNCEMENT_TIMEOUT : PEER_TIMEOUT)
                                 .thenApply(_ -> node))
                 .join();
-        return listNodeNames(committed, node -> !confirmed.contains(node));
+        return Stream.concat(
+                        committed.getNodes().stream()
+                                .filter(node -> !confirmed.contains(node))
+                                .map(NodeMetadata::name),
+                        RemovedNodes.listNames(committed).stream())
+                .distinct()
+                .toList();
     }
 
     /** The first reachable node follows changes of the data nodes, so that a replaced set is retired while it still runs. */
@@ -176,7 +198,9 @@ public final class Revocations {
     }
 
     private static boolean isQuorumOutdated(ClusterMetadata metadata) {
-        return !new LeaseQuorum(listDataNodes(metadata), List.of(), List.of()).equals(LeaseQuorum.findQuorum(metadata));
+        return !new LeaseQuorum(LeaseQuorum.listEligibleNodes(metadata), List.of(), List.of())
+                        .equals(LeaseQuorum.findQuorum(metadata))
+                || !RemovedNodes.listNames(metadata).isEmpty();
     }
 
     /** Advances the quorum as far as the nodes that answer allow. Blocks. */
@@ -184,22 +208,55 @@ public final class Revocations {
         for (ClusterMetadata metadata = metadataAccess.getMetadata();
                 isQuorumOutdated(metadata);
                 metadata = metadataAccess.getMetadata()) {
-            LeaseQuorum quorum = LeaseQuorum.findQuorum(metadata);
-            LeaseQuorum successor = quorum == null
-                    ? new LeaseQuorum(listDataNodes(metadata), List.of(), listNodeNames(metadata, _ -> true))
-                    : quorum.computeSuccessor(listDataNodes(metadata), announceQuorum(metadata, quorum));
-            if (successor.equals(quorum)) {
+            List<MetadataChange> changes = prepareQuorumStep(metadata);
+            if (changes.isEmpty()) {
                 return;
             }
             controller
-                    .executeTransaction(
-                            List.of(LeaseQuorum.ENTRIES.createChange(metadata, LeaseQuorum.KEY.name(), successor)))
+                    .executeTransaction(changes)
                     .exceptionallyCompose(
                             failure -> StoreException.from(failure).getType().equals(MetadataChange.CONFLICT_TYPE)
                                     ? metadataAccess.fetchConfirmedMetadata()
                                     : CompletableFuture.failedFuture(failure))
                     .join();
         }
+    }
+
+    /** Returns the next transaction, or nothing if too few nodes answer. Blocks. */
+    private List<MetadataChange> prepareQuorumStep(ClusterMetadata metadata) {
+        String quorumName = LeaseQuorum.KEY.name();
+        LeaseQuorum quorum = LeaseQuorum.getQuorumOrInitial(metadata);
+        MetadataChange rewrite = LeaseQuorum.ENTRIES.createChange(metadata, quorumName, quorum);
+        // A removed node stops renewing its lease once it hears of a quorum version above its metadata.
+        long quorumVersion = LeaseQuorum.ENTRIES.getVersion(metadata, quorumName);
+        if (LeaseQuorum.findQuorum(metadata) == null
+                || metadata.getEntries(RemovedNodes.ENTRY_KIND).stream()
+                        .anyMatch(removal -> removal.version() > quorumVersion)) {
+            return List.of(rewrite);
+        }
+        List<String> removedNames = RemovedNodes.listNames(metadata);
+        if (!quorum.canRetirePreviousMembers(removedNames)) {
+            return List.of();
+        }
+        List<String> unconfirmedNames = announceQuorum(metadata, quorum);
+        LeaseQuorum successor = quorum.computeSuccessor(LeaseQuorum.listEligibleNodes(metadata), unconfirmedNames);
+        if (!successor.equals(quorum)) {
+            return List.of(LeaseQuorum.ENTRIES.createChange(metadata, quorumName, successor));
+        }
+        if (removedNames.isEmpty() || !quorum.enforcesAnnouncement(unconfirmedNames)) {
+            return List.of();
+        }
+        waitForLeaseExpiry();
+        return listDeletions(metadata, RemovedNodes.ENTRY_KIND, LeaseQuorum.createCondition(metadata));
+    }
+
+    private static List<MetadataChange> listDeletions(
+            ClusterMetadata metadata, String kind, MetadataChange... otherChanges) {
+        return Stream.concat(
+                        Stream.of(otherChanges),
+                        metadata.getEntries(kind).stream()
+                                .map(entry -> new MetadataChange.DeleteEntry(kind, entry.name(), entry.version())))
+                .toList();
     }
 
     /** Returns the nodes that do not confirm {@code quorum}. An unleased one must also have {@code metadata}. Blocks. */
@@ -287,17 +344,6 @@ public final class Revocations {
     private CompletableFuture<WireReader> sendRequest(
             NodeMetadata node, int messageType, WireWriter payload, Duration timeout) {
         return transport.request(node.getAddress(), Lane.SEARCH, messageType, payload, timeout);
-    }
-
-    private static List<String> listDataNodes(ClusterMetadata metadata) {
-        return listNodeNames(metadata, node -> node.descriptor().hasDataRole());
-    }
-
-    private static List<String> listNodeNames(ClusterMetadata metadata, Predicate<NodeMetadata> filter) {
-        return metadata.getNodes().stream()
-                .filter(filter)
-                .map(NodeMetadata::name)
-                .toList();
     }
 
     private static StoreException createUnavailableError(String reason) {

@@ -85,14 +85,17 @@ public final class SecurityEndpoints {
         addRoute(router, "DELETE", this::invalidateApiKeys, API_KEY_PATH);
     }
 
-    private static void addRoute(
-            Router router, String methods, Function<RestRequest, RestResponse> handler, String... paths) {
+    private void addRoute(Router router, String methods, Function<RestRequest, RestResponse> handler, String... paths) {
         router.addRoute(Privilege.CLUSTER_ADMIN, methods, paths)
                 .acceptBodyIf(methods.contains("POST") || (methods.equals("DELETE") && paths[0].equals(API_KEY_PATH)))
                 .acceptParameters("refresh")
-                .acceptParameters(methods.equals("GET") ? List.of(Listings.LOCAL_PARAMETER) : List.of())
+                .acceptParameters(
+                        methods.equals("GET") ? Listings.LOCAL_PARAMETER : Revocations.REMOVED_NODES_STOPPED_PARAMETER)
                 .handleBlocking(request -> {
                     getCaller(request).authorizeCredentialManagement();
+                    if (request.getBooleanParameter(Revocations.REMOVED_NODES_STOPPED_PARAMETER, false)) {
+                        revocations.declareRemovedNodesStopped();
+                    }
                     return handler.apply(request);
                 });
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -74,6 +73,35 @@ class CredentialPartitionIT {
     }
 
     @Test
+    void endsTheLeaseOfARemovedNodeThatReachesTheOtherDataNodes(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = createCluster(2, directory);
+                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2");
+            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            JsonClient admin = clients.connectAdmin("node-1");
+            JsonClient user = clients.connectUser("node-2", "revoked:password");
+            Polling.waitUntil(
+                    "all nodes have joined",
+                    () -> admin.get("/_cluster/health?wait_for_nodes=5").isSuccessful());
+            admin.put("/_security/user/revoked", USER).requireSuccess();
+            List.of("controller-1", "controller-2", "controller-3").forEach(name -> {
+                network.blockOneWay(name, "node-2");
+                network.blockOneWay("node-2", name);
+            });
+            Polling.waitUntil(
+                    "node-2 is absent",
+                    () -> admin.get("/_cluster/health?wait_for_nodes=4").isSuccessful());
+            user.get("/").requireSuccess();
+
+            admin.delete("/_cluster/nodes/node-2").requireSuccess();
+            assertThat(admin.delete("/_security/user/revoked").requireSuccess().has("unconfirmed_nodes"))
+                    .isFalse();
+
+            assertThat(user.get("/").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
     void keepsARevocationWhoseRecordIsEvicted(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = createCluster(2, directory);
                 ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
@@ -135,11 +163,19 @@ class CredentialPartitionIT {
             Polling.waitUntil(
                     "node-2 is removed",
                     () -> admin.delete("/_cluster/nodes/node-2").isSuccessful());
-            admin.delete("/_security/user/other").requireSuccess();
-            int removedNodeStatus =
-                    clients.connectUser("node-2", "other:password").get("/").status();
-            KnownBug.expectFailure(
-                    "known-47", () -> assertThat(removedNodeStatus).isNotEqualTo(200));
+            JsonResponse refusal = admin.delete("/_security/user/other");
+            assertThat(clients.connectUser("node-2", "other:password").get("/").status())
+                    .isEqualTo(200);
+            assertThat(refusal.status()).isEqualTo(503);
+            assertThat(refusal.text()).contains("removed nodes [node-2]", "removed_nodes_stopped=true");
+
+            cluster.killNodes("node-2");
+            assertThat(admin.delete("/_security/user/other?removed_nodes_stopped=true")
+                            .status())
+                    .isEqualTo(404);
+            admin.put("/_security/user/later", USER).requireSuccess();
+            assertThat(admin.delete("/_security/user/later").requireSuccess().has("unconfirmed_nodes"))
+                    .isFalse();
         }
     }
 

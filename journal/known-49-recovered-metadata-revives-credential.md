@@ -15,7 +15,11 @@ of the part that an update left, and both parts are announced.
 
 **Cost.** One fsync per node and change of a credential.
 
-**Remains.** A node that missed the announcement accepts the credential until one that has it joins. A change is lost if all
-disks that confirmed it are.
+**Fix in 0.4.0.** A node that missed the announcement accepted the credential until one that had it joined. Now only `admin` is accepted until more than
+half of the lease quorum has committed a report with its deletions (`RevivedCredentials`). That majority meets the half that confirmed the revocation.
+Asking the nodes for their records would need a new message, and every node would have to ask after each restart. The quorum entry is frozen meanwhile, so that new, empty
+nodes cannot outvote the old ones, and its next version ends the check. A node of 0.3.0 counts as having reported.
+
+**Remains.** A change is lost if the disks that confirmed it are erased or their nodes removed, or if the lost metadata had changed the data nodes.
 
 **Test.** `MetadataLossIT.acceptedLossRevivesNoRevokedCredential`; `CredentialVersionsTest`.

@@ -5,7 +5,6 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataChange;
-import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.wire.WireReader;
@@ -85,7 +84,7 @@ public final class Revocations {
             }
             if (delta.changedEntries().stream()
                     .anyMatch(entry -> entry.key().kind().equals(Command.AcceptMetadataLoss.ENTRY_KIND))) {
-                deleteRevivedEntries();
+                deleteRevivedEntries(isSecured);
             }
         });
     }
@@ -100,8 +99,13 @@ public final class Revocations {
         return lease.confirmLease();
     }
 
-    /** Throws a status 503 error if {@code metadata} lacks an announced change of an entry. */
+    /** Throws a status 503 error if {@code metadata} lacks an announced change of an entry, or may have lost one. */
     void requireCurrent(ClusterMetadata metadata, List<EntryKey> keys) {
+        if (RevivedCredentials.isCheckPending(metadata)) {
+            throw createUnavailableError(
+                    "metadata was lost, so only the user [admin] is accepted until more than half of the data nodes have reported their revocations; start or remove the nodes "
+                            + RevivedCredentials.listAwaitedNodes(metadata, LeaseQuorum.getQuorumOrInitial(metadata)));
+        }
         for (EntryKey key : keys) {
             if (versions.lacksEvictedChanges(metadata) || versions.isOutdated(metadata, key)) {
                 throw createUnavailableError(
@@ -200,7 +204,8 @@ public final class Revocations {
     private static boolean isQuorumOutdated(ClusterMetadata metadata) {
         return !new LeaseQuorum(LeaseQuorum.listEligibleNodes(metadata), List.of(), List.of())
                         .equals(LeaseQuorum.findQuorum(metadata))
-                || !RemovedNodes.listNames(metadata).isEmpty();
+                || !RemovedNodes.listNames(metadata).isEmpty()
+                || RevivedCredentials.isCheckPending(metadata);
     }
 
     /** Advances the quorum as far as the nodes that answer allow. Blocks. */
@@ -227,6 +232,11 @@ public final class Revocations {
         String quorumName = LeaseQuorum.KEY.name();
         LeaseQuorum quorum = LeaseQuorum.getQuorumOrInitial(metadata);
         MetadataChange rewrite = LeaseQuorum.ENTRIES.createChange(metadata, quorumName, quorum);
+        if (RevivedCredentials.isCheckPending(metadata)) {
+            return RevivedCredentials.listAwaitedNodes(metadata, quorum).isEmpty()
+                    ? listDeletions(metadata, RevivedCredentials.REPORTS.getKind(), rewrite)
+                    : List.of();
+        }
         // A removed node stops renewing its lease once it hears of a quorum version above its metadata.
         long quorumVersion = LeaseQuorum.ENTRIES.getVersion(metadata, quorumName);
         if (LeaseQuorum.findQuorum(metadata) == null
@@ -303,32 +313,19 @@ public final class Revocations {
                 });
     }
 
-    /** Confirmed metadata lacks an announced change only after a loss. The new state of the entry is unknown, so it is deleted. */
-    private void deleteRevivedEntries() {
+    private void deleteRevivedEntries(boolean isSecured) {
         var _ = CompletableFuture.runAsync(
-                        () -> metadataAccess.commitChanges(this::planDeletions), Thread::startVirtualThread)
+                        () -> metadataAccess.commitChanges(metadata -> RevivedCredentials.planDeletions(
+                                metadata, versions, transport.getLocalAddress().name(), isSecured)),
+                        Thread::startVirtualThread)
                 .exceptionally(failure -> {
                     LOGGER.warn(
                             "cannot check the credentials for lost changes: {}",
                             StoreException.from(failure).getReason());
                     CompletableFuture.delayedExecutor(REPAIR_RETRY_MILLIS, TimeUnit.MILLISECONDS)
-                            .execute(this::deleteRevivedEntries);
+                            .execute(() -> deleteRevivedEntries(isSecured));
                     return null;
                 });
-    }
-
-    private List<MetadataChange> planDeletions(ClusterMetadata metadata) {
-        List<MetadataEntry> revived = Stream.of(SecurityEntries.USERS, SecurityEntries.ROLES, SecurityEntries.API_KEYS)
-                .flatMap(type -> metadata.getEntries(type.getKind()).stream())
-                // A later change, which is announced meanwhile, makes the commit conflict.
-                .filter(entry -> versions.isOutdated(metadata, entry.key()))
-                .toList();
-        revived.forEach(entry -> LOGGER.warn(
-                "deleting {} [{}]: its last change was lost", entry.key().kind(), entry.name()));
-        return revived.stream()
-                .<MetadataChange>map(
-                        entry -> new MetadataChange.DeleteEntry(entry.key().kind(), entry.name(), entry.version()))
-                .toList();
     }
 
     /** A node with a full disk still confirms, or no credential could be revoked. */

@@ -191,10 +191,22 @@ class MetadataLossIT {
             admin.delete("/_security/user/deleted").requireSuccess();
             cluster.killNodes("node-1", "controller-1", "controller-2");
             replaceMachines(cluster, "controller-1", "controller-2");
-            cluster.startNodes("node-1", "controller-1", "controller-2", "controller-3");
+            cluster.startNodes("controller-1", "controller-2", "controller-3");
 
             acceptLoss(cluster);
 
+            Polling.waitUntil(
+                    "the metadata is recovered",
+                    () -> clients.connectAdmin("controller-3")
+                            .get("/_security/user/deleted")
+                            .isSuccessful());
+            for (String name : names) {
+                JsonResponse refusal =
+                        clients.connectUser("controller-3", name + ":password").get("/");
+                assertThat(refusal.status()).isEqualTo(503);
+                assertThat(refusal.text()).contains("start or remove the nodes [node-1]");
+            }
+            cluster.startNodes("node-1");
             Polling.waitUntil(
                     "only the unchanged user is accepted",
                     () -> names.stream()

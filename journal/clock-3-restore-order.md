@@ -4,4 +4,6 @@ The independent test of the fix of analyzer-2 found it, on an alias without `is_
 
 **Cause.** Since retention-4, a restore marks the present write index. The next restore cannot tell that mark from a user's.
 
-**Open.** No fix was tried. The fix of retention-4 stays, because that bug deleted a live index. Restore the newest generation first.
+**Fix.** A member records its origin, as described in retention-4. A data stream had the same fault.
+
+**Test.** `RestoreIT.latestRestoredGenerationIsTheWriteIndex`.

@@ -15,15 +15,38 @@ import org.jspecify.annotations.Nullable;
 public record IndexGroup(boolean isDataStream, List<Member> members) {
     public static final EntryType<IndexGroup> ENTRIES = new EntryType<>("index_group", IndexGroup.class);
 
+    /** What a restore records of a member. Release 0.3.0 drops it when it edits the group, after which the write index stays. */
+    public enum Origin {
+        /** Restored, and not the write index of its snapshot. */
+        RESTORED,
+        RESTORED_WRITE_INDEX,
+        /** The write index that a restore found, and to which it gave {@code is_write_index}. */
+        LIVE
+    }
+
     /**
      * @param isWriteIndex null if unspecified, in which case an alias's only member is its write index
      * @param filterJson the query that restricts reads through the alias, or null
+     * @param origin null unless a restore was the last to set this member
      */
     @JsonInclude(JsonInclude.Include.NON_NULL)
     public record Member(
             String indexName,
             @Nullable Boolean isWriteIndex,
-            @Nullable String filterJson) {
+            @Nullable String filterJson,
+            @Nullable Origin origin) {
+        public Member(String indexName, @Nullable Boolean isWriteIndex, @Nullable String filterJson) {
+            this(indexName, isWriteIndex, filterJson, null);
+        }
+
+        Member withOrigin(@Nullable Origin newOrigin) {
+            return new Member(indexName, isWriteIndex, filterJson, newOrigin);
+        }
+
+        Member withWriteIndex(boolean newValue) {
+            return new Member(indexName, newValue, filterJson, origin);
+        }
+
         public AliasOptions toOptions() {
             return new AliasOptions(isWriteIndex, filterJson);
         }
@@ -32,6 +55,12 @@ public record IndexGroup(boolean isDataStream, List<Member> members) {
     public static boolean isDataStream(ClusterMetadata metadata, String name) {
         IndexGroup group = ENTRIES.findValue(metadata, name);
         return group != null && group.isDataStream;
+    }
+
+    public IndexGroup withoutOrigins() {
+        return new IndexGroup(
+                isDataStream,
+                members.stream().map(member -> member.withOrigin(null)).toList());
     }
 
     public List<String> listIndexNames() {
@@ -63,7 +92,7 @@ public record IndexGroup(boolean isDataStream, List<Member> members) {
         return member;
     }
 
-    boolean hasWriteIndex(String indexName) {
+    public boolean hasWriteIndex(String indexName) {
         Member member = findWriteMember();
         return member != null && member.indexName.equals(indexName);
     }

@@ -219,6 +219,17 @@ public final class IndexPlanner {
                         .withMember(new IndexGroup.Member(indexName, options.isWriteIndex(), options.filterJson())));
     }
 
+    /** Adds the member {@code indexName} of {@code snapshotAlias}, as {@link RestoredMembers} decides. */
+    public void restoreAlias(
+            String alias, RestoredMembers.WriteIndexState state, IndexGroup snapshotAlias, String indexName) {
+        IndexGroup before = getGroup(alias);
+        addAlias(
+                alias,
+                indexName,
+                RestoredMembers.createMember(snapshotAlias, indexName).toOptions());
+        editedGroups.put(alias, RestoredMembers.addAliasMember(before, state, snapshotAlias, indexName));
+    }
+
     /** Removes and returns the aliases of the index that the name list {@code aliasPatterns} selects. */
     public List<String> removeAliases(List<String> aliasPatterns, String indexName) {
         List<String> removedAliases = new ArrayList<>();
@@ -351,7 +362,7 @@ public final class IndexPlanner {
     }
 
     /** An absent group is an alias without members. */
-    IndexGroup getGroup(String name) {
+    public IndexGroup getGroup(String name) {
         IndexGroup stored = IndexGroup.ENTRIES.findValue(metadata, name);
         return editedGroups.getOrDefault(name, stored != null ? stored : new IndexGroup(false, List.of()));
     }

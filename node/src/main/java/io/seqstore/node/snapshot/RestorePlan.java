@@ -10,13 +10,14 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
-import io.seqstore.node.catalog.AliasOptions;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.catalog.RestoredMembers;
+import io.seqstore.node.catalog.RestoredMembers.WriteIndexState;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.Templates;
 import io.seqstore.replication.primary.AliasFence;
@@ -106,12 +107,11 @@ public record RestorePlan(
             Snapshot.Index index = entry.getValue();
             long indexBytes =
                     INDEX_OVERHEAD_BYTES + (long) getInitialMapping(index).getBytes(UTF_8).length;
-            Map<String, IndexGroup.Member> membersByAlias = new TreeMap<>();
+            List<String> indexAliases = new ArrayList<>();
             for (String alias : entry.getKey().equals(index.name()) ? aliases : List.<String>of()) {
                 IndexGroup group = requireNonNull(snapshot.groups().get(alias));
-                IndexGroup.Member member = group.findMember(index.name());
-                if (member != null) {
-                    membersByAlias.put(alias, member);
+                if (group.findMember(index.name()) != null) {
+                    indexAliases.add(alias);
                     indexBytes += countedAliases.add(alias)
                             ? Json.MAPPER.valueToTree(group).toString().getBytes(UTF_8).length
                             : 0;
@@ -122,7 +122,7 @@ public record RestorePlan(
             }
             plannedBytes += indexBytes;
             addIndex(planner, entry.getKey(), index);
-            membersByAlias.forEach((alias, member) -> addAliasMember(planner, alias, member));
+            indexAliases.forEach(alias -> addAliasMember(planner, alias, index.name()));
         }
         if (!missingIndices.isEmpty()) {
             snapshot.groups().forEach((name, group) -> addDataStream(planner, name, group));
@@ -287,13 +287,14 @@ public record RestorePlan(
         if (stream == null || !stream.isDataStream()) {
             return false;
         }
-        String writeIndexName = stream.members().getLast().indexName();
-        return !hasRolledOver(metadata, writeIndexName) || indexName.compareTo(writeIndexName) < 0;
+        IndexGroup.Member writeMember = stream.members().getLast();
+        return !isRestoredWriteIndex(metadata, writeMember) || indexName.compareTo(writeMember.indexName()) < 0;
     }
 
-    /** Such an index is the write index of its stream only because it was restored without its successors. */
-    private static boolean hasRolledOver(ClusterMetadata metadata, String indexName) {
-        return metadata.getIndex(indexName).settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0;
+    /** Such a write index of a stream yields to a later generation. One that release 0.3.0 restored has no origin. */
+    private static boolean isRestoredWriteIndex(ClusterMetadata metadata, IndexGroup.Member writeMember) {
+        return writeMember.origin() != null
+                || metadata.getIndex(writeMember.indexName()).settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0;
     }
 
     /** A renamed index joins no group, where it would duplicate the documents of the original. */
@@ -303,36 +304,24 @@ public record RestorePlan(
                 .toList();
     }
 
-    /** A further member would take the write role from the only index of a rollover alias, which a policy could then delete. */
-    private void addAliasMember(IndexPlanner planner, String alias, IndexGroup.Member member) {
-        planner.addAlias(alias, member.indexName(), member.toOptions());
-        IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), alias);
-        IndexGroup.Member writeMember = existing == null ? null : existing.findWriteMember();
-        if (writeMember == null || writeMember.isWriteIndex() != null) {
+    private void addAliasMember(IndexPlanner planner, String alias, String indexName) {
+        IndexGroup.Member previous = planner.getGroup(alias).findWriteMember();
+        IndexMetadata writeIndex =
+                previous == null ? null : planner.getMetadata().findIndex(previous.indexName());
+        IndexGroup snapshotAlias = requireNonNull(snapshot.groups().get(alias));
+        if (writeIndex == null || isIncomplete(writeIndex)) {
+            planner.restoreAlias(alias, WriteIndexState.UNWRITTEN, snapshotAlias, indexName);
             return;
         }
-        IndexMetadata writeIndex = planner.getMetadata().getIndex(writeMember.indexName());
-        if (isIncomplete(writeIndex) || !RolloverService.hasRolloverAlias(writeIndex, alias)) {
-            return;
-        }
-        IndexGroup restored = requireNonNull(snapshot.groups().get(alias));
-        boolean isSubstitute = restored.findMember(writeIndex.name()) != null
-                && restored.members().stream()
-                        .anyMatch(other -> Boolean.TRUE.equals(other.isWriteIndex())
-                                && !other.indexName().equals(writeIndex.name()));
-        Comparator<String> generationOrder = Comparator.comparing(
-                name -> name.substring(name.lastIndexOf('-') + 1),
-                Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder()));
-        if (isSubstitute
-                || selectMembers(restored).stream()
-                        .anyMatch(other -> generationOrder.compare(other.indexName(), writeIndex.name()) > 0)) {
-            // The index had the role only while the explicit write index or a later generation was absent.
+        planner.restoreAlias(
+                alias,
+                RolloverService.hasRolloverAlias(writeIndex, alias)
+                        ? WriteIndexState.ROLLS_OVER
+                        : WriteIndexState.OTHER,
+                snapshotAlias,
+                indexName);
+        if (!planner.getGroup(alias).hasWriteIndex(writeIndex.name())) {
             restartAge(planner, writeIndex.name());
-            return;
-        }
-        planner.addAlias(alias, writeIndex.name(), new AliasOptions(true, writeMember.filterJson()));
-        if (Boolean.TRUE.equals(member.isWriteIndex())) {
-            planner.addAlias(alias, member.indexName(), new AliasOptions(false, member.filterJson()));
         }
     }
 
@@ -345,18 +334,22 @@ public record RestorePlan(
     }
 
     private void addDataStream(IndexPlanner planner, String name, IndexGroup group) {
-        List<IndexGroup.Member> members = new ArrayList<>(selectMembers(group));
+        List<IndexGroup.Member> members = new ArrayList<>();
+        selectMembers(group).forEach(member -> members.add(RestoredMembers.createMember(group, member.indexName())));
         if (group.isDataStream() && !members.isEmpty()) {
             IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), name);
             if (existing != null) {
                 if (!existing.isDataStream()) {
                     throw createError("an alias has the name of data stream [" + name + "]");
                 }
-                members.removeAll(existing.members());
+                members.removeIf(member -> existing.findMember(member.indexName()) != null);
                 members.addAll(existing.members());
                 String writeIndexName = members.getLast().indexName();
                 // The name of a backing index has its creation date and its generation.
-                members.subList(0, members.size() - (hasRolledOver(planner.getMetadata(), writeIndexName) ? 0 : 1))
+                members.subList(
+                                0,
+                                members.size()
+                                        - (isRestoredWriteIndex(planner.getMetadata(), members.getLast()) ? 0 : 1))
                         .sort(Comparator.comparing(IndexGroup.Member::indexName));
                 if (!members.getLast().indexName().equals(writeIndexName)) {
                     restartAge(planner, writeIndexName);

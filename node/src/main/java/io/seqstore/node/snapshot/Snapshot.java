@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -35,6 +36,12 @@ public record Snapshot(
         List<Index> indices,
         Map<String, IndexGroup> groups,
         Map<String, Map<String, String>> globalEntries) {
+
+    /** Release 0.3.0 refuses a description with an unknown key. */
+    public Snapshot {
+        groups = new TreeMap<>(groups);
+        groups.replaceAll((_, group) -> group.withoutOrigins());
+    }
 
     /** Only a successful snapshot can be restored. */
     public enum State {

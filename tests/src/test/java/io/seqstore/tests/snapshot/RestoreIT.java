@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -620,7 +619,32 @@ class RestoreIT {
 
         String writeIndex =
                 client.put("/app/_doc/new", "{}").getJson().path("_index").asText();
-        KnownBug.expectFailure("retention-4", () -> assertThat(writeIndex).isEqualTo("app-2"));
+        assertThat(writeIndex).isEqualTo("app-2");
+    }
+
+    /** Each generation was the write index when its snapshot was taken. */
+    @Test
+    void latestRestoredGenerationIsTheWriteIndex() {
+        client.put("/app-000001", Map.of("aliases", Map.of("app", Map.of()))).requireSuccess();
+        client.put("/_data_stream/logs-app-default", null).requireSuccess();
+        for (int generation = 1; generation <= 3; generation++) {
+            createSnapshot("generation-" + generation, "*-00000" + generation);
+            client.post("/app/_rollover").requireSuccess();
+            client.post("/logs-app-default/_rollover").requireSuccess();
+        }
+        client.delete("/app-000001,app-000002,app-000003,app-000004").requireSuccess();
+        client.delete("/_data_stream/logs-app-default").requireSuccess();
+
+        List.of(2, 1, 3)
+                .forEach(generation ->
+                        restoreSnapshot("generation-" + generation, Map.of()).requireSuccess());
+
+        assertThat(List.of("/app/_doc", "/logs-app-default/_doc"))
+                .allSatisfy(path -> assertThat(client.post(path, "{}")
+                                .requireSuccess()
+                                .path("_index")
+                                .asText())
+                        .endsWith("-000003"));
     }
 
     @Test

@@ -56,19 +56,25 @@ public final class ImpairedLinks {
         return responsibleNodes;
     }
 
-    /** Returns the nodes behind the primary's bad links for whose new copies {@code shard} would wait, to accept writes or to end a relocation. */
-    private List<String> findBlockingNodes(ClusterMetadata metadata, ShardMetadata shard) {
+    /** Returns the nodes to which the primary of {@code shard} has a slow or broken link. */
+    public Set<String> getPeersCutOffFromPrimary(ShardMetadata shard) {
         String primaryNode = shard.primaryNode();
         Reports reports = primaryNode == null ? null : reportsByNode.get(primaryNode);
-        if (reports == null || reports.confirmedPeers().isEmpty()) {
+        return reports == null ? Set.of() : reports.confirmedPeers();
+    }
+
+    /** Returns the nodes behind the primary's bad links for whose new copies {@code shard} would wait, to accept writes or to end a relocation. */
+    private List<String> findBlockingNodes(ClusterMetadata metadata, ShardMetadata shard) {
+        Set<String> cutOffPeers = getPeersCutOffFromPrimary(shard);
+        if (cutOffPeers.isEmpty()) {
             return List.of();
         }
         boolean refusesWrites = ClusterHealth.refusesWrites(metadata, shard);
         return shard.assignedCopies().stream()
                 .filter(copy -> copy.mayBeEmpty() && (refusesWrites || copy.replacedCopyId() != 0))
                 .map(AssignedCopy::nodeName)
-                .filter(name -> reports.confirmedPeers().contains(name)
-                        && metadata.getNode(name).isLive())
+                .filter(name ->
+                        cutOffPeers.contains(name) && metadata.getNode(name).isLive())
                 .toList();
     }
 

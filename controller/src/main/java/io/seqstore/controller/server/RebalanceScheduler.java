@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.BiPredicate;
 
 /** Turns usage reports into disk states and smoothed write rates, and decides when to plan. Not thread-safe. */
 public final class RebalanceScheduler {
@@ -123,11 +124,15 @@ public final class RebalanceScheduler {
         }
         if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
             plannedVersion = metadata.getVersion();
-            commands.addAll(toCommands(Rebalancer.planMoves(
-                    metadata,
-                    writeRates,
-                    node -> isStable(node, nowMillis),
-                    (shardId, nodeName) -> floodStageMillisByTarget.containsKey(new MoveTarget(shardId, nodeName)))));
+            // With bad links but no responsible node, the whole network is slow, and a drain must still end.
+            BiPredicate<ShardId, String> isExcludedTarget =
+                    (shardId, nodeName) -> floodStageMillisByTarget.containsKey(new MoveTarget(shardId, nodeName))
+                            || (!impairedNodes.isEmpty()
+                                    && impairedLinks
+                                            .getPeersCutOffFromPrimary(metadata.getShard(shardId))
+                                            .contains(nodeName));
+            commands.addAll(toCommands(
+                    Rebalancer.planMoves(metadata, writeRates, node -> isStable(node, nowMillis), isExcludedTarget)));
         }
         return commands;
     }

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -437,10 +438,23 @@ class ControllerStateMachineTest {
         }
 
         assertThat(targets).containsAnyElementsOf(unreachableNodes);
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(targets.getLast()).isEqualTo("healthy"),
-                "known bug registration-1 no longer shows");
+        assertThat(targets.getLast()).isEqualTo("healthy");
+    }
+
+    @Test
+    void drainContinuesOnAUniformlySlowNetwork() {
+        var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
+        Set<String> nodeNames = cluster.getMetadata().getNodes().stream()
+                .map(NodeMetadata::name)
+                .collect(Collectors.toSet());
+        for (int reportNumber = 0; reportNumber < 2; reportNumber++) {
+            nodeNames.forEach(name -> scheduler.recordUsage(name, new NodeUsage(0, false, Map.of(), nodeNames)));
+        }
+        cluster.applyCommand(new Command.SetDraining(replicas.getFirst(), true));
+
+        assertThat(scheduler.planRound(cluster.getMetadata(), 0))
+                .singleElement()
+                .isInstanceOf(Command.MoveCopy.class);
     }
 
     @Test

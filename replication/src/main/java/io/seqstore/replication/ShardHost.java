@@ -137,7 +137,10 @@ public final class ShardHost {
         context.setIsolated(isolated);
     }
 
-    /** Returns the nodes with a copy that lagged or did not answer since the last call. The driver measures their links. */
+    /**
+     * Returns the nodes with a copy that lagged or did not answer since the last call, and those of the replicas with which such a
+     * copy is compared. The driver measures their links.
+     */
     public Set<String> drainLaggingNodes() {
         return context.drainLaggingNodes();
     }

@@ -32,7 +32,7 @@ final class PeerConditionMonitor {
             linkMonitor.pingNodes(peers::isReachable);
             PeerConditions previous = conditions;
             conditions = new PeerConditions(
-                    overloadDetector.isOverloaded(), linkMonitor.getSlowPeers(), linkMonitor.getImpairedPeers());
+                    overloadDetector.isOverloaded(), linkMonitor.getRoundTripsMillis(), linkMonitor.getImpairedPeers());
             logChanges(previous);
         }
         return conditions;

@@ -1,11 +1,12 @@
 package io.seqstore.node.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -29,13 +30,13 @@ class LinkMonitorTest {
     @Test
     void slowLinkIsImpairedUntilTwoAnswersAreFast() {
         answerPings(14, 200);
-        assertThat(monitor.getSlowPeers()).containsExactly("peer");
+        assertThat(monitor.getRoundTripsMillis()).isEqualTo(Map.of("peer", 200L));
         assertThat(monitor.getImpairedPeers()).isEmpty();
         answerPings(1, 200);
         assertThat(monitor.getImpairedPeers()).containsExactly("peer");
 
         answerPings(2, 100);
-        assertThat(monitor.getSlowPeers()).isEmpty();
+        assertThat(monitor.getRoundTripsMillis()).isEmpty();
         assertThat(monitor.getImpairedPeers()).isEmpty();
         assertThat(pings).allMatch(CompletableFuture::isDone);
     }
@@ -45,7 +46,7 @@ class LinkMonitorTest {
         for (int round = 1; round <= 12; round++) {
             answerPings(2, 250);
             answerPings(1, 100);
-            assertThat(monitor.getSlowPeers()).containsExactly("peer");
+            assertThat(pings.getLast()).isNotDone();
             assertThat(monitor.getImpairedPeers()).hasSize(round < 6 ? 0 : 1);
         }
     }
@@ -67,10 +68,24 @@ class LinkMonitorTest {
             answerPings(1, 150);
             sendFirstPing();
         }
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(monitor.getImpairedPeers()).isEmpty(),
-                "known bug resign-2 is expected to fail");
+        assertThat(monitor.getImpairedPeers()).isEmpty();
+    }
+
+    @Test
+    void fastLinkIsMeasuredWhileAnotherIsSlow() {
+        Map<String, Long> roundTripsMillis = new HashMap<>(Map.of("slow", 400L, "fast", 20L));
+        var comparingMonitor = new LinkMonitor(
+                nodeName -> CompletableFuture.completedFuture(roundTripsMillis.get(nodeName)), () -> nowMillis);
+        roundTripsMillis.keySet().forEach(comparingMonitor::watchNode);
+        for (long roundTripMillis : List.of(20L, 160L)) {
+            roundTripsMillis.put("fast", roundTripMillis);
+            for (int pingNumber = 0; pingNumber < 17; pingNumber++) {
+                nowMillis += 400;
+                comparingMonitor.pingNodes(_ -> true);
+            }
+            assertThat(comparingMonitor.getRoundTripsMillis()).isEqualTo(roundTripsMillis);
+            assertThat(comparingMonitor.getImpairedPeers()).containsExactly("slow");
+        }
     }
 
     @Test

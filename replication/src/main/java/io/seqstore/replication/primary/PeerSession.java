@@ -259,6 +259,9 @@ final class PeerSession implements HistoryStream.Target {
                 nowMillis);
         if (health.isLagging() || (!reported && health.getSilenceMillis(nowMillis) > Timeouts.STALL_MILLIS)) {
             host.addLaggingNode(peer.identity.nodeName());
+            if (peer.isInSync()) {
+                RemovalPolicy.streamReplicaNodes(copy).forEach(host::addLaggingNode);
+            }
         }
         if (snapshotSender != null && snapshotSender.getStallMillis() >= getMaxStallMillis()) {
             peer.fileCopyStalled = true;

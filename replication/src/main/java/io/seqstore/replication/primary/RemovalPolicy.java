@@ -6,12 +6,16 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.SyncTimes;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges in-sync copies by the metadata and by the primary's own observations. */
 final class RemovalPolicy {
+    /** Jitter can put one of two equal links above {@link Timeouts#LAG_MILLIS}, but not this far above the other. */
+    private static final int MIN_ROUND_TRIP_RATIO = 3;
+
     private RemovalPolicy() {}
 
     /**
@@ -52,7 +56,7 @@ final class RemovalPolicy {
         } else if (health.isOverdue()) {
             SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(node.name());
             return new Cause("too slow, with stallMillis=" + health.getStallMillis() + " and " + syncTimes, false);
-        } else if (hasImpairedLink(copy, peer) && hasReplicaWithFastLink(copy)) {
+        } else if (hasImpairedLink(copy, peer) && hasReplicaWithFasterLink(copy, peer)) {
             return new Cause("its link is impaired", false);
         }
         return null;
@@ -74,12 +78,17 @@ final class RemovalPolicy {
                 && streamReplicaNodes(copy).allMatch(impairedPeers::contains);
     }
 
-    private static boolean hasReplicaWithFastLink(CopyContext copy) {
-        return !streamReplicaNodes(copy)
-                .allMatch(copy.getHost().getPeerConditions().slowPeers()::contains);
+    private static boolean hasReplicaWithFasterLink(CopyContext copy, Peer peer) {
+        Map<String, Long> roundTripsMillis = copy.getHost().getPeerConditions().roundTripsMillis();
+        long limitMillis = Math.min(
+                Timeouts.LAG_MILLIS,
+                roundTripsMillis.getOrDefault(peer.identity.nodeName(), 0L) / MIN_ROUND_TRIP_RATIO);
+        return streamReplicaNodes(copy)
+                .anyMatch(nodeName -> roundTripsMillis.getOrDefault(nodeName, Long.MAX_VALUE) <= limitMillis);
     }
 
-    private static Stream<String> streamReplicaNodes(CopyContext copy) {
+    /** Returns the nodes of the in-sync copies other than the primary. */
+    static Stream<String> streamReplicaNodes(CopyContext copy) {
         return copy.getShard().inSyncCopies().stream()
                 .map(InSyncCopy::nodeName)
                 .filter(nodeName -> !nodeName.equals(copy.getNodeName()));

@@ -9,6 +9,7 @@ import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +49,7 @@ class KnownLimitScenarioTest extends Scenario {
 
     @Test
     void overloadDoesNotDelayTheRemovalOfACutOffReplica() {
-        primary.getProcess().runOnHost(host -> host.setPeerConditions(new PeerConditions(true, Set.of(), Set.of())));
+        primary.getProcess().runOnHost(host -> host.setPeerConditions(new PeerConditions(true, Map.of(), Set.of())));
         network.blockLink(primary.getName(), replicaA.getName());
 
         startWrite(WriteAction.INDEX, "a");

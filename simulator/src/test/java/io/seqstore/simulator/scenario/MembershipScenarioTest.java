@@ -14,6 +14,7 @@ import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -182,7 +183,7 @@ class MembershipScenarioTest extends Scenario {
     @Test
     void overloadThatSaturatesOneDiskRemovesNoCopy() {
         long inSyncVersion = getShard().inSyncVersion();
-        setPeerConditions(primary, new PeerConditions(true, Set.of(), Set.of()));
+        setPeerConditions(primary, new PeerConditions(true, Map.of(), Set.of()));
         for (SimulatedNode saturatedNode : List.of(replicaA, primary)) {
             for (int syncMillis : new int[] {2_500, 600, 1}) {
                 saturatedNode.setSyncMillis(syncMillis);
@@ -194,7 +195,7 @@ class MembershipScenarioTest extends Scenario {
 
     @Test
     void overloadOnlyDelaysTheRemovalOfASlowDisk() {
-        setPeerConditions(primary, new PeerConditions(true, Set.of(), Set.of()));
+        setPeerConditions(primary, new PeerConditions(true, Map.of(), Set.of()));
         replicaA.setSyncMillis(400);
         writeContinuously(21_000);
         assertThat(isInSyncSet(replicaA)).isFalse();
@@ -206,10 +207,10 @@ class MembershipScenarioTest extends Scenario {
         Set<String> laggingNodes = new HashSet<>();
         primary.getProcess().runOnHost(host -> laggingNodes.addAll(host.drainLaggingNodes()));
         scheduler.runFor(50);
-        assertThat(laggingNodes).containsExactly(replicaA.getName());
+        assertThat(laggingNodes).containsOnly(replicaA.getName(), replicaB.getName());
 
         long inSyncVersion = getShard().inSyncVersion();
-        setPeerConditions(primary, new PeerConditions(false, laggingNodes, laggingNodes));
+        impairLinks(primary, replicaA);
         scheduler.runFor(20_000);
         assertThat(isInSyncSet(replicaA)).isFalse();
         assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion + 1);
@@ -217,6 +218,25 @@ class MembershipScenarioTest extends Scenario {
         setPeerConditions(primary, PeerConditions.NORMAL);
         scheduler.runFor(2_000);
         assertThat(isInSyncSet(replicaA)).isTrue();
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "190, 150, true",
+        "240, 81, true",
+        "240, 80, false",
+        "1500, 175, false",
+        "1500, 176, true",
+        "1500, , true"
+    })
+    void replicaWithAnImpairedLinkLeavesOnlyIfAnotherLinkIsMeasuredAsMuchFaster(
+            long roundTripMillis, Long otherRoundTripMillis, boolean expectedInSync) {
+        Map<String, Long> roundTripsMillis = otherRoundTripMillis == null
+                ? Map.of(replicaA.getName(), roundTripMillis)
+                : Map.of(replicaA.getName(), roundTripMillis, replicaB.getName(), otherRoundTripMillis);
+        setPeerConditions(primary, new PeerConditions(false, roundTripsMillis, Set.of(replicaA.getName())));
+        writeContinuously(3_000);
+        assertThat(isInSyncSet(replicaA)).isEqualTo(expectedInSync);
     }
 
     @Test
@@ -271,7 +291,8 @@ class MembershipScenarioTest extends Scenario {
     void uniformlySlowNetworkRemovesNoCopyAndKeepsAStablePrimary() {
         setPeerConditions(
                 primary,
-                new PeerConditions(false, Set.of(replicaA.getName(), replicaB.getName()), Set.of(replicaA.getName())));
+                new PeerConditions(
+                        false, Map.of(replicaA.getName(), 250L, replicaB.getName(), 250L), Set.of(replicaA.getName())));
         writeContinuously(1_000);
         impairLinks(primary, replicaA, replicaB);
         impairLinks(replicaA, primary, replicaB);
@@ -283,7 +304,10 @@ class MembershipScenarioTest extends Scenario {
 
     private void impairLinks(SimulatedNode node, SimulatedNode... peers) {
         Set<String> peerNames = Stream.of(peers).map(SimulatedNode::getName).collect(Collectors.toSet());
-        setPeerConditions(node, new PeerConditions(false, peerNames, peerNames));
+        Map<String, Long> roundTripsMillis = cluster.getNodes().stream()
+                .map(SimulatedNode::getName)
+                .collect(Collectors.toMap(name -> name, name -> peerNames.contains(name) ? 250L : 1L));
+        setPeerConditions(node, new PeerConditions(false, roundTripsMillis, peerNames));
     }
 
     private void setPeerConditions(SimulatedNode node, PeerConditions conditions) {

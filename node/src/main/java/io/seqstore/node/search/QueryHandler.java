@@ -5,6 +5,9 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.Futures;
@@ -27,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Serves the query and fetch phases on a data node. */
@@ -35,8 +39,10 @@ final class QueryHandler {
     static final int PARSED_BYTES_PER_BODY_BYTE = 16;
 
     private final ShardRunner runner;
+    private final Supplier<ClusterMetadata> metadata;
 
-    QueryHandler(ShardRunner runner) {
+    QueryHandler(ShardRunner runner, Supplier<ClusterMetadata> metadata) {
+        this.metadata = metadata;
         this.runner = runner;
     }
 
@@ -116,6 +122,9 @@ final class QueryHandler {
                 throw new UncheckedIOException(e);
             }
             this.phase = new QueryPhase(source, request.state(), task);
+            if (!FeatureLevels.hasLevel(metadata.get(), Release.FEATURE_LEVEL_0_4_0)) {
+                phase.assumePreviousRelease();
+            }
         }
 
         @Override

@@ -93,7 +93,7 @@ public final class SearchService implements AutoCloseable {
         });
         ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, contexts, searchThreads);
         pointsInTime = new PointsInTime(peers, runner);
-        QueryHandler queryHandler = new QueryHandler(runner);
+        QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
         SearchMessage.LIST_FIELDS.registerHandler(

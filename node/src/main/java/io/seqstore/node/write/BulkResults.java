@@ -8,6 +8,7 @@ import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.replication.retry.UnappliedWriteException;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
@@ -83,6 +84,20 @@ public final class BulkResults {
                 .filter(index -> bulk.getGroup(index) != null
                         && AliasFence.isRefusal(getResponse(index).results(), getResultIndex(index)))
                 .toArray();
+    }
+
+    /** Returns the items that were certainly not applied, because of overload or unavailability. */
+    public int[] findUnappliedItems() {
+        return IntStream.range(0, bulk.mayHaveFailures() ? getItemCount() : 0)
+                .filter(index -> getOutcome(index) == WriteOutcome.FAILED && isUnapplied(index))
+                .toArray();
+    }
+
+    private boolean isUnapplied(int itemIndex) {
+        StoreException failure = getFailure(itemIndex);
+        boolean wasSent = bulk.getGroup(itemIndex) != null;
+        return (failure.getStatus() == 429 || failure.getStatus() == 503)
+                && (!wasSent || UnappliedWriteException.isUnapplied(failure));
     }
 
     /** Replaces the results at {@code itemIndices} with those of a bulk that repeated exactly these items. */

@@ -7,13 +7,13 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.replication.retry.UnappliedWriteException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one client request, grouped by shard as they are added. Not thread-safe. */
@@ -24,12 +24,13 @@ public final class BulkWrite {
     private final List<ItemGroup> firstGroups = new ArrayList<>();
     private final Map<Integer, StoreException> failures = new HashMap<>();
     private final FailedShards failedShards;
-    private final BooleanSupplier isAbandoned;
+    private final RetryCancellation cancellation;
     private ItemGroup[] groups = new ItemGroup[2];
     private int[] indicesInGroup = new int[2];
     private @Nullable ItemGroup currentGroup;
     private int itemCount;
     private boolean hasAliasItems;
+    private boolean hasReplacedItems;
 
     /**
      * The shards on which a client request has failed, shared by all its bulks. Its later items for them are not sent: they could
@@ -47,6 +48,14 @@ public final class BulkWrite {
             }
         }
 
+        /** Lets the request use the shards again on which none of its items has an unknown outcome. */
+        public void clearUnappliedFailures() {
+            responses
+                    .values()
+                    .removeIf(response ->
+                            UnappliedWriteException.isUnapplied(requireNonNull(response.unansweredFailure())));
+        }
+
         @Nullable
         ShardResponse findFailure(ItemGroup group) {
             return responses.isEmpty() ? null : responses.get(getKey(group));
@@ -58,12 +67,11 @@ public final class BulkWrite {
     }
 
     public BulkWrite() {
-        this(new FailedShards(), () -> false);
+        this(new FailedShards(), RetryCancellation.NEVER);
     }
 
-    /** @param isAbandoned whether the client has disconnected, which ends the retries; any thread may call it */
-    public BulkWrite(FailedShards failedShards, BooleanSupplier isAbandoned) {
-        this.isAbandoned = isAbandoned;
+    public BulkWrite(FailedShards failedShards, RetryCancellation cancellation) {
+        this.cancellation = cancellation;
         this.failedShards = failedShards;
     }
 
@@ -103,16 +111,32 @@ public final class BulkWrite {
         }
     }
 
+    /** Needs no pass over the items. A merged shard request can make it true for the failures of another client. */
+    boolean mayHaveFailures() {
+        for (ItemGroup first : firstGroups) {
+            for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
+                if (group.getResponse().results().hasFailures()) {
+                    return true;
+                }
+            }
+        }
+        return !failures.isEmpty() || hasReplacedItems;
+    }
+
     boolean hasAliasItems() {
         return hasAliasItems;
     }
 
     /** Gives an item the result of an item of {@code other}. */
     void replaceItem(int itemIndex, BulkWrite other, int otherIndex) {
+        hasReplacedItems = true;
+        hasAliasItems |= other.hasAliasItems;
         groups[itemIndex] = other.groups[otherIndex];
         indicesInGroup[itemIndex] = other.indicesInGroup[otherIndex];
         if (groups[itemIndex] == null) {
             failures.put(itemIndex, requireNonNull(other.failures.get(otherIndex)));
+        } else {
+            failures.remove(itemIndex);
         }
     }
 
@@ -177,7 +201,7 @@ public final class BulkWrite {
         ShardId key = new ShardId(index.indexId(), shardNumber);
         group = openGroups.get(key);
         if (group == null) {
-            group = new ItemGroup(index, shardNumber, isAbandoned);
+            group = new ItemGroup(index, shardNumber, cancellation);
             firstGroups.add(group);
             openGroups.put(key, group);
         } else if (group.isFull()) {

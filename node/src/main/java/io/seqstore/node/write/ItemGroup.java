@@ -10,7 +10,6 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
 import java.util.Arrays;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +28,7 @@ final class ItemGroup {
 
     private final IndexMetadata index;
     private final int shardNumber;
-    private final BooleanSupplier isAbandoned;
+    private final RetryCancellation cancellation;
     private WriteItem[] items = new WriteItem[2];
     private byte[][] sourceArrays = new byte[2][];
     private int[] sourceOffsets = new int[2];
@@ -44,8 +43,8 @@ final class ItemGroup {
     private volatile @Nullable ShardResponse response;
     private int firstResultIndex;
 
-    ItemGroup(IndexMetadata index, int shardNumber, BooleanSupplier isAbandoned) {
-        this.isAbandoned = isAbandoned;
+    ItemGroup(IndexMetadata index, int shardNumber, RetryCancellation cancellation) {
+        this.cancellation = cancellation;
         this.index = index;
         this.shardNumber = shardNumber;
     }
@@ -90,7 +89,7 @@ final class ItemGroup {
 
     /** Creates the group for the items that follow this group's. It is refused whenever this one is, which keeps their order. */
     ItemGroup createSuccessor() {
-        successor = new ItemGroup(index, shardNumber, isAbandoned);
+        successor = new ItemGroup(index, shardNumber, cancellation);
         successor.aliasEpoch = aliasEpoch;
         return successor;
     }
@@ -177,7 +176,7 @@ final class ItemGroup {
         return compressedBytes > 0 ? compressedBytes : sourceBytes;
     }
 
-    boolean isAbandoned() {
-        return isComplete() || isAbandoned.getAsBoolean();
+    boolean isCancelled(boolean mayHaveExecuted) {
+        return isComplete() || cancellation.isCancelled(mayHaveExecuted);
     }
 }

@@ -11,8 +11,12 @@ final class ShardLoad {
     /** A shard that has answered none of its pending requests for this long gets no generated ids. */
     private static final long STALL_THRESHOLD_MILLIS = 200;
 
+    /** Nor does a shard for this long after it has failed a whole request. */
+    private static final long FAILURE_BACKOFF_MILLIS = 1000;
+
     private final AtomicInteger pendingRequestCount = new AtomicInteger();
     private volatile long lastProgressMillis;
+    private volatile long backoffEndMillis = Long.MIN_VALUE;
     private volatile long operationCount;
     private volatile OperationId lastOperation = OperationId.NONE;
 
@@ -34,8 +38,13 @@ final class ShardLoad {
         }
     }
 
+    void recordFailure(long nowMillis) {
+        backoffEndMillis = nowMillis + FAILURE_BACKOFF_MILLIS;
+    }
+
     boolean isStalled(long nowMillis) {
-        return pendingRequestCount.get() > 0 && nowMillis - lastProgressMillis > STALL_THRESHOLD_MILLIS;
+        return nowMillis < backoffEndMillis
+                || (pendingRequestCount.get() > 0 && nowMillis - lastProgressMillis > STALL_THRESHOLD_MILLIS);
     }
 
     OperationId getLastOperation() {

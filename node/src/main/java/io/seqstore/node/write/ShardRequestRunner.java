@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +38,9 @@ final class ShardRequestRunner {
             ShardLoad load,
             WriteRequest request,
             long deadlineMillis,
-            BooleanSupplier isAbandoned,
+            RetryCancellation cancellation,
             Consumer<ShardResponse> onResponse) {
-        PendingRequest pending = new PendingRequest(shardId, load, request, deadlineMillis, isAbandoned, onResponse);
+        PendingRequest pending = new PendingRequest(shardId, load, request, deadlineMillis, cancellation, onResponse);
         pendingRequests.add(pending);
         load.recordRequest(ShardLoop.getMonotonicMillis());
         pending.advanceRetry();
@@ -63,7 +62,7 @@ final class ShardRequestRunner {
         private final ShardId shardId;
         private final ShardLoad load;
         private final WriteRequest request;
-        private final BooleanSupplier isAbandoned;
+        private final RetryCancellation cancellation;
         private final Consumer<ShardResponse> onResponse;
         private final long deadlineMillis;
         private final WriteRetry retry;
@@ -78,9 +77,9 @@ final class ShardRequestRunner {
                 ShardLoad load,
                 WriteRequest request,
                 long deadlineMillis,
-                BooleanSupplier isAbandoned,
+                RetryCancellation cancellation,
                 Consumer<ShardResponse> onResponse) {
-            this.isAbandoned = isAbandoned;
+            this.cancellation = cancellation;
             this.shardId = shardId;
             this.load = load;
             this.request = request;
@@ -93,7 +92,7 @@ final class ShardRequestRunner {
             if (!retry.isDone()) {
                 boolean endsEarly =
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
-                                && isAbandoned.getAsBoolean();
+                                && cancellation.isCancelled(retry.mayHaveExecuted());
                 retry.advance(
                         peers.getMetadata().findShard(shardId),
                         endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());
@@ -122,6 +121,7 @@ final class ShardRequestRunner {
 
         @Override
         public void fail(StoreException failure) {
+            load.recordFailure(ShardLoop.getMonotonicMillis());
             finishRequest(ShardResponse.ofFailure(shardId, request.getRequestId(), request.getItemCount(), failure));
         }
 

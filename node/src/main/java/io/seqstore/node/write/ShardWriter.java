@@ -15,7 +15,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -101,7 +100,7 @@ final class ShardWriter {
                         load,
                         request,
                         computeDeadline(timeoutMillis),
-                        group::isAbandoned,
+                        group::isCancelled,
                         response -> {
                             if (group.trySetResponse(response)) {
                                 onComplete.run();
@@ -117,9 +116,9 @@ final class ShardWriter {
             ShardLoad load,
             WriteRequest request,
             long deadlineMillis,
-            BooleanSupplier isAbandoned,
+            RetryCancellation cancellation,
             Consumer<ShardResponse> onResponse) {
-        sendUntilExecuted(shardId, index, load, request, deadlineMillis, isAbandoned, response -> {
+        sendUntilExecuted(shardId, index, load, request, deadlineMillis, cancellation, response -> {
             // Refused items are written again, and counted then.
             if (!response.hasAliasRefusal()) {
                 metrics.recordResults(request, response.results());
@@ -134,9 +133,9 @@ final class ShardWriter {
             ShardLoad load,
             WriteRequest request,
             long deadlineMillis,
-            BooleanSupplier isAbandoned,
+            RetryCancellation cancellation,
             Consumer<ShardResponse> onResponse) {
-        runner.startRequest(shardId, load, request, deadlineMillis, isAbandoned, response -> {
+        runner.startRequest(shardId, load, request, deadlineMillis, cancellation, response -> {
             DeferredItems deferred = DeferredItems.findIn(response);
             if (deferred == null) {
                 onResponse.accept(response);
@@ -149,7 +148,7 @@ final class ShardWriter {
                     load,
                     remainder,
                     deadlineMillis,
-                    isAbandoned,
+                    cancellation,
                     resent -> onResponse.accept(deferred.mergeResponse(resent)));
         });
     }
@@ -215,7 +214,7 @@ final class ShardWriter {
                     load,
                     request,
                     computeDeadline(key.timeoutMillis),
-                    () -> groups.stream().allMatch(waiting -> waiting.group.isAbandoned()),
+                    mayHaveExecuted -> groups.stream().allMatch(waiting -> waiting.group.isCancelled(mayHaveExecuted)),
                     response -> completeGroups(groups, response));
         }
 

@@ -29,7 +29,7 @@ class BulkWriteTest {
         ShardResponse first = createResponse(2);
         first.results().setFailure(1, StoreException.ofOverload("deferred"));
         ItemGroup group = new ItemGroup(
-                new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of()), 0, () -> false);
+                new IndexMetadata(1, "logs", 0, IndexSettings.parse(Map.of()), List.of()), 0, RetryCancellation.NEVER);
         group.trySetResponse(DeferredItems.findIn(first).mergeResponse(resent));
         BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
         failedShards.recordResponse(group);

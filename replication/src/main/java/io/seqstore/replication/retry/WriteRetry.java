@@ -122,6 +122,6 @@ public final class WriteRetry {
 
     private void failRequest(StoreException failure) {
         done = true;
-        driver.fail(failure);
+        driver.fail(mayHaveExecuted() ? failure : new UnappliedWriteException(failure));
     }
 }

@@ -22,6 +22,7 @@ class WriteRetryTest implements WriteRetry.Driver {
 
     private final List<WriteAttempt> attempts = new ArrayList<>();
     private final List<String> answers = new ArrayList<>();
+    private final List<StoreException> failures = new ArrayList<>();
     private final WriteRetry retry = new WriteRetry(SHARD_ID, 1_000, OperationId.NONE, this);
 
     @Test
@@ -69,6 +70,30 @@ class WriteRetryTest implements WriteRetry.Driver {
         assertThat(answers).singleElement().asString().startsWith("503").contains("outcome unknown");
     }
 
+    @Test
+    void timeoutIsUnappliedAfterOnlyRejections() {
+        retry.advance(FIRST_TERM, 0);
+        retry.onResult(attempts.getLast(), NOT_PRIMARY, 1);
+        retry.advance(FIRST_TERM, 1_000);
+        assertThat(failures).singleElement().matches(UnappliedWriteException::isUnapplied);
+    }
+
+    @Test
+    void timeoutIsNotUnappliedWithAnAttemptInFlight() {
+        retry.advance(FIRST_TERM, 0);
+        retry.advance(FIRST_TERM, 1_000);
+        assertThat(failures).hasSize(1).noneMatch(UnappliedWriteException::isUnapplied);
+    }
+
+    @Test
+    void deletionOfTheIndexIsNotUnappliedAfterAnUncertainAttempt() {
+        retry.advance(FIRST_TERM, 0);
+        retry.advance(SECOND_TERM, 1);
+        retry.onResult(attempts.getLast(), NOT_PRIMARY, 2);
+        retry.advance(null, 3);
+        assertThat(failures).hasSize(1).noneMatch(UnappliedWriteException::isUnapplied);
+    }
+
     @Override
     public void sendAttempt(String nodeName, WriteAttempt attempt) {
         attempts.add(attempt);
@@ -81,6 +106,7 @@ class WriteRetryTest implements WriteRetry.Driver {
 
     @Override
     public void fail(StoreException failure) {
+        failures.add(failure);
         answers.add(failure.getStatus() + " " + failure.getReason());
     }
 }

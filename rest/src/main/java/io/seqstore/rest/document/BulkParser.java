@@ -66,6 +66,7 @@ final class BulkParser {
     private int earlierItemCount;
     private long sliceBytes;
     private long reservedBytes;
+    private boolean hasAttemptCount;
 
     /** @param parameters the request's parameters, which are the defaults of its items */
     BulkParser(RequestBody body, Function<String, @Nullable String> parameters, int maxDocumentBytes) {
@@ -101,6 +102,11 @@ final class BulkParser {
         }
         position = body.getOffset();
         return parseNextSlice();
+    }
+
+    /** Returns whether an action line has the member {@code attempts}. */
+    boolean hasAttemptCount() {
+        return hasAttemptCount;
     }
 
     boolean hasNextSlice() {
@@ -219,6 +225,7 @@ final class BulkParser {
                 throw createMalformedLineError(
                         "expected the end of the line after action [" + actionName + "], found key [" + name + "]");
             }
+            hasAttemptCount |= name.equals("attempts");
             parser.nextToken();
             parser.skipChildren();
         }

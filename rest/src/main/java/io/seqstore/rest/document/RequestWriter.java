@@ -11,6 +11,7 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.indices.IndexParameters;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -29,6 +30,9 @@ final class RequestWriter {
     /** Far longer than a failover, because some shippers discard whatever fails. */
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(30);
 
+    private static final long MIN_RESEND_DELAY_MILLIS = 50;
+    private static final long MAX_RESEND_DELAY_MILLIS = 1000;
+
     private final Services services;
     private final RestRequest request;
     private final boolean isBulk;
@@ -44,6 +48,11 @@ final class RequestWriter {
     private final int minimumCopies;
     private final @Nullable PinnedIndex pinnedIndex;
     private final BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
+
+    /** For how long the items that were certainly not applied are resent. Zero for a client that resends them itself. */
+    private Duration holdTimeout = Duration.ZERO;
+
+    private long holdStartNanos;
 
     /** The part of the reservation that the next bulk replaces with its compressed size. */
     private long estimatedBytes;
@@ -72,6 +81,15 @@ final class RequestWriter {
         request.getChoiceParameter("_source", "false");
     }
 
+    /** Precedes {@link #writeItems}. A client that pins its index resends by itself, and must learn of a refusal to follow a rollover. */
+    void holdRequestFor(ClientType clientType) {
+        if (clientType != ClientType.STANDARD && pinnedIndex == null) {
+            holdTimeout = clientType.getHoldTimeout(request);
+            holdStartNanos = System.nanoTime();
+            request.setInterimStatus(clientType.getInterimStatus());
+        }
+    }
+
     /** Reserves the memory of the shard requests, which at worst are as large as the body. Throws a 429 if it does not fit. */
     void reserveShardRequests(boolean isSliced) {
         request.getBody().reserveOverhead(request.getBody().getLength());
@@ -82,6 +100,7 @@ final class RequestWriter {
     CompletableFuture<WriteResponse> writeItems(WriteItems items) {
         return resolveAndWrite(items, services.catalog.getMetadataAccess().getMetadata())
                 .thenCompose(results -> redirectRefusedItems(items, results))
+                .thenCompose(results -> resendUnappliedItems(items, results, MIN_RESEND_DELAY_MILLIS))
                 .thenApply(results -> new WriteResponse(
                         items,
                         results,
@@ -114,10 +133,47 @@ final class RequestWriter {
             results.failItems(itemIndices, earlierFailure);
             return CompletableFuture.completedFuture(results);
         }
-        return fetchMetadataWithinTimeout()
-                .whenComplete((_, failure) -> metadataFailure = failure == null ? null : StoreException.from(failure))
-                .thenComposeAsync(
-                        metadata -> resolveAndWrite(items.renewTargets(itemIndices), metadata), services.workers)
+        return rewriteItems(
+                items,
+                results,
+                itemIndices,
+                fetchMetadataWithinTimeout()
+                        .whenComplete((_, failure) ->
+                                metadataFailure = failure == null ? null : StoreException.from(failure)));
+    }
+
+    /** Each round resolves the targets and selects the shards again. The body stays charged to the request's memory budget. */
+    private CompletableFuture<BulkResults> resendUnappliedItems(
+            WriteItems items, BulkResults results, long delayMillis) {
+        if (holdTimeout.isZero()
+                || request.isDisconnected()
+                || getRemainingHoldTimeout().toMillis() < delayMillis) {
+            return CompletableFuture.completedFuture(results);
+        }
+        int[] itemIndices = Arrays.stream(results.findUnappliedItems())
+                .filter(index -> !results.getFailure(index).getType().equals(WriteItems.OVERTAKEN_TYPE))
+                .toArray();
+        if (itemIndices.length == 0) {
+            return CompletableFuture.completedFuture(results);
+        }
+        failedShards.clearUnappliedFailures();
+        timeoutFailures.clear();
+        metadataFailure = null;
+        CompletableFuture<ClusterMetadata> metadata = CompletableFuture.runAsync(
+                        request::checkConnected,
+                        CompletableFuture.delayedExecutor(delayMillis, TimeUnit.MILLISECONDS, services.workers))
+                .thenCompose(_ -> request.renewAuthorization())
+                .thenApply(_ -> services.catalog.getMetadataAccess().getMetadata());
+        return rewriteItems(items, results, itemIndices, metadata)
+                .thenCompose(merged ->
+                        resendUnappliedItems(items, merged, Math.min(2 * delayMillis, MAX_RESEND_DELAY_MILLIS)));
+    }
+
+    /** Writes the items at {@code itemIndices} to the indices that their names have in {@code metadata}, and replaces their results. */
+    private CompletableFuture<BulkResults> rewriteItems(
+            WriteItems items, BulkResults results, int[] itemIndices, CompletableFuture<ClusterMetadata> metadata) {
+        return metadata.thenComposeAsync(
+                        current -> resolveAndWrite(items.renewTargets(itemIndices), current), services.workers)
                 .handle((repeated, failure) -> {
                     if (failure != null) {
                         results.failItems(itemIndices, StoreException.from(failure));
@@ -127,6 +183,17 @@ final class RequestWriter {
                     return results;
                 })
                 .thenCompose(merged -> redirectRefusedItems(items, merged));
+    }
+
+    /** A shard request that may have executed can only be retried under its own id, so it gets the rest of the hold. */
+    private Duration getHeldShardTimeout() {
+        // Only requests with equal timeouts are merged.
+        long remainingSeconds = Math.ceilDiv(getRemainingHoldTimeout().toMillis(), 1000);
+        return Duration.ofSeconds(Math.max(remainingSeconds, resolutionTimeout == null ? timeout.toSeconds() : 0));
+    }
+
+    private Duration getRemainingHoldTimeout() {
+        return holdTimeout.minusNanos(System.nanoTime() - holdStartNanos);
     }
 
     private CompletableFuture<ClusterMetadata> fetchMetadataWithinTimeout() {
@@ -188,8 +255,12 @@ final class RequestWriter {
     }
 
     private CompletableFuture<BulkResults> executeBulk(WriteItems items, Duration shardTimeout) {
-        BulkWrite bulk = items.toBulkWrite(failedShards, request::isDisconnected, isBulk);
-        CompletableFuture<BulkResults> results = services.writeService.executeBulk(bulk, shardTimeout);
+        // A held shard request that is certainly not applied returns early, to be resent.
+        boolean isHeld = !holdTimeout.isZero();
+        BulkWrite bulk = items.toBulkWrite(
+                failedShards, mayHaveExecuted -> request.isDisconnected() || (isHeld && !mayHaveExecuted), isBulk);
+        CompletableFuture<BulkResults> results =
+                services.writeService.executeBulk(bulk, isHeld ? getHeldShardTimeout() : shardTimeout);
         request.getBody().reserveOverhead(Math.min(0, bulk.getShardRequestBytes() - estimatedBytes));
         estimatedBytes = 0;
         return results;

@@ -73,8 +73,10 @@ public final class WriteEndpoints {
         long startNanos = System.nanoTime();
         RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ true);
         BulkParser parser = new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes);
-        WriteResponse.Summary summary = new WriteResponse.Summary(request.isJavaScriptBulkHelper());
         return parseItems(request, parser::parseFirstSlice, items -> {
+            ClientType clientType = ClientType.identifySender(request, parser.hasAttemptCount());
+            WriteResponse.Summary summary = new WriteResponse.Summary(clientType);
+            writer.holdRequestFor(clientType);
             writer.reserveShardRequests(parser.hasNextSlice());
             return parser.hasNextSlice()
                     ? new SlicedBulk(parser, writer, summary, request.getBody(), services.workers())

@@ -8,19 +8,21 @@ import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.write.BulkWrite;
+import io.seqstore.node.write.RetryCancellation;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /** The parsed items of one write request. Their sources stay in the request body. Not thread-safe. */
 final class WriteItems {
+    /** The error type of an item that cannot be resent without reordering the writes to its document. */
+    static final String OVERTAKEN_TYPE = "write_order_exception";
 
     private final byte[] body;
     private final int maxDocumentBytes;
@@ -142,8 +144,8 @@ final class WriteItems {
      *
      * @param isBulk whether an {@code index} action with an id may create a document in a data stream
      */
-    BulkWrite toBulkWrite(BulkWrite.FailedShards failedShards, BooleanSupplier isAbandoned, boolean isBulk) {
-        BulkWrite bulk = new BulkWrite(failedShards, isAbandoned);
+    BulkWrite toBulkWrite(BulkWrite.FailedShards failedShards, RetryCancellation cancellation, boolean isBulk) {
+        BulkWrite bulk = new BulkWrite(failedShards, cancellation);
         for (Item item : items) {
             WriteHeader header = item.header;
             WriteItem writeItem = isBulk ? header.target().adaptBulkItem(header.item()) : header.item();
@@ -153,9 +155,11 @@ final class WriteItems {
                 bulk.addFailure(failure);
             } else if (isOvertaken.test(bulk.getItemCount())) {
                 bulk.addFailure(
-                        StoreException.ofOverload(
+                        new StoreException(
+                                429,
+                                OVERTAKEN_TYPE,
                                 "[" + writeItem.id()
-                                        + "]: not applied, because an alias moved and a later item of the bulk has already reached the document"));
+                                        + "]: not applied, because an alias moved or the item was refused, and a later item of the bulk has already reached the document"));
             } else {
                 WriteTarget target = header.target();
                 int itemIndex = bulk.addItem(target.getIndex(), writeItem, body, item.sourceOffset, item.sourceLength);

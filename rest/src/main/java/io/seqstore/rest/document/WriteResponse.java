@@ -39,16 +39,16 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         private boolean hasSuccess;
         private boolean hasRenderedItem;
         private @Nullable StoreException retryableFailure;
-        private final boolean resendsRejectedItems;
+        private final ClientType clientType;
 
-        /** @param resendsRejectedItems whether the client resends items with status 429, but not a request with that status */
-        Summary(boolean resendsRejectedItems) {
-            this.resendsRejectedItems = resendsRejectedItems;
+        Summary(ClientType clientType) {
+            this.clientType = clientType;
         }
 
         void addResults(BulkResults results) {
             hasFailure |= results.hasFailures();
-            for (int i = 0; i < results.getItemCount() && !hasSuccess; i++) {
+            boolean needsEveryFailure = hasFailure && clientType == ClientType.SYSLOG_NG;
+            for (int i = 0; i < results.getItemCount() && (!hasSuccess || needsEveryFailure); i++) {
                 if (results.getOutcome(i) != WriteOutcome.FAILED) {
                     hasSuccess = true;
                     continue;
@@ -68,8 +68,13 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         void appendOpening(JsonOutput output, String filterPath, long startNanos) {
             if (!hasSuccess
                     && retryableFailure != null
-                    && !(resendsRejectedItems && retryableFailure.getStatus() == 429)) {
+                    && !(clientType == ClientType.JAVASCRIPT_BULK_HELPER && retryableFailure.getStatus() == 429)) {
                 throw retryableFailure;
+            }
+            if (retryableFailure != null && clientType == ClientType.SYSLOG_NG) {
+                // It would take status 200 for the success of every item.
+                throw StoreException.ofUnavailableShard(
+                        "only a part of the bulk is stored: " + retryableFailure.getReason());
             }
             FilterPath filter = FilterPath.parse(filterPath);
             output.appendRaw("{");

@@ -34,6 +34,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     /** Closing an idle connection races with its next request, so a client first gets this long to use up its pool. */
     private static final long DRAIN_GRACE_MILLIS = 2_000;
 
+    /** The first interim response and each interval stay below 30 s, the shortest default read timeout of the clients that get them. */
+    private static final Duration INTERIM_RESPONSE_DELAY = Duration.ofSeconds(20);
+
+    private static final Duration MAX_CHECK_INTERVAL = Duration.ofSeconds(5);
+
     private static final Logger LOGGER = LoggerFactory.getLogger(HttpConnection.class);
 
     private enum State {
@@ -73,9 +78,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             context.close();
             return;
         }
-        long periodNanos = services.limits().transferTimeout().toNanos() / 4;
-        timeoutCheck = PeriodicTasks.scheduleTask(
-                context.executor(), Duration.ofNanos(periodNanos), () -> closeIfTimedOut(context));
+        long periodNanos = Math.min(services.limits().transferTimeout().toNanos() / 4, MAX_CHECK_INTERVAL.toNanos());
+        timeoutCheck = PeriodicTasks.scheduleTask(context.executor(), Duration.ofNanos(periodNanos), () -> {
+            closeIfTimedOut(context);
+            sendInterimResponseIfDue(context);
+        });
     }
 
     @Override
@@ -141,6 +148,17 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
     }
 
+    private void sendInterimResponseIfDue(ChannelHandlerContext context) {
+        Integer status = exchange != null && state == State.HANDLING ? exchange.request.getInterimStatus() : null;
+        if (status != null && System.nanoTime() - stateStartNanos > INTERIM_RESPONSE_DELAY.toNanos()) {
+            sendInterimResponse(context, HttpResponseStatus.valueOf(status));
+        }
+    }
+
+    private static void sendInterimResponse(ChannelHandlerContext context, HttpResponseStatus status) {
+        context.writeAndFlush(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, status, Unpooled.EMPTY_BUFFER));
+    }
+
     private void processInput(ChannelHandlerContext context) {
         if (isProcessingInput) {
             return;
@@ -204,8 +222,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                         state = State.READING_BODY;
                         if (current.isContinueExpected) {
                             current.isContinueExpected = false;
-                            context.writeAndFlush(new DefaultFullHttpResponse(
-                                    HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE, Unpooled.EMPTY_BUFFER));
+                            sendInterimResponse(context, HttpResponseStatus.CONTINUE);
                         }
                     }
                     processInput(context);

@@ -77,6 +77,7 @@ final class HttpExchange {
                         .thenCompose(authorizer -> CompletableFuture.failedFuture(noRoute));
             }
             route = matched;
+            request.setAuthorizationCheck(() -> authorizeRequest(matched));
             if (matched.isDocumentWrite()) {
                 resources = services.writeResources();
                 request.getBody().setBudget(resources.budget());

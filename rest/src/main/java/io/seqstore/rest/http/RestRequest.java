@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
@@ -46,6 +47,8 @@ public final class RestRequest {
     private Supplier<CompletableFuture<?>> responseLossListener = () -> CompletableFuture.completedFuture(true);
     private Privilege privilege = Privilege.ADMIN;
     private volatile Duration waitTime = Duration.ZERO;
+    private volatile @Nullable Integer interimStatus;
+    private Supplier<CompletableFuture<?>> authorizationCheck = () -> CompletableFuture.completedFuture(true);
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
 
     RestRequest(HttpRequest head, RequestBody body, Executor eventLoop) {
@@ -125,6 +128,17 @@ public final class RestRequest {
     public Duration getRemainingTimeout(Duration defaultValue) {
         Duration remaining = getDurationParameter("timeout", defaultValue).minus(waitTime);
         return remaining.isNegative() ? Duration.ZERO : remaining;
+    }
+
+    /** Has the connection send interim responses with {@code status} while the handler runs for long. Null sends none. */
+    public void setInterimStatus(@Nullable Integer status) {
+        interimStatus = status;
+    }
+
+    /** Returns null also for HTTP/1.0, which has no interim responses. */
+    @Nullable
+    Integer getInterimStatus() {
+        return head.protocolVersion().equals(HttpVersion.HTTP_1_1) ? interimStatus : null;
     }
 
     /** Returns one of {@code choices}; the first is the default. */
@@ -290,6 +304,15 @@ public final class RestRequest {
 
     CompletableFuture<?> notifyResponseLoss() {
         return responseLossListener.get();
+    }
+
+    void setAuthorizationCheck(Supplier<CompletableFuture<?>> check) {
+        authorizationCheck = check;
+    }
+
+    /** Authenticates the request again. The result fails if its credential has been revoked or has expired. */
+    public CompletableFuture<?> renewAuthorization() {
+        return authorizationCheck.get();
     }
 
     void setAuthorization(Privilege routePrivilege, Authorizer callerAuthorizer) {

@@ -52,7 +52,7 @@ class FloodStageIT {
             JsonClient bulkHelper =
                     client.withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp");
             assertThat(bulkHelper
-                            .post("/created-at-flood-stage/_bulk", bulk)
+                            .post("/created-at-flood-stage/_bulk?timeout=5s", bulk)
                             .requireSuccess()
                             .findValuesAsText("status"))
                     .containsExactly("429");

@@ -46,12 +46,10 @@ record MetadataSizeLimit(long maxBytes) {
         // A deletion leaves entries that can be larger than its index.
         if (growthBytes > (long) Math.max(0, deletedIndexCount) * MAX_SMALL_GROWTH_BYTES
                 && sizeBytes > maxBytes + (isSmall ? maxBytes / 4 : 0)) {
-            throw new StoreException(
-                    400,
-                    "validation_exception",
+            throw CapacityLimit.createError(
                     "the change would raise the cluster metadata to " + sizeBytes + " bytes, above the limit of "
                             + maxBytes
-                            + "; delete indices or templates, or give the nodes more heap");
+                            + "; " + CapacityLimit.METADATA_BYTES.getRemedy());
         }
     }
 
@@ -70,7 +68,7 @@ record MetadataSizeLimit(long maxBytes) {
         return existing == null || put.json().length() > existing.json().length() + MAX_CREDENTIAL_GROWTH_CHARACTERS;
     }
 
-    private static long computeSizeBytes(ClusterMetadata metadata) {
+    static long computeSizeBytes(ClusterMetadata metadata) {
         long repeatedBytes = metadata.computeSharedMappingBytes();
         return metadata.getRecordBytes() - repeatedBytes + repeatedBytes / REPEATED_MAPPING_DIVISOR;
     }

@@ -21,8 +21,6 @@ import java.util.TreeMap;
 final class TransactionExecutor {
     private static final int REMEMBERED_TRANSACTIONS = 16_384;
     private static final int EVICTION_BATCH_SIZE = 1_024;
-    private static final int MAX_SHARDS_PER_DATA_NODE = 1_000;
-    private static final int MAX_ENTRIES_PER_KIND = 50_000;
     private static final int MAX_MAPPING_HISTORY_CHARS = 16 << 20;
 
     private final MetadataEditor editor;
@@ -134,18 +132,13 @@ final class TransactionExecutor {
     private IndexMetadata createIndex(ClusterMetadata metadata, MetadataChange.CreateIndex create, long nowMillis) {
         requireIndexAbsent(metadata, create.name());
         IndexSettings settings = IndexSettings.parse(create.settings()).requireFeatureLevel(metadata);
-        long dataNodeCount = metadata.getNodes().stream()
-                .filter(node -> node.descriptor().hasDataRole())
-                .count();
-        long shardLimit = Math.max(1, dataNodeCount) * MAX_SHARDS_PER_DATA_NODE;
+        long shardLimit = CapacityLimit.SHARDS.getMaximum(metadata);
         int shardCount = metadata.getShards().size() + settings.getShardCount();
         if (shardCount > shardLimit) {
-            throw new StoreException(
-                    400,
-                    "validation_exception",
+            throw CapacityLimit.createError(
                     "index [" + create.name() + "] would raise the shard count to " + shardCount
-                            + ", above the limit of " + shardLimit + " (" + MAX_SHARDS_PER_DATA_NODE
-                            + " per data node)");
+                            + ", above the limit of " + shardLimit + " (" + CapacityLimit.MAX_SHARDS_PER_DATA_NODE
+                            + " per data node); " + CapacityLimit.SHARDS.getRemedy());
         }
         return new IndexMetadata(
                 editor.allocateIds(IdSequence.INDEX_ID, 1),
@@ -206,9 +199,8 @@ final class TransactionExecutor {
     }
 
     private static void requireEntryCapacity(ClusterMetadata metadata, String kind, String name) {
-        if (metadata.findEntry(kind, name) == null && metadata.getEntries(kind).size() >= MAX_ENTRIES_PER_KIND) {
-            throw StoreException.ofIllegalArgument(
-                    "the limit of " + MAX_ENTRIES_PER_KIND + " entries of kind [" + kind + "] is reached");
+        if (metadata.findEntry(kind, name) == null && metadata.getEntries(kind).size() >= CapacityLimit.MAX_ENTRIES_PER_KIND) {
+            throw CapacityLimit.createError("the limit of " + CapacityLimit.MAX_ENTRIES_PER_KIND + " entries of kind [" + kind + "] is reached");
         }
     }
 

@@ -3,6 +3,7 @@ package io.seqstore.rest.cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import io.seqstore.controller.state.CapacityLimit;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
@@ -71,6 +72,7 @@ public record HealthEndpoint(
         List<IndexMetadata> indices = findIndices(metadata, request);
         ObjectNode response = renderHealth(metadata, requireNonNullElse(indices, List.of()), hasQuorum)
                 .put("timed_out", timedOut);
+        CapacityLimit.listWarnings(metadata).forEach(warning -> response.withArrayProperty("capacity_warnings").add(warning));
         if (indices == null) {
             response.put("status", "red");
         } else if (!level.equals("cluster")) {

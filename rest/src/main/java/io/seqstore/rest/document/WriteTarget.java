@@ -2,6 +2,7 @@ package io.seqstore.rest.document;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.VersionType;
@@ -85,10 +86,17 @@ final class WriteTarget {
                     if (error.getCause() instanceof TimeoutException) {
                         markTimedOut(createTimeoutError("[" + name.text + "]"));
                     } else {
-                        failure = StoreException.from(error);
+                        failure = convertCapacityError(StoreException.from(error));
                     }
                     return null;
                 });
+    }
+
+    /** Shippers discard an item with status 400, but this one is valid, and succeeds once an operator has acted. */
+    private static StoreException convertCapacityError(StoreException failure) {
+        return CapacityLimit.isExceededIn(failure)
+                ? new StoreException(429, "cluster_block_exception", failure.getReason())
+                : failure;
     }
 
     static StoreException createTimeoutError(String targetDescription) {

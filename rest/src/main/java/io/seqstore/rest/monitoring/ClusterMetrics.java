@@ -1,5 +1,6 @@
 package io.seqstore.rest.monitoring;
 
+import io.seqstore.controller.state.CapacityLimit;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -33,7 +34,7 @@ record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
         GaugeSnapshot.Builder shards = GaugeSnapshot.builder()
                 .name("seqstore_cluster_shards")
                 .help("Shards of the cluster by health, which is unknown without a controller quorum");
-        shardCounts.forEach((status, count) -> shards.dataPoint(createDataPoint(count, Labels.of("status", status))));
+        shardCounts.forEach((status, count) -> shards.dataPoint(createDataPoint(count.doubleValue(), Labels.of("status", status))));
 
         // A series for every node on every node would be quadratic in the size of the cluster.
         GaugeSnapshot.Builder absentNodes = GaugeSnapshot.builder()
@@ -44,7 +45,15 @@ record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
                 absentNodes.dataPoint(createDataPoint(1, Labels.of("node", node.name())));
             }
         }
+        GaugeSnapshot.Builder capacity = GaugeSnapshot.builder()
+                .name("seqstore_cluster_capacity_ratio")
+                .help("Used fraction of each limit at which no index can be created");
+        for (CapacityLimit limit : CapacityLimit.values()) {
+            double ratio = (double) limit.getUsage(metadata) / limit.getMaximum(metadata);
+            capacity.dataPoint(createDataPoint(ratio, Labels.of("limit", limit.getLabel())));
+        }
         return MetricSnapshots.of(
+                capacity.build(),
                 shards.build(),
                 absentNodes.build(),
                 GaugeSnapshot.builder()
@@ -54,9 +63,9 @@ record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
                         .build());
     }
 
-    private static GaugeDataPointSnapshot createDataPoint(long value, Labels labels) {
+    private static GaugeDataPointSnapshot createDataPoint(double value, Labels labels) {
         return GaugeDataPointSnapshot.builder()
-                .value((double) value)
+                .value(value)
                 .labels(labels)
                 .build();
     }

@@ -1,0 +1,71 @@
+package io.seqstore.controller.state;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+
+/** The limits that a growing cluster reaches, at which a write cannot create its index until an operator acts. */
+public enum CapacityLimit {
+    SHARDS("delete indices, or add data nodes"),
+    METADATA_BYTES("delete indices or templates, or give the nodes more heap"),
+    ALIASES_AND_DATA_STREAMS("delete aliases or data streams");
+
+    static final int MAX_SHARDS_PER_DATA_NODE = 1_000;
+    static final int MAX_ENTRIES_PER_KIND = 50_000;
+
+    private static final String ERROR_TYPE = "validation_exception";
+    private static final int WARNING_PERCENT = 80;
+
+    private final String remedy;
+
+    CapacityLimit(String remedy) {
+        this.remedy = remedy;
+    }
+
+    static StoreException createError(String reason) {
+        return new StoreException(400, ERROR_TYPE, reason);
+    }
+
+    /** Returns whether a transaction failed with {@code failure} because it would exceed a limit. */
+    public static boolean isExceededIn(StoreException failure) {
+        return failure.getType().equals(ERROR_TYPE);
+    }
+
+    /** Describes each limit of which {@link #WARNING_PERCENT} or more is used. */
+    public static List<String> listWarnings(ClusterMetadata metadata) {
+        return Arrays.stream(values())
+                .filter(limit -> 100 * limit.getUsage(metadata) >= WARNING_PERCENT * limit.getMaximum(metadata))
+                .map(limit -> limit.getLabel() + "=" + limit.getUsage(metadata) + " of at most " + limit.getMaximum(metadata)
+                        + "; " + limit.remedy)
+                .toList();
+    }
+
+    public String getLabel() {
+        return name().toLowerCase(Locale.ROOT);
+    }
+
+    String getRemedy() {
+        return remedy;
+    }
+
+    public long getUsage(ClusterMetadata metadata) {
+        return switch (this) {
+            case SHARDS -> metadata.getShards().size();
+            case METADATA_BYTES -> MetadataSizeLimit.computeSizeBytes(metadata);
+            case ALIASES_AND_DATA_STREAMS -> metadata.getEntries("index_group").size();
+        };
+    }
+
+    /** That of {@link #METADATA_BYTES} follows this process's heap, and applies while it is the controller leader. */
+    public long getMaximum(ClusterMetadata metadata) {
+        return switch (this) {
+            case SHARDS -> MAX_SHARDS_PER_DATA_NODE * Math.max(1, metadata.getNodes().stream()
+                    .filter(node -> node.descriptor().hasDataRole())
+                    .count());
+            case METADATA_BYTES -> MetadataSizeLimit.DEFAULT.maxBytes();
+            case ALIASES_AND_DATA_STREAMS -> MAX_ENTRIES_PER_KIND;
+        };
+    }
+}

@@ -25,6 +25,10 @@ public final class NodeSettings {
             Setting.ofList("cluster.controllers", "", NodeAddress::parse);
     public static final Setting<Boolean> SECURITY_ENABLED = Setting.ofBoolean("security.enabled", false);
 
+    /** The maximum keeps every string within the 20,000,000 characters that Jackson parses. */
+    public static final Setting<Long> MAX_DOCUMENT_SIZE = Setting.ofPositiveByteSize(
+            "http.max_document_size", Math.min(16L << 20, Runtime.getRuntime().maxMemory() / 128), 16L << 20);
+
     public static final List<Setting<?>> ALL = List.of(
             CLUSTER_NAME,
             NODE_NAME,
@@ -36,6 +40,7 @@ public final class NodeSettings {
             NETWORK_HOST,
             NETWORK_PUBLISH_HOST,
             HTTP_PORT,
+            MAX_DOCUMENT_SIZE,
             TRANSPORT_PORT,
             CLUSTER_CONTROLLERS,
             SECURITY_ENABLED);

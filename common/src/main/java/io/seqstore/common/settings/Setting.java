@@ -38,6 +38,16 @@ public record Setting<T>(String key, String defaultValue, Function<String, T> pa
         return new Setting<>(key, defaultValue, Quantities::parseByteSize);
     }
 
+    public static Setting<Long> ofPositiveByteSize(String key, long defaultBytes, long maxBytes) {
+        return new Setting<>(key, defaultBytes + "b", text -> {
+            long byteCount = Quantities.parseByteSize(text);
+            if (byteCount < 1 || byteCount > maxBytes) {
+                throw new IllegalArgumentException("expected 1 to " + maxBytes + " bytes");
+            }
+            return byteCount;
+        });
+    }
+
     /** A comma-separated list. */
     public static Setting<List<String>> ofList(String key, String defaultValue) {
         return ofList(key, defaultValue, Function.identity());

@@ -14,18 +14,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Applies update bodies: a partial {@code doc}, {@code upsert}, {@code doc_as_upsert} and {@code detect_noop}. */
 public final class DocumentUpdater implements UpdateFunction {
-    /** Twice the default of {@code http.max_document_size}. Repeated updates would otherwise grow a document without bound. */
-    private static final long MAX_DOCUMENT_BYTES =
-            Math.min(32L << 20, Runtime.getRuntime().maxMemory() / 64);
+    private final long maxDocumentBytes;
 
     private record Body(Map<String, JsonSlice> objects, Map<String, Boolean> flags) {}
+
+    /** @param maxDocumentBytes the value of {@code http.max_document_size}, so that every result can be exported and loaded again */
+    public DocumentUpdater(long maxDocumentBytes) {
+        this.maxDocumentBytes = maxDocumentBytes;
+    }
 
     @Override
     public byte @Nullable [] applyUpdate(String id, byte @Nullable [] currentSource, byte[] updateBody) {
         try {
             byte[] source = computeUpdate(id, currentSource, parseBody(updateBody));
             if (source != null) {
-                checkSize(id, source.length, MAX_DOCUMENT_BYTES);
+                // A document that was stored under a higher limit can change without growing.
+                checkSize(id, source.length, Math.max(maxDocumentBytes, currentSource == null ? 0 : currentSource.length));
             }
             return source;
         } catch (IOException e) {
@@ -33,14 +37,14 @@ public final class DocumentUpdater implements UpdateFunction {
         }
     }
 
-    private static void checkSize(String id, int byteCount, long maxBytes) {
+    private void checkSize(String id, int byteCount, long maxBytes) {
         if (byteCount > maxBytes) {
             throw StoreException.ofIllegalArgument("the update would grow [" + id + "] to at least " + byteCount
-                    + " bytes, above the limit of " + MAX_DOCUMENT_BYTES);
+                    + " bytes, above http.max_document_size=" + maxDocumentBytes);
         }
     }
 
-    private static byte @Nullable [] computeUpdate(String id, byte @Nullable [] currentSource, Body body)
+    private byte @Nullable [] computeUpdate(String id, byte @Nullable [] currentSource, Body body)
             throws IOException {
         JsonSlice partialDocument = body.objects.get("doc");
         if (partialDocument == null) {
@@ -61,7 +65,7 @@ public final class DocumentUpdater implements UpdateFunction {
                 JsonGenerator generator = Json.MAPPER.createGenerator(output)) {
             document.nextToken();
             // Escaping can triple an unchanged document, which must remain a no-op.
-            long maxOutputBytes = Math.max(MAX_DOCUMENT_BYTES, 3L * currentSource.length);
+            long maxOutputBytes = Math.max(maxDocumentBytes, 3L * currentSource.length);
             changed = new PartialDocument(partialDocument)
                     .mergeInto(document, currentSource, generator, () -> checkSize(id, output.size(), maxOutputBytes));
         }

@@ -65,6 +65,7 @@ public final class ShardRuntime implements Closeable {
     private final ShardLoops loops;
     private final LocalCopies copies;
     private final KeepAliveMonitor keepAlives;
+    private final DocumentUpdater updater;
 
     /** Its queue is bounded by the copies, each of which has few file operations pending. */
     private final ScheduledExecutorService fileExecutor;
@@ -76,6 +77,7 @@ public final class ShardRuntime implements Closeable {
     public ShardRuntime(Settings settings, Peers peers, ControllerClient controller) throws IOException {
         this.peers = peers;
         this.controller = controller;
+        updater = new DocumentUpdater(settings.get(NodeSettings.MAX_DOCUMENT_SIZE));
         pressure = new PressureMonitor(peers);
         loops = new ShardLoops(peers, pressure);
         monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
@@ -168,7 +170,7 @@ public final class ShardRuntime implements Closeable {
                     loop.getOutbox(),
                     new ControllerAdapter(controller, loop),
                     new SystemClock(),
-                    new DocumentUpdater(),
+                    updater,
                     copies.createCopyListener(),
                     catchUpShares.createShare());
             ShardHost host = new ShardHost(config, ports);

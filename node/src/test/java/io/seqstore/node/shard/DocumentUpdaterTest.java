@@ -68,7 +68,7 @@ class DocumentUpdaterTest {
         byte[] body = encodeJson("{'doc':{'b':" + array + "22]}}");
         ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long startBytes = threads.getCurrentThreadAllocatedBytes();
-        byte[] updated = new DocumentUpdater().applyUpdate("id", source, body);
+        byte[] updated = new DocumentUpdater(16 << 20).applyUpdate("id", source, body);
         assertThat(threads.getCurrentThreadAllocatedBytes() - startBytes)
                 .isLessThan(15L * (source.length + body.length));
         assertThat(updated.length).isEqualTo(source.length + 1);
@@ -134,8 +134,15 @@ class DocumentUpdaterTest {
 
     @Test
     void limitsTheGrowthOfADocument() {
-        String text = "x".repeat(17 << 20);
+        String text = "x".repeat(9 << 20);
         assertFailure("{'a':'" + text + "'}", "{'doc':{'b':'" + text + "'}}", 400, "would grow [id]");
+    }
+
+    @Test
+    void updatesADocumentAboveTheLimitOnlyWithoutGrowth() {
+        String source = "{'a':'" + "x".repeat(17 << 20) + "','b':1}";
+        assertThat(applyUpdate(source, "{'doc':{'b':2}}")).endsWith("'b':2}");
+        assertFailure(source, "{'doc':{'b':22}}", 400, "http.max_document_size");
     }
 
     private static void assertFailure(String source, String body, int expectedStatus, String expectedText) {
@@ -148,7 +155,7 @@ class DocumentUpdaterTest {
 
     private static String applyUpdate(String source, String body) {
         byte[] updated =
-                new DocumentUpdater().applyUpdate("id", source == null ? null : encodeJson(source), encodeJson(body));
+                new DocumentUpdater(16 << 20).applyUpdate("id", source == null ? null : encodeJson(source), encodeJson(body));
         return updated == null ? null : new String(updated, UTF_8).replace('"', '\'');
     }
 

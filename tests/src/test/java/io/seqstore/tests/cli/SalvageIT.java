@@ -107,14 +107,16 @@ class SalvageIT {
     }
 
     @Test
-    void documentThatAnUpdateGrewAboveTheSizeLimitCanBeLoaded() throws Exception {
+    void documentThatUpdatesGrewUpToTheSizeLimitCanBeLoaded() throws Exception {
         try (TestCluster cluster = TestCluster.builder(1)
                 .withSetting("http.max_document_size", "100kb")
                 .start()) {
             JsonClient client = cluster.getClient();
             String value = "x".repeat(60_000);
             client.put("/logs/_doc/1", Map.of("first", value)).requireSuccess();
-            client.post("/logs/_update/1", Map.of("doc", Map.of("second", value)))
+            assertThat(client.post("/logs/_update/1", Map.of("doc", Map.of("second", value))).text())
+                    .contains("\"status\":400", "http.max_document_size=102400");
+            client.post("/logs/_update/1", Map.of("doc", Map.of("second", "x".repeat(42_300))))
                     .requireSuccess();
             cluster.stopNodes("node-1");
             Path copyDirectory = listFiles(
@@ -132,7 +134,7 @@ class SalvageIT {
                     .required("errors")
                     .asBoolean();
 
-            KnownBug.expectFailure("replica-6", () -> assertThat(hasErrors).isFalse());
+            assertThat(hasErrors).isFalse();
         }
     }
 

@@ -64,15 +64,13 @@ final class BulkUploader {
     private static final class Pin {
         final String index;
         boolean mayBeStored;
-        /** A node of release 0.2.0 cannot pin a bulk, so the attempts after one there also go to the current write index. */
-        boolean isDropped;
 
         Pin(String index) {
             this.index = index;
         }
 
         void recordAttempt(Retry retry) {
-            mayBeStored |= retry.isOutcomeUnknown && !isDropped && !index.isEmpty();
+            mayBeStored |= retry.isOutcomeUnknown && !index.isEmpty();
         }
     }
 
@@ -259,16 +257,10 @@ final class BulkUploader {
                     .append('\n');
         }
         String pinParameter = pin.mayBeStored ? "resend_index" : "write_index";
-        String path = indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status";
+        String path = indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status&" + pinParameter + "=" + RestClient.encodeComponent(pin.index);
         ClientResponse response;
         try {
-            String query = pin.isDropped ? "" : "&" + pinParameter + "=" + RestClient.encodeComponent(pin.index);
-            response = sendRequest(client, path + query, body.toString());
-            if (response.status() == 400
-                    && response.describeError().contains("unrecognized parameter: [" + pinParameter)) {
-                pin.isDropped = true;
-                response = sendRequest(client, path, body.toString());
-            }
+            response = sendRequest(client, path, body.toString());
         } catch (IOException e) {
             if (failedClients.add(client)) {
                 scheduleProbe(client);

@@ -40,8 +40,6 @@ class LostResponseIT {
     private HttpServer proxy;
     /** Unless it is 200, the proxy answers searches and gets with this status. */
     private volatile int readStatus = 200;
-    /** The proxy refuses a URI with this text as release 0.2.0 does. */
-    private volatile String refusedPin = "none";
 
     @TempDir
     Path directory;
@@ -112,33 +110,6 @@ class LostResponseIT {
             client.delete("/_cluster/drain/node-1").requireSuccess();
             cluster.waitForGreen();
         }
-    }
-
-    @Test
-    void ingestResendsAnUnpinnedBulkWithoutAPin() throws Exception {
-        refusedPin = "write_index=.ds-";
-        String url = startProxy(request -> {
-            if (request.endsWith("write_index=")) {
-                client.post("/logs-mixed-default/_rollover").requireSuccess();
-            }
-            return !request.contains("_index=");
-        });
-        Path file = Files.writeString(directory.resolve("app.log"), "login\n");
-
-        runSeqstore("ingest", url, "--index=logs-mixed-default", file.toString())
-                .requireStatus(0);
-
-        assertThat(countDocuments("logs-mixed-default")).isOne();
-    }
-
-    @Test
-    void ingestThroughAnOlderNodeStoresNoDuplicateAcrossARollover() throws Exception {
-        refusedPin = "_index=";
-        ingestAcrossRollover("logs-older-default").requireStatus(0);
-        int documentCount = countDocuments("logs-older-default");
-
-        assertThat(documentCount).isGreaterThanOrEqualTo(5000);
-        KnownBug.expectFailure("route-1", () -> assertThat(documentCount).isEqualTo(5000));
     }
 
     /** Loses the response to the first bulk that stores lines. */
@@ -285,14 +256,6 @@ class LostResponseIT {
             try (exchange) {
                 String body = new String(exchange.getRequestBody().readAllBytes(), UTF_8);
                 String uri = exchange.getRequestURI().toString();
-                if (uri.contains(refusedPin)) {
-                    exchange.sendResponseHeaders(400, 0);
-                    exchange.getResponseBody()
-                            .write(
-                                    "{\"error\":{\"type\":\"illegal_argument_exception\",\"reason\":\"unrecognized parameter: [write_index]\"}}"
-                                            .getBytes(UTF_8));
-                    return;
-                }
                 if (readStatus != 200 && (uri.contains("/_search") || uri.contains("/_mget"))) {
                     exchange.sendResponseHeaders(readStatus, -1);
                     return;

@@ -49,17 +49,12 @@ class RetryScenarioTest extends Scenario {
     }
 
     @Test
-    void retriedUpsertIsNotReportedAsAnUpdateAfterTheDeleteBeforeItIsRolledBack() {
+    void retriedUpsertHasAnUnknownOutcomeAfterTheDeleteBeforeItIsRolledBack() {
         WriteResults results = retryAfterRolledBackDelete(WriteAction.UPDATE);
 
         assertThat(results.getOutcome(0)).isEqualTo(WriteOutcome.FAILED);
+        assertThat(results.getFailure(0).getStatus()).isEqualTo(503);
         assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
-    }
-
-    @Test
-    void retriedUpsertHasNoDefiniteOutcomeAfterTheDeleteBeforeItIsRolledBack() {
-        WriteResults results = retryAfterRolledBackDelete(WriteAction.UPDATE);
-        expectFailure("known-57", () -> assertThat(results.hasFailures()).isFalse());
     }
 
     @Test

@@ -48,11 +48,12 @@ class JavaClientRetryIT {
         assertThat(countResentBytes(/* isCompressed= */ true)).isEqualTo(BULK_BYTES);
     }
 
+    /** The reason for the documented configuration. No server can repair this body. */
     @Test
-    void resendsTheSameBulkWithTheDefaultConfiguration() throws Exception {
+    void corruptsTheResentBulkWithTheDefaultConfiguration() throws Exception {
         long byteCount = countResentBytes(/* isCompressed= */ false);
 
-        KnownBug.expectFailure("connectors-5", () -> assertThat(byteCount).isEqualTo(BULK_BYTES));
+        assertThat(byteCount).isNotEqualTo(BULK_BYTES);
     }
 
     private long countResentBytes(boolean isCompressed) throws Exception {

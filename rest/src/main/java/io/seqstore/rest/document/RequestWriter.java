@@ -153,7 +153,7 @@ final class RequestWriter {
         int[] itemIndices = Arrays.stream(results.findUnappliedItems())
                 .filter(index -> !results.getFailure(index).getType().equals(WriteItems.OVERTAKEN_TYPE))
                 .toArray();
-        if (itemIndices.length == 0) {
+        if (itemIndices.length == 0 || !request.getBody().tryHoldMemory()) {
             return CompletableFuture.completedFuture(results);
         }
         failedShards.clearUnappliedFailures();

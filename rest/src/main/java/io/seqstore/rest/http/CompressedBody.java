@@ -14,6 +14,7 @@ public final class CompressedBody {
     private final RequestBody requestBody;
     private final Queue<byte[]> chunks = new ArrayDeque<>();
     private long lengthBytes;
+    private long compressedBytes;
 
     /** @param requestBody is charged for the memory */
     public CompressedBody(RequestBody requestBody) {
@@ -25,6 +26,7 @@ public final class CompressedBody {
             byte[] chunk = Zstd.compress(
                     Arrays.copyOfRange(bytes, offset, Math.min(length, offset + CHUNK_BYTES)), COMPRESSION_LEVEL);
             requestBody.chargeMemory(chunk.length);
+            compressedBytes += chunk.length;
             chunks.add(chunk);
         }
         lengthBytes += length;
@@ -32,6 +34,11 @@ public final class CompressedBody {
 
     long getLengthBytes() {
         return lengthBytes;
+    }
+
+    /** Returns the most memory that the transfer needs. */
+    long getMemoryBytes() {
+        return compressedBytes + CHUNK_BYTES;
     }
 
     /** Removes and expands the next chunk, or returns null after the last. */

@@ -1,5 +1,6 @@
 package io.seqstore.rest.http;
 
+import io.netty.channel.Channel;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
@@ -62,6 +63,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private boolean isProcessingInput;
     private @Nullable HttpExchange exchange;
     private @Nullable Future<?> timeoutCheck;
+
+    /** Set while the response is, or is about to be, among the {@link UnsentResponses}. */
+    private @Nullable Future<?> gracePeriodEnd;
 
     HttpConnection(HttpServices services) {
         this.services = services;
@@ -276,6 +280,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         enterState(State.WRITING);
         ChannelFuture write = context.writeAndFlush(encodeResponse(current, response));
         CompressedBody remainder = response.remainder();
+        if (remainder != null || !write.isDone()) {
+            trackUnsentResponse(context, current, response.length() + (remainder == null ? 0 : remainder.getMemoryBytes()));
+        }
         continueResponse(
                 context,
                 current,
@@ -284,6 +291,20 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
                         ? write
                         : context.writeAndFlush(
                                 new DefaultHttpContent(Unpooled.wrappedBuffer(response.body(), 0, response.length()))));
+    }
+
+    private void trackUnsentResponse(ChannelHandlerContext context, HttpExchange current, long byteCount) {
+        if (current.getUnsentResponses().tryAddResponse(context.channel(), byteCount)) {
+            current.request.getBody().release();
+        }
+        Runnable markAsSlow = () -> {
+            for (Channel evicted : current.getUnsentResponses().addSlowResponse(context.channel(), byteCount)) {
+                LOGGER.info("closing HTTP connection from {}: unread responses exceed their memory", evicted.remoteAddress());
+                evicted.close();
+            }
+            current.request.getBody().release();
+        };
+        gracePeriodEnd = context.executor().schedule(markAsSlow, UnsentResponses.GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Sends the next chunk of {@code remainder} once {@code write} is complete, so that only one is expanded at a time. */
@@ -306,6 +327,11 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             }
             if (!write.isSuccess()) {
                 current.request.notifyResponseLoss();
+            }
+            if (gracePeriodEnd != null) {
+                gracePeriodEnd.cancel(false);
+                gracePeriodEnd = null;
+                current.getUnsentResponses().removeResponse(context.channel());
             }
             current.request.getBody().release();
             finishExchange(context, write.isSuccess() && current.isKeepAlive);

@@ -1,5 +1,6 @@
 package io.seqstore.rest.http;
 
+import io.netty.channel.Channel;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
@@ -63,6 +64,10 @@ final class HttpExchange {
                 eventLoop);
         isKeepAlive = HttpUtil.isKeepAlive(head);
         isContinueExpected = HttpUtil.is100ContinueExpected(head);
+    }
+
+    UnsentResponses<Channel> getUnsentResponses() {
+        return resources.unsentResponses();
     }
 
     /** Decides from the headers alone whether the body is worth buffering. */

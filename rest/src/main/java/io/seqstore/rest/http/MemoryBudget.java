@@ -18,6 +18,9 @@ public final class MemoryBudget {
 
     private long reservedBytes;
 
+    /** The part of {@link #reservedBytes} whose requests wait for the end of an outage. */
+    private long waitingBytes;
+
     /** The request that took {@link #reservedBytes} past the limit, while it stays there. */
     private @Nullable Reservation exceedingReservation;
 
@@ -39,6 +42,7 @@ public final class MemoryBudget {
     final class Reservation {
         private long heldBytes;
         private long overheadBytes;
+        private boolean isWaiting;
 
         /** @throws StoreException 413 if the request can never fit, or 429 if it does not fit now */
         void reserveBytes(long byteCount) {
@@ -105,6 +109,7 @@ public final class MemoryBudget {
             synchronized (MemoryBudget.this) {
                 heldBytes += byteCount;
                 reservedBytes += byteCount;
+                waitingBytes += isWaiting ? byteCount : 0;
                 if (heldBytes > 0) {
                     reservations.add(this);
                 } else {
@@ -114,6 +119,17 @@ public final class MemoryBudget {
                 if (reservedBytes <= limitBytes) {
                     exceedingReservation = null;
                 }
+            }
+        }
+
+        /** Waiting requests leave half of the limit to the others, but one of any size may wait. */
+        boolean tryMarkAsWaiting() {
+            synchronized (MemoryBudget.this) {
+                if (!isWaiting && (waitingBytes == 0 || waitingBytes + heldBytes <= limitBytes / 2)) {
+                    isWaiting = true;
+                    waitingBytes += heldBytes;
+                }
+                return isWaiting;
             }
         }
 

@@ -101,6 +101,11 @@ public final class RequestBody {
         chargeMemory(-byteCount);
     }
 
+    /** Returns whether the request may keep its memory while it waits for the end of an outage. */
+    public synchronized boolean tryHoldMemory() {
+        return !isReleased && reservation.tryMarkAsWaiting();
+    }
+
     public long getMemoryLimitBytes() {
         return reservation.getLimitBytes();
     }
@@ -199,7 +204,7 @@ public final class RequestBody {
         return body.writerIndex() >= 2 && (body.getByte(0) & 0x0F) == 8 && body.getUnsignedShort(0) % 31 == 0;
     }
 
-    /** Sets an idempotent action that runs once the response has been written, or has failed. */
+    /** Sets an idempotent action that runs once the response has been written, has failed, or is among the {@link UnsentResponses}. */
     public synchronized void setReleaseListener(Runnable listener) {
         releaseListener = listener;
         if (isReleased) {

@@ -48,6 +48,19 @@ class MemoryBudgetTest {
         assertThat(budget.getReservedBytes()).isEqualTo(140);
     }
 
+    @Test
+    void leavesHalfOfTheLimitToRequestsThatDoNotWait() {
+        RequestBody large = startRequest(60);
+        RequestBody small = startRequest(20);
+        assertThat(large.tryHoldMemory()).isTrue();
+        assertThat(small.tryHoldMemory()).isFalse();
+        assertThat(large.tryHoldMemory()).isTrue();
+        large.release();
+        assertThat(small.tryHoldMemory()).isTrue();
+        assertThat(startRequest(30).tryHoldMemory()).isTrue();
+        assertThat(startRequest(1).tryHoldMemory()).isFalse();
+    }
+
     private RequestBody startRequest(long byteCount) {
         RequestBody body = new RequestBody(budget, 100, 0);
         body.reserveMemory(byteCount);

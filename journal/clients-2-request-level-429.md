@@ -14,3 +14,28 @@ subclass was rejected: it covers neither 503 nor a lost response.
 
 **Tests.** `FloodStageIT.writesContinueWhileTheMinimumOfCopiesHasSpace`, `HttpServerTest.refusesTheJavaScriptBulkHelperWithAStatusThatItRetries`,
 `ExternalClientsIT.documentedPinoConfigurationStoresEachLineOnce`.
+
+## Third fix: the node holds the bulk
+
+This also fixes library-2 and library-6. A configuration is no fix for those who do not read the manual, and no status makes these clients resend without limit.
+
+`RequestWriter` resends the items that were certainly not applied: those with status 429, those that were never sent, and those of an `UnappliedWriteException`. Each round authenticates the request,
+resolves its targets and selects shards again. A shard request that may have executed is never resent. It keeps its request id and gets the whole hold as its timeout.
+
+| Option | Result |
+|---|---|
+| Hold until just before the client's timeout: 9 min, 25 s for Java, 9 s for syslog-ng | Not built. The Java client would lose lines in any outage above 25 s, and the JavaScript figure is the default of one version. |
+| Interim responses, which restart a read timeout | Chosen. The Java client has 30 s, and stored every line through 35 s of full disks. It gets status 100 and JavaScript 102; from memory of their HTTP libraries, each rejects the other. |
+| Redirect inside `WriteService`, for every client | Not built. A resend must also resolve its target again, after a rollover or at the shard limit, and `RequestWriter` already did that for moved aliases. Other clients gain from `ShardLoad` avoiding a shard that has just failed. |
+| Hold for every client | Rejected: 429 is the backpressure of those that resend, and Fluentd would time out after 5 s and duplicate. |
+
+**Measured against a mock.** syslog-ng 3.38 resends a request with status 429 or 503 without limit, and drops one with 504 after three attempts. Its timeout covers the whole transfer.
+
+**Wrong guess.** winston seemed safe with 400 attempts. It makes them without a delay whenever a line is logged or health is not red, and its `timeout` of 2 s turns an ordinary failover into a duplicate.
+
+**Costs.** A program that calls the Java client's `bulk` directly waits for up to an hour, since the ingester does not identify itself; `timeout` bounds that. A client with several addresses stays on a
+node that is cut off. A node that stops waits for its held bulks until its drain timeout.
+
+**Remains.** A node cannot hold what it has not read: while it is down, has not joined, or has no request memory.
+
+**Tests.** `ShipperOutageIT` and `CapacityLimitIT`. They replace the tests whose proxy invented its errors, which no server could have passed.

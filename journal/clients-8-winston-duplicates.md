@@ -15,3 +15,5 @@ guard: the replaced request reports no failure, so no test needs the option. The
 **Wrong guesses.** `retryLimit: 0` does not turn retries off; the library reads it as 400. A failed health or template check at startup does not end the program.
 
 **Tests.** `ExternalClientsIT.documentedWinstonConfigurationStoresTheOtherLinesOnce` and `documentedWinstonConfigurationStartsDuringAnOutage`.
+
+**Not a bug of the server.** `winstonElasticsearchResendsStoredLinesWithAnInvalidOne` asserts the duplicates of the default configuration.

@@ -9,6 +9,6 @@ under the retry.
 **Fix.** The manual enables compression. That path serializes the body again for each attempt, with an iterator of its own (read
 in the bytecode).
 
-**Test.** `JavaClientRetryIT` orders the library's threads as in the race. It passes with compression, and is expected to fail without.
+**Test.** `JavaClientRetryIT` orders the library's threads as in the race. It asserts an intact body with compression, and a corrupt one without, which no server can repair.
 The finder saw one corrupted bulk in 6 to 12 kills without
 compression, and none in 18 with it.

@@ -20,4 +20,4 @@ was compacted has no result either, and keeping it would break the erasure by `_
 **Cost.** 20 bytes of heap per operation above a hole, for one term.
 
 **Test.** `RetryScenarioTest#itemThatStoredNothing*`, `#rolledBackWriteExecutesAgain*`, `#retriedUpdateKeepsItsOutcome*` and `#retryAcrossTwoFailovers*`.
-`#retriedUpsertHasNoDefiniteOutcomeAfterTheDeleteBeforeItIsRolledBack` is expected to fail.
+`#retriedUpsertHasAnUnknownOutcomeAfterTheDeleteBeforeItIsRolledBack` asserts the remaining 503. That is no bug: the answer is true, and making writes wait for their predecessor would serialize hot ids.

@@ -8,4 +8,6 @@ Found by the independent test of clients. After 5 s at the flood stage, a third 
 
 **Rejected.** Item statuses for the Java client would cover neither 503 nor a lost response, and break programs that retry a failed request.
 
-**Test.** `ExternalClientsIT.documentedJavaConfigurationStoresEachLineOnce`. `stockJavaIngesterResendsRefusedBulks` omits that configuration and is expected to fail.
+**Test.** `ExternalClientsIT.documentedJavaConfigurationStoresEachLineOnce`.
+
+**Second fix.** The node [holds the bulk](clients-2-request-level-429.md#third-fix-the-node-holds-the-bulk). `ShipperOutageIT` runs the default ingester.

@@ -6,4 +6,6 @@ Found by the independent test of clients.
 
 **Fix.** The manual sets 40 s.
 
-**Test.** `ExternalClientsIT.documentedSyslogNgBatchGoesToOneShardAndOutlastsItsRetries` checks the value, and does not run syslog-ng.
+**Not a bug of the server.** The client resends lines without ids, and deduplication by content would lose repeated lines.
+
+**Test.** `ShipperOutageIT.onlyDefaultSyslogNgDuplicatesAWriteThatOutlastsItsTimeout` runs the real program with both timeouts.

@@ -8,4 +8,7 @@ Found by the independent test of clients. With lines of 30 KB and one shard that
 
 **Rejected.** Failing the whole request would duplicate its stored part at each resend.
 
-**Test.** `ExternalClientsIT.documentedSyslogNgBatchGoesToOneShardAndOutlastsItsRetries` sends such a batch, and does not run syslog-ng.
+**Second fix.** The node [holds the bulk](clients-2-request-level-429.md#third-fix-the-node-holds-the-bulk) and sends the refused items to another shard. If some remain after 8 s, it fails the whole request
+after all, because a duplicate is better than a loss. The manual needs no batch limit.
+
+**Tests.** `ShipperOutageIT.storesEachLineOnceWhileOneShardRefusesWrites` and `failsTheBulkOfSyslogNgIfAnItemRemainsRefused`.

@@ -11,4 +11,6 @@ Found by the independent check of the fix of leads-17. A node of 0.2.0 stored a 
 **Wrong guess.** Such a node can be told where to write: 0.2.0 answers a `create` in a named old backing index with 201 or 409. That would be a partial fix, and was not built.
 The bulk that creates a stream has no index to name, and a write that names the index of an alias bypasses the check that it still has the alias.
 
-**Tests.** `LostResponseIT.ingestResendsAnUnpinnedBulkWithoutAPin`, and `ingestThroughAnOlderNodeStoresNoDuplicateAcrossARollover` as an expected failure.
+**Final fix.** No node of 0.2.0 joins a cluster of 0.4.0, so `ingest` and the function in the manual always pin. The unpinned resend and its three tests are deleted.
+
+**Test.** `LostResponseIT.ingestStoresNoDuplicateAcrossARollover`.

@@ -257,7 +257,8 @@ final class BulkUploader {
                     .append('\n');
         }
         String pinParameter = pin.mayBeStored ? "resend_index" : "write_index";
-        String path = indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status&" + pinParameter + "=" + RestClient.encodeComponent(pin.index);
+        String path = indexPath + "/_bulk?filter_path=errors,items.*.error,items.*.status&" + pinParameter + "="
+                + RestClient.encodeComponent(pin.index);
         ClientResponse response;
         try {
             response = sendRequest(client, path, body.toString());

@@ -37,8 +37,8 @@ public enum CapacityLimit {
     public static List<String> listWarnings(ClusterMetadata metadata) {
         return Arrays.stream(values())
                 .filter(limit -> 100 * limit.getUsage(metadata) >= WARNING_PERCENT * limit.getMaximum(metadata))
-                .map(limit -> limit.getLabel() + "=" + limit.getUsage(metadata) + " of at most " + limit.getMaximum(metadata)
-                        + "; " + limit.remedy)
+                .map(limit -> limit.getLabel() + "=" + limit.getUsage(metadata) + " of at most "
+                        + limit.getMaximum(metadata) + "; " + limit.remedy)
                 .toList();
     }
 
@@ -61,9 +61,13 @@ public enum CapacityLimit {
     /** That of {@link #METADATA_BYTES} follows this process's heap, and applies while it is the controller leader. */
     public long getMaximum(ClusterMetadata metadata) {
         return switch (this) {
-            case SHARDS -> MAX_SHARDS_PER_DATA_NODE * Math.max(1, metadata.getNodes().stream()
-                    .filter(node -> node.descriptor().hasDataRole())
-                    .count());
+            case SHARDS ->
+                MAX_SHARDS_PER_DATA_NODE
+                        * Math.max(
+                                1,
+                                metadata.getNodes().stream()
+                                        .filter(node -> node.descriptor().hasDataRole())
+                                        .count());
             case METADATA_BYTES -> MetadataSizeLimit.DEFAULT.maxBytes();
             case ALIASES_AND_DATA_STREAMS -> MAX_ENTRIES_PER_KIND;
         };

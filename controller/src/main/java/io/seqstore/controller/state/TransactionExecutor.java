@@ -135,10 +135,9 @@ final class TransactionExecutor {
         long shardLimit = CapacityLimit.SHARDS.getMaximum(metadata);
         int shardCount = metadata.getShards().size() + settings.getShardCount();
         if (shardCount > shardLimit) {
-            throw CapacityLimit.createError(
-                    "index [" + create.name() + "] would raise the shard count to " + shardCount
-                            + ", above the limit of " + shardLimit + " (" + CapacityLimit.MAX_SHARDS_PER_DATA_NODE
-                            + " per data node); " + CapacityLimit.SHARDS.getRemedy());
+            throw CapacityLimit.createError("index [" + create.name() + "] would raise the shard count to " + shardCount
+                    + ", above the limit of " + shardLimit + " (" + CapacityLimit.MAX_SHARDS_PER_DATA_NODE
+                    + " per data node); " + CapacityLimit.SHARDS.getRemedy());
         }
         return new IndexMetadata(
                 editor.allocateIds(IdSequence.INDEX_ID, 1),
@@ -199,8 +198,10 @@ final class TransactionExecutor {
     }
 
     private static void requireEntryCapacity(ClusterMetadata metadata, String kind, String name) {
-        if (metadata.findEntry(kind, name) == null && metadata.getEntries(kind).size() >= CapacityLimit.MAX_ENTRIES_PER_KIND) {
-            throw CapacityLimit.createError("the limit of " + CapacityLimit.MAX_ENTRIES_PER_KIND + " entries of kind [" + kind + "] is reached");
+        if (metadata.findEntry(kind, name) == null
+                && metadata.getEntries(kind).size() >= CapacityLimit.MAX_ENTRIES_PER_KIND) {
+            throw CapacityLimit.createError("the limit of " + CapacityLimit.MAX_ENTRIES_PER_KIND + " entries of kind ["
+                    + kind + "] is reached");
         }
     }
 

@@ -29,7 +29,10 @@ public final class DocumentUpdater implements UpdateFunction {
             byte[] source = computeUpdate(id, currentSource, parseBody(updateBody));
             if (source != null) {
                 // A document that was stored under a higher limit can change without growing.
-                checkSize(id, source.length, Math.max(maxDocumentBytes, currentSource == null ? 0 : currentSource.length));
+                checkSize(
+                        id,
+                        source.length,
+                        Math.max(maxDocumentBytes, currentSource == null ? 0 : currentSource.length));
             }
             return source;
         } catch (IOException e) {
@@ -44,8 +47,7 @@ public final class DocumentUpdater implements UpdateFunction {
         }
     }
 
-    private byte @Nullable [] computeUpdate(String id, byte @Nullable [] currentSource, Body body)
-            throws IOException {
+    private byte @Nullable [] computeUpdate(String id, byte @Nullable [] currentSource, Body body) throws IOException {
         JsonSlice partialDocument = body.objects.get("doc");
         if (partialDocument == null) {
             throw new StoreException(

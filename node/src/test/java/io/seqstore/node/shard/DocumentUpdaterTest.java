@@ -154,8 +154,8 @@ class DocumentUpdaterTest {
     }
 
     private static String applyUpdate(String source, String body) {
-        byte[] updated =
-                new DocumentUpdater(16 << 20).applyUpdate("id", source == null ? null : encodeJson(source), encodeJson(body));
+        byte[] updated = new DocumentUpdater(16 << 20)
+                .applyUpdate("id", source == null ? null : encodeJson(source), encodeJson(body));
         return updated == null ? null : new String(updated, UTF_8).replace('"', '\'');
     }
 

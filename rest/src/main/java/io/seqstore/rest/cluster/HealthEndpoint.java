@@ -3,7 +3,6 @@ package io.seqstore.rest.cluster;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
-import io.seqstore.controller.state.CapacityLimit;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
@@ -12,6 +11,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexResolver;
@@ -72,7 +72,9 @@ public record HealthEndpoint(
         List<IndexMetadata> indices = findIndices(metadata, request);
         ObjectNode response = renderHealth(metadata, requireNonNullElse(indices, List.of()), hasQuorum)
                 .put("timed_out", timedOut);
-        CapacityLimit.listWarnings(metadata).forEach(warning -> response.withArrayProperty("capacity_warnings").add(warning));
+        CapacityLimit.listWarnings(metadata)
+                .forEach(warning ->
+                        response.withArrayProperty("capacity_warnings").add(warning));
         if (indices == null) {
             response.put("status", "red");
         } else if (!level.equals("cluster")) {

@@ -2,7 +2,6 @@ package io.seqstore.rest.document;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.VersionType;
@@ -11,6 +10,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.CommitGuard;
 import io.seqstore.node.catalog.IndexGroup;

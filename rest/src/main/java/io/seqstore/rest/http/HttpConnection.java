@@ -1,7 +1,7 @@
 package io.seqstore.rest.http;
 
-import io.netty.channel.Channel;
 import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
@@ -281,7 +281,8 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         ChannelFuture write = context.writeAndFlush(encodeResponse(current, response));
         CompressedBody remainder = response.remainder();
         if (remainder != null || !write.isDone()) {
-            trackUnsentResponse(context, current, response.length() + (remainder == null ? 0 : remainder.getMemoryBytes()));
+            trackUnsentResponse(
+                    context, current, response.length() + (remainder == null ? 0 : remainder.getMemoryBytes()));
         }
         continueResponse(
                 context,
@@ -299,12 +300,15 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         }
         Runnable markAsSlow = () -> {
             for (Channel evicted : current.getUnsentResponses().addSlowResponse(context.channel(), byteCount)) {
-                LOGGER.info("closing HTTP connection from {}: unread responses exceed their memory", evicted.remoteAddress());
+                LOGGER.info(
+                        "closing HTTP connection from {}: unread responses exceed their memory",
+                        evicted.remoteAddress());
                 evicted.close();
             }
             current.request.getBody().release();
         };
-        gracePeriodEnd = context.executor().schedule(markAsSlow, UnsentResponses.GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
+        gracePeriodEnd =
+                context.executor().schedule(markAsSlow, UnsentResponses.GRACE_PERIOD.toMillis(), TimeUnit.MILLISECONDS);
     }
 
     /** Sends the next chunk of {@code remainder} once {@code write} is complete, so that only one is expanded at a time. */

@@ -12,19 +12,25 @@ import java.util.concurrent.Semaphore;
  * @param handlerKibibytes one permit per KiB that running handlers retain apart from {@code budget}. The connection limit does not bound
  *     that, because a handler can outlive its connection.
  */
-public record RequestResources(MemoryBudget budget, ExecutorService workers, Semaphore handlerKibibytes, UnsentResponses<Channel> unsentResponses) {
+public record RequestResources(
+        MemoryBudget budget,
+        ExecutorService workers,
+        Semaphore handlerKibibytes,
+        UnsentResponses<Channel> unsentResponses) {
     public static RequestResources createForWrites(HttpLimits limits, int threadCount) {
         return new RequestResources(
                 new MemoryBudget(HttpLimits.MAX_IN_FLIGHT_BYTES.key(), limits.maxInFlightBytes()),
                 createWorkers("http-write-", threadCount),
-                createHandlerLimit(limits), new UnsentResponses<>(limits.maxInFlightBytes() / 4));
+                createHandlerLimit(limits),
+                new UnsentResponses<>(limits.maxInFlightBytes() / 4));
     }
 
     public static RequestResources createForReads(HttpLimits limits, int threadCount) {
         return new RequestResources(
                 new MemoryBudget(HttpLimits.MAX_IN_FLIGHT_READ_BYTES.key(), limits.maxInFlightReadBytes()),
                 createWorkers("http-read-", threadCount),
-                createHandlerLimit(limits), new UnsentResponses<>(limits.maxInFlightReadBytes() / 2));
+                createHandlerLimit(limits),
+                new UnsentResponses<>(limits.maxInFlightReadBytes() / 2));
     }
 
     /** A sixteenth of the heap, and at least an ordinary request on every connection. */

@@ -47,7 +47,8 @@ public final class UnsentResponses<C> {
         slowConnections.add(connection);
         List<C> evicted = new ArrayList<>();
         while (totalBytes > limitBytes && slowConnections.size() > 1) {
-            evicted.add(Collections.max(slowConnections, Comparator.comparingLong(slow -> byteCounts.getOrDefault(slow, 0L))));
+            evicted.add(Collections.max(
+                    slowConnections, Comparator.comparingLong(slow -> byteCounts.getOrDefault(slow, 0L))));
             removeResponse(evicted.getLast());
         }
         return evicted;

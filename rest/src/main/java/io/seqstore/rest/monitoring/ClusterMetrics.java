@@ -1,6 +1,5 @@
 package io.seqstore.rest.monitoring;
 
-import io.seqstore.controller.state.CapacityLimit;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
@@ -10,6 +9,7 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.node.catalog.MetadataAccess;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -34,7 +34,8 @@ record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
         GaugeSnapshot.Builder shards = GaugeSnapshot.builder()
                 .name("seqstore_cluster_shards")
                 .help("Shards of the cluster by health, which is unknown without a controller quorum");
-        shardCounts.forEach((status, count) -> shards.dataPoint(createDataPoint(count.doubleValue(), Labels.of("status", status))));
+        shardCounts.forEach(
+                (status, count) -> shards.dataPoint(createDataPoint(count.doubleValue(), Labels.of("status", status))));
 
         // A series for every node on every node would be quadratic in the size of the cluster.
         GaugeSnapshot.Builder absentNodes = GaugeSnapshot.builder()
@@ -64,9 +65,6 @@ record ClusterMetrics(MetadataAccess metadataAccess) implements MultiCollector {
     }
 
     private static GaugeDataPointSnapshot createDataPoint(double value, Labels labels) {
-        return GaugeDataPointSnapshot.builder()
-                .value(value)
-                .labels(labels)
-                .build();
+        return GaugeDataPointSnapshot.builder().value(value).labels(labels).build();
     }
 }

@@ -5,7 +5,6 @@ import static io.seqstore.tests.cli.CommandResult.runSeqstore;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
@@ -114,7 +113,8 @@ class SalvageIT {
             JsonClient client = cluster.getClient();
             String value = "x".repeat(60_000);
             client.put("/logs/_doc/1", Map.of("first", value)).requireSuccess();
-            assertThat(client.post("/logs/_update/1", Map.of("doc", Map.of("second", value))).text())
+            assertThat(client.post("/logs/_update/1", Map.of("doc", Map.of("second", value)))
+                            .text())
                     .contains("\"status\":400", "http.max_document_size=102400");
             client.post("/logs/_update/1", Map.of("doc", Map.of("second", "x".repeat(42_300))))
                     .requireSuccess();

@@ -2,7 +2,9 @@ package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.contentOf;
 
+import java.util.Collections;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -35,7 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
 class ShipperOutageIT {
     private static final String TOOLS = System.getenv("SEQSTORE_TEST_TOOLS");
-    private static final List<String> SHIPPER_NAMES = List.of("pino", "winston", "java", "syslog-ng");
+    private static final List<String> SHIPPER_NAMES = List.of("pino", "winston", "java", "syslog-ng", "documented-syslog-ng");
     private static final Pattern LINE_NUMBER = Pattern.compile("line-(\\d+) ");
 
     /** pino sends a bulk once it has this many bytes. */
@@ -91,7 +93,7 @@ class ShipperOutageIT {
         sendLinesFor(Duration.ofSeconds(1));
 
         // syslog-ng resends a batch after 10 s, which a slow machine can reach here.
-        checkEachLineIsStoredOnce("pino", "winston", "java");
+        checkEachLineIsStoredOnce("pino", "winston", "java", "documented-syslog-ng");
         waitUntil(
                 "every line of syslog-ng",
                 () -> listLineNumbers("syslog-ng").stream().distinct().count() == lineCount);
@@ -109,6 +111,21 @@ class ShipperOutageIT {
         }
 
         checkEachLineIsStoredOnce();
+    }
+
+    /** The reason for the documented timeout. */
+    @Test
+    void onlyDefaultSyslogNgDuplicatesAWriteThatOutlastsItsTimeout() throws Exception {
+        startShippers(0);
+        injectFault(new Fault.SlowDisk(12_000), "node-1", "node-2", "node-3");
+
+        sendLine(SHORT_LINE_BYTES);
+        Path log = cluster.getOutputDirectory().resolve("syslog-ng.log");
+        waitUntil("syslog-ng times out", () -> contentOf(log.toFile()).contains("Timeout was reached"));
+        injectFault(new Fault.None(), "node-1", "node-2", "node-3");
+
+        checkEachLineIsStoredOnce("pino", "winston", "java", "documented-syslog-ng");
+        waitUntil("the duplicate", () -> Collections.frequency(listLineNumbers("syslog-ng"), 1) > 1);
     }
 
     /** syslog-ng takes status 200 for the success of every item. */
@@ -133,6 +150,9 @@ class ShipperOutageIT {
     private void injectFault(Fault fault, String... nodeNames) throws IOException {
         for (String name : nodeNames) {
             FaultAgent.writeFault(directory.resolve(name + ".fault"), fault);
+        }
+        for (String name : nodeNames) {
+            waitUntil(name + " applies " + fault, () -> !Files.exists(directory.resolve(name + ".fault")));
         }
     }
 
@@ -164,7 +184,8 @@ class ShipperOutageIT {
                         JavaShipper.class.getName(),
                         client.getBaseUrl(),
                         name);
-            case "syslog-ng" -> createSyslogNgCommand();
+            case "syslog-ng" -> createSyslogNgCommand(name, "");
+            case "documented-syslog-ng" -> createSyslogNgCommand(name, readDocumentedSyslogNgOptions());
             default ->
                 List.of(
                         "env",
@@ -176,19 +197,24 @@ class ShipperOutageIT {
         };
     }
 
+    private static String readDocumentedSyslogNgOptions() throws IOException {
+        String manual = Files.readString(Path.of(System.getProperty("seqstore.home"), "docs/clients.md"));
+        return Pattern.compile("type\\(\"\"\\)(.*)\\);").matcher(manual).results().findFirst().orElseThrow().group(1);
+    }
+
     /** {@code time-reopen} only shortens the run: the default is 60 s. */
-    private List<String> createSyslogNgCommand() throws IOException {
+    private List<String> createSyslogNgCommand(String index, String options) throws IOException {
         Path prefix = Path.of(TOOLS, "syslog-ng");
         Path configuration =
-                Files.writeString(directory.resolve("syslog-ng.conf"), """
+                Files.writeString(directory.resolve(index + ".conf"), """
                 @version: 3.38
                 @include "%s/usr/share/syslog-ng/include/scl/elasticsearch/elastic-http.conf"
                 options { time-reopen(1); };
                 log {
                   source { stdin(flags(no-parse)); };
-                  destination { elasticsearch-http(url("%s/_bulk") index("syslog-ng") type("")); };
+                  destination { elasticsearch-http(url("%s/_bulk") index("%s") type("") %s); };
                 };
-                """.formatted(prefix, client.getBaseUrl()));
+                """.formatted(prefix, client.getBaseUrl(), index, options));
         String libraryPath;
         try (Stream<Path> files = Files.walk(prefix)) {
             libraryPath = files.filter(file -> file.getFileName().toString().contains(".so"))
@@ -205,9 +231,9 @@ class ShipperOutageIT {
                 "--no-caps",
                 "--cfgfile=" + configuration,
                 "--module-path=" + prefix + "/usr/lib/syslog-ng/3.38",
-                "--persist-file=" + directory.resolve("persist"),
-                "--pidfile=" + directory.resolve("pid"),
-                "--control=" + directory.resolve("control"));
+                "--persist-file=" + directory.resolve(index + ".persist"),
+                "--pidfile=" + directory.resolve(index + ".pid"),
+                "--control=" + directory.resolve(index + ".ctl"));
     }
 
     private void sendLinesFor(Duration duration) {

@@ -30,13 +30,17 @@ class CapacityLimitIT {
 
     @Test
     void writeIsRetryableAtTheShardLimit() throws Exception {
-        assertThat(node.sendRequest("GET /_cluster/health").has("capacity_warnings")).isFalse();
+        assertThat(node.sendRequest("GET /_cluster/health").has("capacity_warnings"))
+                .isFalse();
         // The shards of a drained node's new indices have no files.
         node.sendRequest("PUT /_cluster/drain/node-1");
         node.sendRequest("PUT /filler-1?wait_for_active_shards=0 {'settings':{'number_of_shards':800}}");
-        node.checkResponse("GET /_cluster/health", 200,
+        node.checkResponse(
+                "GET /_cluster/health",
+                200,
                 "{'capacity_warnings':['shards=800 of at most 1000; delete indices, or add data nodes']}");
-        assertThat(node.client().get("/metrics").text()).contains("seqstore_cluster_capacity_ratio{limit=\"shards\"} 0.8\n");
+        assertThat(node.client().get("/metrics").text())
+                .contains("seqstore_cluster_capacity_ratio{limit=\"shards\"} 0.8\n");
         node.sendRequest("PUT /filler-2?wait_for_active_shards=0 {'settings':{'number_of_shards':200}}");
 
         node.checkError("PUT /daily", 400, "above the limit of 1000");
@@ -58,15 +62,21 @@ class CapacityLimitIT {
     @Test
     void writeIsRetryableAtTheMetadataLimit() {
         String mappings = "{'mappings':{'_meta':{'padding':'" + "x".repeat(500_000) + "%d'}}}";
-        node.sendRequest("PUT /_index_template/wide {'index_patterns':['wide'],'template':" + mappings.formatted(0) + "}");
+        node.sendRequest(
+                "PUT /_index_template/wide {'index_patterns':['wide'],'template':" + mappings.formatted(0) + "}");
         int fillerCount = 0;
         while (node.client()
-                .put("/_component_template/filler-" + fillerCount, ("{'template':" + mappings.formatted(1) + "}").replace('\'', '"'))
+                .put(
+                        "/_component_template/filler-" + fillerCount,
+                        ("{'template':" + mappings.formatted(1) + "}").replace('\'', '"'))
                 .isSuccessful()) {
             fillerCount++;
         }
 
-        assertThat(node.sendRequest("GET /_cluster/health").path("capacity_warnings").toString()).contains("metadata_bytes=");
+        assertThat(node.sendRequest("GET /_cluster/health")
+                        .path("capacity_warnings")
+                        .toString())
+                .contains("metadata_bytes=");
         node.checkError("POST /wide/_doc {}", 429, "would raise the cluster metadata");
 
         for (int number = 0; number < fillerCount; number++) {

@@ -9,7 +9,6 @@ import com.sun.net.httpserver.HttpServer;
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -29,8 +28,6 @@ import java.util.Map;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -782,28 +779,9 @@ class ExternalClientsIT extends SharedCluster {
                 .isEqualTo(status == 0);
     }
 
+    /** The reason for the documented configuration. {@code retryLimit} only shortens the run: the default is 400. */
     @Test
-    void pinoElasticsearchResendsItemsWithStatus503() throws Exception {
-        HttpServer proxy = startFailingProxy(503, true, true);
-        try {
-            runLoggingScript("""
-                const stream = require("pino-elasticsearch")({ node: "http://127.0.0.1:%d", index: "unconfigured-pino" });
-                const logger = require("pino")(stream);
-                for (let number = 0; number < 200; number++) logger.info("short");
-                stream.end();
-                """.formatted(proxy.getAddress().getPort()));
-        } finally {
-            proxy.stop(0);
-        }
-
-        long lineCount = second.countDocuments("unconfigured-pino");
-        assertThat(lineCount).isPositive();
-        KnownBug.expectFailure("clients-2", () -> assertThat(lineCount).isEqualTo(200));
-    }
-
-    /** {@code retryLimit} only shortens the run: the default is 400. */
-    @Test
-    void winstonElasticsearchResendsOnlyFailedItems() throws Exception {
+    void winstonElasticsearchResendsStoredLinesWithAnInvalidOne() throws Exception {
         first.sendRequest("PUT /unconfigured-winston?wait_for_active_shards=all");
         runLoggingScript("""
             const { ElasticsearchTransport } = require("winston-elasticsearch");
@@ -814,9 +792,7 @@ class ExternalClientsIT extends SharedCluster {
             logger.info("rejected", { nested: JSON.parse("[".repeat(1500) + "]".repeat(1500)) });
             """.formatted(first.client().getBaseUrl()));
 
-        long lineCount = second.countDocuments("unconfigured-winston");
-        assertThat(lineCount).isGreaterThanOrEqualTo(20);
-        KnownBug.expectFailure("clients-8", () -> assertThat(lineCount).isEqualTo(20));
+        assertThat(second.countDocuments("unconfigured-winston")).isGreaterThan(20);
     }
 
     private void runLoggingScript(String script) throws Exception {
@@ -856,69 +832,12 @@ class ExternalClientsIT extends SharedCluster {
         assertThat(second.countDocuments(index + "*")).isOne();
     }
 
-    /** Each of the seven lines is one bulk, and the proxy refuses the first six requests. */
-    @Test
-    void stockJavaIngesterResendsRefusedBulks() throws Exception {
-        HttpServer proxy = startFailingProxy(429, false, true);
-        try {
-            Path program = Files.writeString(directory.resolve("Shipper.java"), """
-                    import co.elastic.clients.elasticsearch.*;
-                    import co.elastic.clients.elasticsearch._helpers.bulk.*;
-                    import co.elastic.clients.json.jackson.*;
-                    import co.elastic.clients.transport.*;
-                    import co.elastic.clients.transport.rest_client.*;
-                    import org.elasticsearch.client.*;
-
-                    void main() throws Exception {
-                        var host = new org.apache.http.HttpHost("127.0.0.1", %d);
-                        var transport = new RestClientTransport(RestClient.builder(host).build(), new JacksonJsonpMapper());
-                        BulkIngester<Void> ingester = BulkIngester.of(options -> options.client(new ElasticsearchClient(transport))
-                                .maxOperations(1).backoffPolicy(BackoffPolicy.constantBackoff(10L, 100)));
-                        for (int count = 0; count < 7; count++) {
-                            ingester.add(operation -> operation.create(create -> create.index("stock-java").document(Map.of())));
-                        }
-                        ingester.close();
-                        transport.close();
-                    }
-                    """.formatted(
-                            proxy.getAddress().getPort()));
-            runJavaProgram(program);
-        } finally {
-            proxy.stop(0);
-        }
-
-        long lineCount = second.countDocuments("stock-java");
-        assertThat(lineCount).isBetween(1L, 7L);
-        KnownBug.expectFailure("library-2", () -> assertThat(lineCount).isEqualTo(7));
-    }
-
     private void runJavaProgram(Path program) throws Exception {
         runProgram(
                 System.getProperty("java.home") + "/bin/java",
                 "-cp",
                 System.getProperty("java.class.path"),
                 program.toString());
-    }
-
-    /** syslog-ng reads only the status of the request, and ends a batch with the line that exceeds its size. */
-    @Test
-    void documentedSyslogNgBatchGoesToOneShardAndOutlastsItsRetries() throws Exception {
-        Matcher options = Pattern.compile("timeout\\((\\d+)\\) batch-bytes\\((\\d+)\\)")
-                .matcher(readExample("elasticsearch-http"));
-        assertThat(options.find()).isTrue();
-        String item = "{'index':{}}\n{'a':'" + "x".repeat(65_536) + "'}\n";
-        first.sendRequest("PUT /syslog-batch {'settings':{'number_of_shards':4}}");
-
-        first.sendRequest("POST /syslog-batch/_bulk?refresh "
-                + item.repeat(Integer.parseInt(options.group(2)) / item.length() + 1));
-
-        assertThat(first.sendRequest("GET /_cat/shards/syslog-batch?format=json")
-                        .valueStream()
-                        .filter(copy -> copy.path("docs").asInt() > 0)
-                        .map(copy -> copy.path("shard"))
-                        .distinct())
-                .hasSize(1);
-        assertThat(Integer.parseInt(options.group(1))).isGreaterThan(30);
     }
 
     @Test
@@ -936,38 +855,6 @@ class ExternalClientsIT extends SharedCluster {
                 assert client.cat.count(index="dsl-lines", format="json")[0]["count"] == "1"
                 assert search.delete().deleted == 1
                 """, first.client().getBaseUrl());
-    }
-
-    /** The proxy refuses one pin as release 0.2.0 does, and loses the next response. */
-    @Test
-    void documentedPinoConfigurationResendsAnUnpinnedBulkWithoutAPin() throws Exception {
-        String index = "logs-unpinned-default";
-        AtomicInteger requestCount = new AtomicInteger();
-        HttpServer proxy =
-                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
-                    try (exchange) {
-                        String body = readProxiedRequest(exchange);
-                        int requestNumber = requestCount.incrementAndGet();
-                        if (requestNumber == 2) {
-                            first.client().post("/" + index + "/_rollover").requireSuccess();
-                            exchange.sendResponseHeaders(400, 0);
-                            exchange.getResponseBody().write("{\"error\":\"unrecognized parameter\"}".getBytes(UTF_8));
-                            return;
-                        }
-                        JsonResponse response =
-                                first.client().post(exchange.getRequestURI().toString(), body);
-                        if (requestNumber != 3) {
-                            exchange.sendResponseHeaders(response.status(), 0);
-                            exchange.getResponseBody().write(response.text().getBytes(UTF_8));
-                        }
-                    }
-                });
-        proxy.start();
-
-        runPino(proxy, index, 1);
-
-        assertThat(requestCount).hasValueGreaterThan(3);
-        assertThat(second.countDocuments(index)).isOne();
     }
 
     private static String readProxiedRequest(HttpExchange exchange) throws IOException {

@@ -9,7 +9,6 @@ import co.elastic.clients.json.jackson.JacksonJsonpMapper;
 import co.elastic.clients.transport.rest_client.RestClientTransport;
 import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
-import io.seqstore.tests.harness.KnownBug;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -3,18 +3,17 @@ package io.seqstore.tests.rest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.io.UncheckedIOException;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -39,7 +38,8 @@ class SlowReaderIT {
         client = cluster.getClient();
         client.put("/large", Map.of("mappings", Map.of("enabled", false))).requireSuccess();
         for (int id = 0; id < 6; id++) {
-            client.put("/large/_doc/" + id + "?refresh", Map.of("text", "x".repeat(1 << 20))).requireSuccess();
+            client.put("/large/_doc/" + id + "?refresh", Map.of("text", "x".repeat(1 << 20)))
+                    .requireSuccess();
         }
     }
 
@@ -59,7 +59,9 @@ class SlowReaderIT {
     void unreadBulkResponsesRefuseNoWrite() {
         String validBulk = ("{\"index\":{}}\n{\"text\":\"" + "x".repeat(1 << 20) + "\"}\n").repeat(8);
         checkReadersAreAdmitted("/invalid/_bulk", "{\"index\":{}}\n[]\n".repeat(200_000));
-        Polling.waitUntil("a valid bulk succeeds", () -> client.post("/valid/_bulk", validBulk).isSuccessful());
+        Polling.waitUntil(
+                "a valid bulk succeeds",
+                () -> client.post("/valid/_bulk", validBulk).isSuccessful());
     }
 
     @Test
@@ -86,8 +88,10 @@ class SlowReaderIT {
         try {
             socket.setReceiveBufferSize(4096);
             socket.connect(new InetSocketAddress(url.getHost(), url.getPort()));
-            socket.getOutputStream().write(("POST " + path + " HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: "
-                    + body.length() + "\r\n\r\n" + body).getBytes(UTF_8));
+            socket.getOutputStream()
+                    .write(("POST " + path + " HTTP/1.1\r\nContent-Type: application/json\r\nContent-Length: "
+                                    + body.length() + "\r\n\r\n" + body)
+                            .getBytes(UTF_8));
             String head = new String(socket.getInputStream().readNBytes(150), UTF_8);
             boolean isLarge = head.matches("(?s)HTTP/1.1 200.*content-length: ([6-9]\\d{6}|\\d{8,})\r.*");
             if (!isLarge) {

@@ -4,7 +4,6 @@ import static io.seqstore.tests.Polling.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.contentOf;
 
-import java.util.Collections;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -17,6 +16,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
@@ -37,7 +37,8 @@ import org.junit.jupiter.api.io.TempDir;
 @EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
 class ShipperOutageIT {
     private static final String TOOLS = System.getenv("SEQSTORE_TEST_TOOLS");
-    private static final List<String> SHIPPER_NAMES = List.of("pino", "winston", "java", "syslog-ng", "documented-syslog-ng");
+    private static final List<String> SHIPPER_NAMES =
+            List.of("pino", "winston", "java", "syslog-ng", "documented-syslog-ng");
     private static final Pattern LINE_NUMBER = Pattern.compile("line-(\\d+) ");
 
     /** pino sends a bulk once it has this many bytes. */
@@ -199,14 +200,19 @@ class ShipperOutageIT {
 
     private static String readDocumentedSyslogNgOptions() throws IOException {
         String manual = Files.readString(Path.of(System.getProperty("seqstore.home"), "docs/clients.md"));
-        return Pattern.compile("type\\(\"\"\\)(.*)\\);").matcher(manual).results().findFirst().orElseThrow().group(1);
+        return Pattern.compile("type\\(\"\"\\)(.*)\\);")
+                .matcher(manual)
+                .results()
+                .findFirst()
+                .orElseThrow()
+                .group(1);
     }
 
     /** {@code time-reopen} only shortens the run: the default is 60 s. */
     private List<String> createSyslogNgCommand(String index, String options) throws IOException {
         Path prefix = Path.of(TOOLS, "syslog-ng");
-        Path configuration =
-                Files.writeString(directory.resolve(index + ".conf"), """
+        Path configuration = Files.writeString(
+                directory.resolve(index + ".conf"), """
                 @version: 3.38
                 @include "%s/usr/share/syslog-ng/include/scl/elasticsearch/elastic-http.conf"
                 options { time-reopen(1); };

@@ -32,6 +32,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Copies have been out of sync for longer than a restart takes."
+      - alert: SeqstoreCapacityLimitNear
+        expr: max by (limit) (seqstore_cluster_capacity_ratio) >= 0.8
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "The cluster is near its limit of {{ $labels.limit }}, at which writes to new indices get 429. See GET /_cluster/health."
       - alert: SeqstoreDiskFull
         expr: seqstore_disk_flood_stage == 1
         for: 0s

@@ -15,6 +15,22 @@
       <artifactId>caffeine</artifactId>
     </dependency>
     <dependency>
+      <groupId>org.jruby.joni</groupId>
+      <artifactId>joni</artifactId>
+    </dependency>
+    <dependency>
+      <!-- Only its pattern definitions are used. -->
+      <groupId>io.krakens</groupId>
+      <artifactId>java-grok</artifactId>
+      <scope>runtime</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>io.seqstore</groupId>
       <artifactId>seqstore-storage</artifactId>
     </dependency>

@@ -1,0 +1,93 @@
+package io.seqstore.node.ingest;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.seqstore.common.StoreException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** A pattern of keys and literal delimiters, which splits a text in one pass. Thread-safe. */
+final class Dissect {
+    private static final Pattern KEY = Pattern.compile("%\\{([?+*&]?)([^}]*?)(?:/(\\d{1,6}))?(->)?}");
+
+    /** @param delimiter the literal after the key */
+    private record Key(String modifier, String name, int order, boolean skipsPadding, String delimiter) {}
+
+    private final String pattern;
+    private final String appendSeparator;
+    private final String prefix;
+    private final List<Key> keys = new ArrayList<>();
+    private final List<Integer> outputOrder;
+
+    Dissect(String pattern, String appendSeparator) {
+        this.pattern = pattern;
+        this.appendSeparator = appendSeparator;
+        String[] literals = KEY.split(pattern, -1);
+        prefix = literals[0];
+        for (Matcher key = KEY.matcher(pattern); key.find(); ) {
+            int order = key.group(3) == null ? 0 : Integer.parseInt(key.group(3));
+            keys.add(new Key(key.group(1), key.group(2), order, key.group(4) != null, literals[keys.size() + 1]));
+        }
+        if (keys.isEmpty() || !listNames("*").equals(listNames("&"))) {
+            throw StoreException.ofIllegalArgument(
+                    "dissect pattern [" + pattern + "] has no key, or a reference key without its [*] or [&] partner");
+        }
+        outputOrder = IntStream.range(0, keys.size())
+                .boxed()
+                .sorted(Comparator.comparingInt(index -> keys.get(index).order))
+                .toList();
+    }
+
+    void extractFields(String text, IngestDocument document) {
+        List<String> values = splitText(text);
+        Map<String, String> fields = new LinkedHashMap<>();
+        Map<String, String> referencedNames = new HashMap<>();
+        Map<String, String> referencedValues = new LinkedHashMap<>();
+        for (int index : outputOrder) {
+            Key key = keys.get(index);
+            String value = values.get(index);
+            switch (key.name.isEmpty() ? "?" : key.modifier) {
+                case "?" -> {}
+                case "*" -> referencedNames.put(key.name, value);
+                case "&" -> referencedValues.put(key.name, value);
+                case "+" -> fields.merge(key.name, value, (first, second) -> first + appendSeparator + second);
+                default -> fields.put(key.name, value);
+            }
+        }
+        referencedValues.forEach(
+                (name, value) -> fields.put(FieldPath.SOURCE_PREFIX + referencedNames.get(name), value));
+        fields.forEach((name, value) -> document.setValue(FieldPath.parse(name), TextNode.valueOf(value)));
+    }
+
+    private List<String> splitText(String text) {
+        List<String> values = new ArrayList<>(keys.size());
+        int position = prefix.length();
+        for (Key key : keys) {
+            int end = key.delimiter.isEmpty() ? text.length() : text.indexOf(key.delimiter, position);
+            if (end < position || !text.startsWith(prefix)) {
+                throw StoreException.ofIllegalArgument(
+                        "dissect pattern [" + pattern + "] does not match the field's value");
+            }
+            values.add(text.substring(position, end));
+            position = end + key.delimiter.length();
+            while (key.skipsPadding && !key.delimiter.isEmpty() && text.startsWith(key.delimiter, position)) {
+                position += key.delimiter.length();
+            }
+        }
+        return values;
+    }
+
+    private List<String> listNames(String modifier) {
+        return keys.stream()
+                .filter(key -> key.modifier.equals(modifier))
+                .map(Key::name)
+                .sorted()
+                .toList();
+    }
+}

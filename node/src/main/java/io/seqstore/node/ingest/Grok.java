@@ -1,0 +1,115 @@
+package io.seqstore.node.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.seqstore.common.StoreException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Grok patterns, with the definitions of the java-grok library. That library matches with {@link Pattern}, which has no
+ * timeout and overflows the stack on long lines, so the expanded expression runs on {@link BoundedRegex}. Thread-safe.
+ */
+final class Grok {
+    private static final Pattern REFERENCE = Pattern.compile("%\\{(\\w+)(?::([^:{}]+)(?::(\\w+))?)?}");
+    private static final Set<String> TYPES = Set.of("int", "long", "float", "double", "boolean", "string");
+    private static final Map<String, String> STANDARD_DEFINITIONS = readDefinitions();
+    private static final int MAX_EXPANDED_LENGTH = 200_000;
+    private static final int MAX_DEPTH = 50;
+
+    private record Target(FieldPath path, String type) {}
+
+    private final Map<String, String> definitions = new HashMap<>(STANDARD_DEFINITIONS);
+    private final Map<String, Target> targetsByGroup = new HashMap<>();
+    private final BoundedRegex regex;
+
+    Grok(List<String> patterns, Map<String, String> customDefinitions) {
+        definitions.putAll(customDefinitions);
+        StringBuilder expression = new StringBuilder();
+        for (String pattern : patterns) {
+            expandPattern(pattern, expression.append(expression.isEmpty() ? "(?:" : "|(?:"), 0);
+            expression.append(')');
+        }
+        regex = new BoundedRegex(expression.toString());
+    }
+
+    /** Sets a field for each capture. Of several for one field, the first counts. */
+    void extractFields(String text, IngestDocument document) {
+        List<BoundedRegex.Capture> captures = regex.findCaptures(text);
+        if (captures == null) {
+            throw StoreException.ofIllegalArgument("the grok patterns do not match the field's value");
+        }
+        Set<String> assignedPaths = new HashSet<>();
+        for (BoundedRegex.Capture capture : captures) {
+            Target target = targetsByGroup.get(capture.name());
+            if (target == null) {
+                target = new Target(FieldPath.parse(capture.name()), "string");
+            }
+            if (assignedPaths.add(target.path.text())) {
+                document.setValue(target.path, Conversions.convertValue(TextNode.valueOf(capture.text()), target.type));
+            }
+        }
+    }
+
+    private void expandPattern(String pattern, StringBuilder output, int depth) {
+        if (depth > MAX_DEPTH || output.length() > MAX_EXPANDED_LENGTH) {
+            throw StoreException.ofIllegalArgument("grok pattern [" + pattern
+                    + "] is circular, or expands to more than " + MAX_EXPANDED_LENGTH + " characters");
+        }
+        int literalStart = 0;
+        for (Matcher reference = REFERENCE.matcher(pattern); reference.find(); literalStart = reference.end()) {
+            String definition = definitions.get(reference.group(1));
+            String field = reference.group(2);
+            String type = reference.group(3) == null ? "string" : reference.group(3);
+            if (definition == null || !TYPES.contains(type)) {
+                throw StoreException.ofIllegalArgument(
+                        "grok reference [" + reference.group() + "] has an unknown pattern or type");
+            }
+            output.append(pattern, literalStart, reference.start());
+            if (field == null) {
+                output.append("(?:");
+            } else {
+                String groupName = "grok_" + targetsByGroup.size();
+                targetsByGroup.put(
+                        groupName, new Target(FieldPath.parse(field), type.equals("int") ? "integer" : type));
+                output.append("(?<").append(groupName).append('>');
+            }
+            expandPattern(definition, output, depth + 1);
+            output.append(')');
+        }
+        output.append(pattern, literalStart, pattern.length());
+    }
+
+    /** The last resource has the names that Logstash added later. */
+    private static Map<String, String> readDefinitions() {
+        Map<String, String> result = new HashMap<>();
+        for (String resource : List.of(
+                "/patterns/patterns",
+                "/patterns/java",
+                "/patterns/linux-syslog",
+                "/patterns/haproxy",
+                "grok-patterns.txt")) {
+            try (InputStream input = requireNonNull(Grok.class.getResourceAsStream(resource), resource)) {
+                new String(input.readAllBytes(), UTF_8)
+                        .replace(":UNWANTED}", "}")
+                        .lines()
+                        .filter(line -> line.matches("\\w+ .+"))
+                        .map(line -> line.split(" +", 2))
+                        .forEach(parts -> result.put(parts[0], parts[1]));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        return result;
+    }
+}

@@ -1,0 +1,206 @@
+package io.seqstore.node.ingest;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** A document in a pipeline. A number that no processor changes keeps its text. Not thread-safe. */
+public final class IngestDocument {
+    private static final int BYTES_PER_NODE = 16;
+
+    /** Bounds recursion. The limits of a stored document are checked on the output. */
+    private static final int MAX_VALUE_DEPTH = 200;
+
+    private final ObjectNode source;
+    private final ObjectNode metadata = Json.MAPPER.createObjectNode();
+    private final Instant ingestTime;
+    private final long maxAddedBytes;
+    private long addedBytes;
+    private boolean isDropped;
+
+    /** @param maxAddedBytes bounds what processors add, because each copy of a field can double the document */
+    public IngestDocument(
+            ObjectNode source,
+            String indexName,
+            @Nullable String id,
+            @Nullable String routing,
+            Instant ingestTime,
+            long maxAddedBytes) {
+        this.source = source;
+        this.ingestTime = ingestTime;
+        this.maxAddedBytes = maxAddedBytes;
+        metadata.put("_index", indexName).put("_id", id);
+        if (routing != null) {
+            metadata.put("_routing", routing);
+        }
+        metadata.putObject("_ingest").put("timestamp", ingestTime.toString());
+    }
+
+    /** Parses one JSON value. A duplicate key is an error unless allowed, because a tree would silently lose one value. */
+    public static JsonNode parseJson(byte[] bytes, int offset, int length, boolean allowsDuplicateKeys) {
+        try (JsonParser parser = Json.MAPPER.createParser(bytes, offset, length)) {
+            parser.configure(JsonParser.Feature.STRICT_DUPLICATE_DETECTION, !allowsDuplicateKeys);
+            JsonNode value = parser.nextToken() == null ? null : Json.readExactTree(parser);
+            if (value == null || parser.nextToken() != null) {
+                throw StoreException.ofIllegalArgument("expected exactly one JSON value");
+            }
+            return value;
+        } catch (JsonProcessingException e) {
+            throw StoreException.ofIllegalArgument("invalid JSON: " + e.getOriginalMessage());
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** Returns the text of a scalar, or the JSON of a container. */
+    static String toText(JsonNode value) {
+        return value instanceof POJONode pojo && pojo.getPojo() instanceof RawValue number
+                ? String.valueOf(number.rawValue())
+                : value.isContainerNode() ? value.toString() : value.asText();
+    }
+
+    static boolean isNumber(JsonNode value) {
+        return value.isNumber() || value.isPojo();
+    }
+
+    public ObjectNode getSource() {
+        return source;
+    }
+
+    /** Returns {@code _index}, {@code _id}, {@code _routing} and {@code _ingest}. */
+    public ObjectNode getMetadata() {
+        return metadata;
+    }
+
+    public @Nullable String findMetadataText(String name) {
+        return metadata.hasNonNull(name) ? toText(metadata.get(name)) : null;
+    }
+
+    public boolean isDropped() {
+        return isDropped;
+    }
+
+    public long getAddedBytes() {
+        return Math.min(addedBytes, maxAddedBytes);
+    }
+
+    Instant getIngestTime() {
+        return ingestTime;
+    }
+
+    void markDropped() {
+        isDropped = true;
+    }
+
+    /** Returns a missing node if the path has no value. */
+    JsonNode findValue(FieldPath path) {
+        return getChild(findParent(path), path.names().getLast());
+    }
+
+    JsonNode requireValue(FieldPath path) {
+        JsonNode value = findValue(path);
+        if (value.isMissingNode()) {
+            throw StoreException.ofIllegalArgument("field [" + path.text() + "] is not present");
+        }
+        return value;
+    }
+
+    /** Creates missing parents. {@code value} must not be part of another tree. */
+    void setValue(FieldPath path, JsonNode value) {
+        addValueBytes(value);
+        attachValue(path, value);
+    }
+
+    /** The target can lie below the field, so the field is removed first. It returns if the target cannot be set. */
+    void moveValue(FieldPath path, FieldPath target) {
+        JsonNode value = requireValue(path);
+        JsonNode parent = findParent(path);
+        removeValue(path);
+        try {
+            attachValue(target, value);
+        } catch (StoreException e) {
+            if (parent instanceof ArrayNode array) {
+                array.insert(Integer.parseInt(path.names().getLast()), value);
+            } else {
+                attachValue(path, value);
+            }
+            throw e;
+        }
+    }
+
+    private void attachValue(FieldPath path, JsonNode value) {
+        JsonNode parent = path.isMetadata() ? metadata : source;
+        for (String name : path.names().subList(0, path.names().size() - 1)) {
+            parent = parent instanceof ObjectNode object && !object.has(name)
+                    ? object.putObject(name)
+                    : getChild(parent, name);
+        }
+        String name = path.names().getLast();
+        if (parent instanceof ObjectNode object) {
+            object.set(name, value);
+        } else if (parent instanceof ArrayNode array && !getChild(array, name).isMissingNode()) {
+            array.set(Integer.parseInt(name), value);
+        } else {
+            throw StoreException.ofIllegalArgument(
+                    "cannot set field [" + path.text() + "]: one of its parents is not an object");
+        }
+    }
+
+    /** Does nothing if the path has no value. */
+    void removeValue(FieldPath path) {
+        JsonNode parent = findParent(path);
+        String name = path.names().getLast();
+        if (parent instanceof ObjectNode object) {
+            object.remove(name);
+        } else if (parent instanceof ArrayNode array && !getChild(array, name).isMissingNode()) {
+            array.remove(Integer.parseInt(name));
+        }
+    }
+
+    /** Throws once the processors have added too much. */
+    void addBytes(long byteCount) {
+        addedBytes += byteCount;
+        if (addedBytes > maxAddedBytes) {
+            throw StoreException.ofIllegalArgument(
+                    "the pipeline adds more than " + maxAddedBytes + " bytes to the document");
+        }
+    }
+
+    void addValueBytes(JsonNode value) {
+        addValueBytes(value, 0);
+    }
+
+    private void addValueBytes(JsonNode value, int depth) {
+        if (depth > MAX_VALUE_DEPTH) {
+            throw StoreException.ofIllegalArgument("a value is nested more than " + MAX_VALUE_DEPTH + " levels deep");
+        }
+        addBytes(BYTES_PER_NODE + (value.isContainerNode() ? 0 : toText(value).length()));
+        for (Map.Entry<String, JsonNode> member : value.properties()) {
+            addBytes(member.getKey().length());
+        }
+        value.forEach(child -> addValueBytes(child, depth + 1));
+    }
+
+    private JsonNode findParent(FieldPath path) {
+        JsonNode node = path.isMetadata() ? metadata : source;
+        for (int depth = 0; depth < path.names().size() - 1; depth++) {
+            node = getChild(node, path.names().get(depth));
+        }
+        return node;
+    }
+
+    private static JsonNode getChild(JsonNode parent, String name) {
+        return parent.isArray() && name.matches("\\d{1,9}") ? parent.path(Integer.parseInt(name)) : parent.path(name);
+    }
+}

@@ -1,0 +1,133 @@
+package io.seqstore.node.ingest;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.node.catalog.EntryType;
+import io.seqstore.search.query.JsonFields;
+import java.time.DateTimeException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** A list of processors with their failure handlers. Thread-safe. */
+public final class Pipeline {
+    public static final EntryType<JsonNode> ENTRIES = new EntryType<>("ingest_pipeline", JsonNode.class);
+
+    /** Keyed by identity: a definition lives as long as some metadata version holds its entry. */
+    private static final LoadingCache<JsonNode, Pipeline> COMPILED =
+            Caffeine.newBuilder().weakKeys().build(Pipeline::new);
+
+    private record Step(
+            String type,
+            @Nullable String tag,
+            Predicate<IngestDocument> condition,
+            Consumer<IngestDocument> processor,
+            boolean ignoresFailure,
+            List<Step> handlers) {}
+
+    private record Failure(Step step, String reason) {}
+
+    private final List<Step> steps;
+    private final List<Step> handlers;
+
+    /** Compiles {@code definition}, or throws a status 400 error. */
+    public Pipeline(JsonNode definition) {
+        JsonFields fields = new JsonFields("pipeline", definition);
+        fields.ignoreKeys("description", "version", "_meta", "deprecated");
+        steps = compileSteps(fields.requireNode("processors"));
+        handlers = compileSteps(fields.getNode("on_failure"));
+        fields.rejectUnreadKeys();
+    }
+
+    /** Unlike {@link #findPipeline}, it compiles nothing. */
+    public static boolean exists(ClusterMetadata metadata, String name) {
+        return metadata.findEntry(ENTRIES.getKind(), name) != null;
+    }
+
+    public static @Nullable Pipeline findPipeline(ClusterMetadata metadata, String name) {
+        JsonNode definition = ENTRIES.findValue(metadata, name);
+        return definition == null ? null : COMPILED.get(definition);
+    }
+
+    public static StoreException createMissingError(String name) {
+        return StoreException.ofIllegalArgument("pipeline with id [" + name + "] does not exist");
+    }
+
+    /** Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes. */
+    public void processDocument(IngestDocument document) {
+        Failure failure = handleFailure(runSteps(steps, document), handlers, document);
+        if (failure != null) {
+            throw StoreException.ofIllegalArgument("processor [" + failure.step.type + "]"
+                    + (failure.step.tag == null ? "" : " with tag [" + failure.step.tag + "]") + " failed: "
+                    + failure.reason);
+        }
+    }
+
+    /** Returns the failure that ended the steps, if any. */
+    private static @Nullable Failure runSteps(List<Step> steps, IngestDocument document) {
+        for (Step step : steps) {
+            try {
+                if (!document.isDropped() && step.condition.test(document)) {
+                    step.processor.accept(document);
+                }
+            } catch (StoreException | IllegalArgumentException | DateTimeException e) {
+                Failure failure =
+                        new Failure(step, e instanceof StoreException known ? known.getReason() : e.toString());
+                Failure unhandled = step.ignoresFailure ? null : handleFailure(failure, step.handlers, document);
+                if (unhandled != null) {
+                    return unhandled;
+                }
+            }
+        }
+        return null;
+    }
+
+    private static @Nullable Failure handleFailure(
+            @Nullable Failure failure, List<Step> handlers, IngestDocument document) {
+        if (failure == null || handlers.isEmpty()) {
+            return failure;
+        }
+        JsonNode previous = document.getMetadata().path("_ingest");
+        ObjectNode description = document.getMetadata().putObject("_ingest");
+        previous.forEachEntry(description::set);
+        description
+                .put("on_failure_message", failure.reason)
+                .put("on_failure_processor_type", failure.step.type)
+                .put("on_failure_processor_tag", failure.step.tag);
+        Failure handlerFailure = runSteps(handlers, document);
+        document.getMetadata().set("_ingest", previous);
+        return handlerFailure;
+    }
+
+    private static List<Step> compileSteps(@Nullable JsonNode definitions) {
+        return JsonFields.toElements(definitions).stream()
+                .map(Pipeline::compileStep)
+                .toList();
+    }
+
+    private static Step compileStep(JsonNode definition) {
+        Map.Entry<String, JsonNode> entry = JsonFields.getOnlyEntry("processor", definition);
+        JsonFields options = new JsonFields(entry.getKey(), entry.getValue());
+        options.ignoreKeys("description");
+        Step step;
+        try {
+            step = new Step(
+                    entry.getKey(),
+                    options.getString("tag"),
+                    options.getParsed("if", _ -> true, Condition::parse),
+                    Processors.compileProcessor(entry.getKey(), options),
+                    options.getBoolean("ignore_failure", false),
+                    compileSteps(options.getNode("on_failure")));
+        } catch (IllegalArgumentException | DateTimeException e) {
+            throw StoreException.ofIllegalArgument("processor [" + entry.getKey() + "] is invalid: " + e.getMessage());
+        }
+        options.rejectUnreadKeys();
+        return step;
+    }
+}

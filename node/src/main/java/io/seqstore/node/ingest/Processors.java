@@ -1,0 +1,228 @@
+package io.seqstore.node.ingest;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.query.JsonFields;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+
+/** Compiles each type of processor. A processor reports a failure by an exception. */
+final class Processors {
+    private Processors() {}
+
+    /** Reads the options that belong to {@code type}. */
+    static Consumer<IngestDocument> compileProcessor(String type, JsonFields options) {
+        return switch (type) {
+            case "set" -> compileSet(options);
+            case "append" -> compileAppend(options);
+            case "remove" -> compileRemove(options);
+            case "rename" -> compileRename(options);
+            case "convert" -> compileConvert(options);
+            case "lowercase" -> compileTextMapping(options, text -> text.toLowerCase(Locale.ROOT));
+            case "uppercase" -> compileTextMapping(options, text -> text.toUpperCase(Locale.ROOT));
+            case "trim" -> compileTextMapping(options, String::trim);
+            case "date" -> compileReader(options, new DateParser(options)::convertDate);
+            case "json" -> compileJson(options);
+            case "kv" -> compileTextReader(options, new KeyValueSplitter(options)::extractFields);
+            case "dissect" ->
+                compileTextReader(
+                        options,
+                        new Dissect(options.requireString("pattern"), options.getString("append_separator", ""))
+                                ::extractFields);
+            case "grok" -> compileGrok(options);
+            case "drop" -> IngestDocument::markDropped;
+            default -> throw StoreException.ofIllegalArgument("processor [" + type + "] is not supported");
+        };
+    }
+
+    /** Adds {@code value} to the field, which becomes an array. */
+    static void appendValue(IngestDocument document, FieldPath path, JsonNode value, boolean allowsDuplicates) {
+        JsonNode current = document.findValue(path);
+        if (!current.isArray()) {
+            ArrayNode array = Json.MAPPER.createArrayNode();
+            document.setValue(path, current.isMissingNode() ? array : array.add(current));
+        }
+        ArrayNode array = (ArrayNode) document.findValue(path);
+        for (JsonNode element : JsonFields.toElements(value)) {
+            if (allowsDuplicates || array.valueStream().noneMatch(element::equals)) {
+                document.addValueBytes(element);
+                array.add(element);
+            }
+        }
+    }
+
+    private static Consumer<IngestDocument> compileSet(JsonFields options) {
+        Function<IngestDocument, FieldPath> target = Template.compilePath(options.requireString("field"));
+        String copiedField = options.getString("copy_from");
+        FieldPath copiedPath = copiedField == null ? null : FieldPath.parse(copiedField);
+        boolean overrides = options.getBoolean("override", true);
+        boolean ignoresEmpty = options.getBoolean("ignore_empty_value", false);
+        Function<IngestDocument, JsonNode> valueSource = copiedPath == null
+                ? Template.compileValue(options.requireNode("value"))
+                : document ->
+                        (ignoresEmpty ? document.findValue(copiedPath) : document.requireValue(copiedPath)).deepCopy();
+        return document -> {
+            FieldPath path = target.apply(document);
+            if (overrides || isAbsent(document.findValue(path))) {
+                JsonNode value = valueSource.apply(document);
+                if (!(ignoresEmpty && (isAbsent(value) || "".equals(value.textValue())))) {
+                    document.setValue(path, value);
+                }
+            }
+        };
+    }
+
+    private static Consumer<IngestDocument> compileAppend(JsonFields options) {
+        Function<IngestDocument, FieldPath> target = Template.compilePath(options.requireString("field"));
+        Function<IngestDocument, JsonNode> value = Template.compileValue(options.requireNode("value"));
+        boolean allowsDuplicates = options.getBoolean("allow_duplicates", true);
+        return document -> appendValue(document, target.apply(document), value.apply(document), allowsDuplicates);
+    }
+
+    private static Consumer<IngestDocument> compileRemove(JsonFields options) {
+        options.requireNode("field");
+        var fields =
+                options.getStrings("field").stream().map(Template::compilePath).toList();
+        boolean ignoresMissing = options.getBoolean("ignore_missing", false);
+        return document -> fields.forEach(field -> {
+            FieldPath path = field.apply(document);
+            if (!ignoresMissing) {
+                document.requireValue(path);
+            }
+            document.removeValue(path);
+        });
+    }
+
+    private static Consumer<IngestDocument> compileRename(JsonFields options) {
+        Function<IngestDocument, FieldPath> field = Template.compilePath(options.requireString("field"));
+        Function<IngestDocument, FieldPath> targetField = Template.compilePath(options.requireString("target_field"));
+        boolean ignoresMissing = options.getBoolean("ignore_missing", false);
+        boolean overrides = options.getBoolean("override", false);
+        return document -> {
+            FieldPath path = field.apply(document);
+            FieldPath target = targetField.apply(document);
+            if (ignoresMissing && document.findValue(path).isMissingNode()) {
+                return;
+            }
+            if (!overrides && !document.findValue(target).isMissingNode()) {
+                throw StoreException.ofIllegalArgument("field [" + target.text() + "] already exists");
+            }
+            document.moveValue(path, target);
+        };
+    }
+
+    private static Consumer<IngestDocument> compileConvert(JsonFields options) {
+        options.requireNode("type");
+        String type =
+                options.getChoice("type", "integer", "long", "float", "double", "string", "boolean", "ip", "auto");
+        return compileMapping(options, value -> Conversions.convertValue(value, type));
+    }
+
+    private static Consumer<IngestDocument> compileTextMapping(JsonFields options, UnaryOperator<String> mapping) {
+        String field = options.requireString("field");
+        return compileMapping(options, value -> TextNode.valueOf(mapping.apply(requireText(field, value))));
+    }
+
+    /** Applies {@code mapping} to the value of the field, or to each of its elements. */
+    private static Consumer<IngestDocument> compileMapping(JsonFields options, UnaryOperator<JsonNode> mapping) {
+        FieldPath target = FieldPath.parse(options.getString("target_field", options.requireString("field")));
+        return compileReader(
+                options,
+                (value, document) -> document.setValue(
+                        target,
+                        value.isArray()
+                                ? Json.MAPPER
+                                        .createArrayNode()
+                                        .addAll(value.valueStream().map(mapping).toList())
+                                : mapping.apply(value)));
+    }
+
+    private static Consumer<IngestDocument> compileJson(JsonFields options) {
+        boolean addsToRoot = options.getBoolean("add_to_root", false);
+        boolean merges = options.getChoice("add_to_root_conflict_strategy", "replace", "merge")
+                .equals("merge");
+        boolean allowsDuplicateKeys = options.getBoolean("allow_duplicate_keys", false);
+        String field = options.requireString("field");
+        FieldPath target = FieldPath.parse(addsToRoot ? field : options.getString("target_field", field));
+        return compileReader(options, (value, document) -> {
+            byte[] bytes = IngestDocument.toText(value).getBytes(UTF_8);
+            JsonNode parsed = IngestDocument.parseJson(bytes, 0, bytes.length, allowsDuplicateKeys);
+            if (!addsToRoot) {
+                document.setValue(target, parsed);
+            } else if (parsed.isObject()) {
+                document.addValueBytes(parsed);
+                addMembers(document.getSource(), parsed, merges);
+            } else {
+                throw StoreException.ofIllegalArgument("[add_to_root] needs a JSON object in field [" + field + "]");
+            }
+        });
+    }
+
+    private static void addMembers(ObjectNode target, JsonNode object, boolean merges) {
+        object.forEachEntry((name, value) -> {
+            if (merges && value.isObject() && target.get(name) instanceof ObjectNode existing) {
+                addMembers(existing, value, true);
+            } else {
+                target.set(name, value);
+            }
+        });
+    }
+
+    private static Consumer<IngestDocument> compileGrok(JsonFields options) {
+        List<String> patterns = options.getStrings("patterns");
+        if (patterns.isEmpty()) {
+            throw StoreException.ofIllegalArgument("processor [grok] needs [patterns]");
+        }
+        options.getChoice("ecs_compatibility", "disabled");
+        Map<String, String> definitions = new HashMap<>();
+        JsonNode object = options.getNode("pattern_definitions");
+        if (object != null) {
+            object.forEachEntry((name, definition) -> definitions.put(name, requireText(name, definition)));
+        }
+        return compileTextReader(options, new Grok(patterns, definitions)::extractFields);
+    }
+
+    private static Consumer<IngestDocument> compileTextReader(
+            JsonFields options, BiConsumer<String, IngestDocument> reader) {
+        String field = options.requireString("field");
+        return compileReader(options, (value, document) -> reader.accept(requireText(field, value), document));
+    }
+
+    /** Passes the value of {@code field}, which must exist and not be null unless {@code ignore_missing} is set. */
+    private static Consumer<IngestDocument> compileReader(
+            JsonFields options, BiConsumer<JsonNode, IngestDocument> reader) {
+        FieldPath path = FieldPath.parse(options.requireString("field"));
+        boolean ignoresMissing = options.getBoolean("ignore_missing", false);
+        return document -> {
+            JsonNode value = document.findValue(path);
+            if (!isAbsent(value)) {
+                reader.accept(value, document);
+            } else if (!ignoresMissing) {
+                throw StoreException.ofIllegalArgument("field [" + path.text() + "] is null or not present");
+            }
+        };
+    }
+
+    private static boolean isAbsent(JsonNode value) {
+        return value.isMissingNode() || value.isNull();
+    }
+
+    private static String requireText(String field, JsonNode value) {
+        if (!value.isTextual()) {
+            throw StoreException.ofIllegalArgument("field [" + field + "] is not a string");
+        }
+        return value.textValue();
+    }
+}

@@ -46,9 +46,20 @@ public final class DateFormat {
     public static final Locale DEFAULT_LOCALE = NamedDateFormats.ISO_LOCALE;
     public static final DateFormat DEFAULT = forPattern("strict_date_optional_time||epoch_millis");
     public static final DateFormat DEFAULT_NANOS = forPattern("strict_date_optional_time_nanos||epoch_millis");
+    public static final DateFormat DEFAULT_TIMESTAMP = DEFAULT.withLeniency(Leniency.TIMESTAMP);
+
+    /** What a format accepts besides its pattern; see {@link LogTimestamps}. */
+    public enum Leniency {
+        NONE,
+        /** The texts of logging libraries, if no alternative accepts them. */
+        LOG_TEXTS,
+        /** As {@link #LOG_TEXTS}, and {@code epoch_millis} takes the unit of a number from its length. */
+        TIMESTAMP
+    }
 
     private final String pattern;
     private final Locale locale;
+    private final Leniency leniency;
     private final CompiledPattern<List<Alternative>> alternatives;
     private final boolean hasEpoch;
     private final boolean hasOuterSpace;
@@ -56,9 +67,19 @@ public final class DateFormat {
     private DateFormat(String pattern, Locale locale) {
         this.pattern = pattern;
         this.locale = locale;
+        leniency = Leniency.NONE;
         alternatives = new CompiledPattern<>(new Source(pattern, locale));
         hasEpoch = alternatives.getValue().stream().anyMatch(Epoch.class::isInstance);
         hasOuterSpace = !pattern.equals(pattern.trim()) || pattern.contains(" ||") || pattern.contains("|| ");
+    }
+
+    private DateFormat(DateFormat base, Leniency leniency) {
+        pattern = base.pattern;
+        locale = base.locale;
+        alternatives = base.alternatives;
+        hasEpoch = base.hasEpoch;
+        hasOuterSpace = base.hasOuterSpace;
+        this.leniency = leniency;
     }
 
     /** Throws a status 400 error if {@code pattern} is invalid. */
@@ -88,6 +109,14 @@ public final class DateFormat {
         } catch (IllformedLocaleException e) {
             throw new StoreException(400, "illegal_argument_exception", "invalid [locale] value [" + text + "]", e);
         }
+    }
+
+    public DateFormat withLeniency(Leniency newLeniency) {
+        return newLeniency == leniency ? this : new DateFormat(this, newLeniency);
+    }
+
+    public Leniency getLeniency() {
+        return leniency;
     }
 
     public Locale getLocale() {
@@ -128,7 +157,12 @@ public final class DateFormat {
                 continue;
             }
             try {
-                Instant instant = alternative.parse(hasOuterSpace ? text.trim() : text, zone, roundUp);
+                Instant instant = leniency == Leniency.TIMESTAMP && alternative.equals(Epoch.MILLIS)
+                        ? LogTimestamps.parseNumber(text, zone, roundUp)
+                        : null;
+                if (instant == null) {
+                    instant = alternative.parse(hasOuterSpace ? text.trim() : text, zone, roundUp);
+                }
                 if (instant != null) {
                     return instant;
                 }
@@ -136,7 +170,22 @@ public final class DateFormat {
                 // A field is out of range; a later alternative may accept the text.
             }
         }
-        return null;
+        return leniency == Leniency.NONE ? null : LogTimestamps.parseText(text, zone, roundUp);
+    }
+
+    /**
+     * @param scale the number of digits by which {@code number} is finer than seconds
+     * @param roundUp whether to return the last nanosecond of the unit
+     */
+    static Instant convertEpochNumber(BigDecimal number, int scale, boolean roundUp) {
+        BigDecimal seconds = number.movePointLeft(scale);
+        if (roundUp) {
+            seconds = seconds.add(BigDecimal.valueOf(1, scale)).subtract(BigDecimal.valueOf(1, 9));
+        }
+        BigDecimal wholeSeconds = seconds.setScale(0, RoundingMode.FLOOR);
+        return Instant.ofEpochSecond(
+                wholeSeconds.longValueExact(),
+                seconds.subtract(wholeSeconds).movePointRight(9).longValue());
     }
 
     /** Formats with the first alternative. */
@@ -154,7 +203,10 @@ public final class DateFormat {
 
     @Override
     public boolean equals(@Nullable Object other) {
-        return other instanceof DateFormat format && pattern.equals(format.pattern) && locale.equals(format.locale);
+        return other instanceof DateFormat format
+                && pattern.equals(format.pattern)
+                && locale.equals(format.locale)
+                && leniency == format.leniency;
     }
 
     @Override
@@ -188,7 +240,7 @@ public final class DateFormat {
         boolean strict = text.startsWith("strict_");
         String name = strict ? text.substring("strict_".length()) : text;
         return switch (name) {
-            case "epoch_millis" -> new Epoch(3);
+            case "epoch_millis" -> Epoch.MILLIS;
             case "epoch_micros" -> new Epoch(6);
             case "epoch_second" -> new Epoch(0);
             case "date_optional_time", "iso8601", "rfc3339_lenient" ->
@@ -233,19 +285,13 @@ public final class DateFormat {
 
     /** A number of seconds, scaled by ten to the power of {@code scale}. */
     private record Epoch(int scale) implements Alternative {
+        static final Epoch MILLIS = new Epoch(3);
+
         @Override
         public @Nullable Instant parse(String text, ZoneId zone, boolean roundUp) {
-            if (!EPOCH_NUMBER.matcher(text).matches()) {
-                return null;
-            }
-            BigDecimal seconds = new BigDecimal(text).movePointLeft(scale);
-            if (roundUp && !text.contains(".")) {
-                seconds = seconds.add(BigDecimal.valueOf(1, scale)).subtract(BigDecimal.valueOf(1, 9));
-            }
-            BigDecimal wholeSeconds = seconds.setScale(0, RoundingMode.FLOOR);
-            return Instant.ofEpochSecond(
-                    wholeSeconds.longValueExact(),
-                    seconds.subtract(wholeSeconds).movePointRight(9).longValue());
+            return EPOCH_NUMBER.matcher(text).matches()
+                    ? convertEpochNumber(new BigDecimal(text), scale, roundUp && !text.contains("."))
+                    : null;
         }
 
         @Override

@@ -1,0 +1,98 @@
+package io.seqstore.search.mapping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Instant;
+import java.time.ZoneOffset;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class LogTimestampsTest {
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2027-01-05 10:00:00                                        | 10:00:00
+            2027-01-05 10:00                                           | 10:00:00
+            2027-01-05 10:00:00,123                                    | 10:00:00.123
+            2027-01-05 10:00:00.123456+00:00                           | 10:00:00.123456
+            2027-01-05 11:00:00 +0100                                  | 10:00:00
+            2027-01-05 11:00:00.123 +01:00                             | 10:00:00.123
+            2027-01-05 11:00:00.123+01                                 | 10:00:00.123
+            2027-01-05 10:00:00.123 UTC                                | 10:00:00.123
+            2027-01-05 11:00:00 CET                                    | 10:00:00
+            2027-01-05 18:00:00.123456789 +0800 CST m=+0.000012001     | 10:00:00.123456789
+            2027-01-05 13:00:00 +0300 +03                              | 10:00:00
+            2027-01-05t10:00:00z                                       | 10:00:00
+            2027-01-05T10:00:00.123456789012Z                          | 10:00:00.123456789
+            2027-01-05T11:00:00.123+01:00[Europe/Paris]                | 10:00:00.123
+            2027/01/05 10:00:00                                        | 10:00:00
+            2027/01/05 10:00:00.123456                                 | 10:00:00.123456
+            2027/01/05 - 10:00:00                                      | 10:00:00
+            05/Jan/2027:03:00:00 -0700                                 | 10:00:00
+            [05/Jan/2027:10:00:00 +0000]                               | 10:00:00
+            05 Jan 2027 10:00:00,123                                   | 10:00:00.123
+            05-Jan-2027 10:00:00.123                                   | 10:00:00.123
+            Tue, 05 Jan 2027 10:00:00 GMT                              | 10:00:00
+            Tue Jan  5 10:00:00 2027                                   | 10:00:00
+            Tue Jan 05 10:00:00.123456 2027                            | 10:00:00.123456
+            Tue Jan 05 05:00:00 EST 2027                               | 10:00:00
+            Tue Jan 05 03:00:00 -0700 2027                             | 10:00:00
+            Tue Jan 05 2027 11:00:00 GMT+0100 (Central European Time)  | 10:00:00
+            Jan  5 2027 10:00:00                                       | 10:00:00
+            Jan 05, 2027 12:30:00 AM                                   | 00:30:00
+            January 5, 2027, 1:00:00 PM                                | 13:00:00
+            2027 Jan  5 10:00:00                                       | 10:00:00
+            20270105T100000,123                                        | 10:00:00.123
+            20270105T100000Z                                           | 10:00:00
+            20270105100000                                             | 10:00:00
+            20270105100000123                                          | 10:00:00.123
+            1799143200                                                 | 10:00:00
+            1799143200.123456                                          | 10:00:00.123456
+            1.7991432001234e+09                                        | 10:00:00.1234
+            1799143200123                                              | 10:00:00.123
+            1799143200123456                                           | 10:00:00.123456
+            1799143200123456789                                        | 10:00:00.123456789
+            """)
+    void parsesTheSpellingsOfLoggingLibraries(String text, String expectedTime) {
+        assertThat(DateFormat.DEFAULT_TIMESTAMP.tryParse(text, ZoneOffset.UTC, false))
+                .isEqualTo(Instant.parse("2027-01-05T" + expectedTime + "Z"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "",
+                "Jan  5 10:00:00",
+                "01/05/2027 10:00:00",
+                "2027-01-05 10:00:00 CST",
+                "2027-01-05 10:00:00[Europe/Paris]",
+                "2027-01-05 10:00:00 (CET)",
+                "2027-02-30 10:00:00",
+                "2027-01-05 25:00:00",
+                "2027-01-05 10:00:00 +9900",
+                "2027-01-05 10:00:00 disk full"
+            })
+    void rejectsAmbiguousAndInvalidTexts(String text) {
+        assertThat(DateFormat.DEFAULT_TIMESTAMP.tryParse(text, ZoneOffset.UTC, false))
+                .isNull();
+    }
+
+    @Test
+    void appliesTheZoneAndRoundingOfAQuery() {
+        assertThat(DateFormat.DEFAULT_TIMESTAMP.parse("2027-01-05 11:00", ZoneOffset.ofHours(1), true))
+                .isEqualTo("2027-01-05T10:00:59.999999999Z");
+        assertThat(DateFormat.DEFAULT_TIMESTAMP.parse("1799143200", ZoneOffset.ofHours(1), true))
+                .isEqualTo("2027-01-05T10:00:00.999999999Z");
+    }
+
+    @Test
+    void readsOtherNumbersAsMilliseconds() {
+        assertThat(DateFormat.DEFAULT_TIMESTAMP.parse("86400000", ZoneOffset.UTC, false))
+                .isEqualTo(Instant.ofEpochMilli(86_400_000));
+        assertThat(DateFormat.DEFAULT
+                        .withLeniency(DateFormat.Leniency.LOG_TEXTS)
+                        .parse("1799143200", ZoneOffset.UTC, false))
+                .isEqualTo(Instant.ofEpochMilli(1_799_143_200));
+    }
+}

@@ -3,11 +3,15 @@ package io.seqstore.cli.ingest;
 import java.io.IOException;
 import java.io.Reader;
 
-/** Drops the characters of each line past {@code maxLineLength}, which bounds the memory for reading a line. */
+/**
+ * Drops the characters of each line past {@code maxLineLength}, which bounds the memory for reading a line. A run of NUL
+ * characters, which a crash or a truncation leaves in a log file, becomes one, so that the line after it fits.
+ */
 final class LineTruncatingReader extends Reader {
     private final Reader input;
     private final int maxLineLength;
     private long lineLength;
+    private boolean followsNul;
 
     LineTruncatingReader(Reader input, int maxLineLength) {
         this.input = input;
@@ -24,6 +28,10 @@ final class LineTruncatingReader extends Reader {
             }
             for (int index = offset; index < offset + readCount; index++) {
                 char character = buffer[index];
+                if (character == 0 && followsNul) {
+                    continue;
+                }
+                followsNul = character == 0;
                 lineLength = character == '\n' || character == '\r' ? 0 : lineLength + 1;
                 if (lineLength <= maxLineLength) {
                     buffer[endIndex++] = character;

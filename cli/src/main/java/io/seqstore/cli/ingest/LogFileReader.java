@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.search.mapping.DateFormat;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.io.InputStreamReader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.regex.Pattern;
@@ -27,7 +29,13 @@ final class LogFileReader {
     private static final char INVALID_BYTES = Character.MAX_LOW_SURROGATE;
 
     private static final int MAX_LINE_LENGTH = 16 << 20;
-    private static final Pattern DEFAULT_TIMESTAMP = Pattern.compile("\\d+|\\d{4}-\\d\\d-\\d\\d(T.*)?");
+
+    /** A text with more than one run of NUL characters per this many characters is binary, UTF-16 or UTF-32. */
+    private static final int MIN_CHARACTERS_PER_NUL = 16;
+
+    /** Concatenated files have a byte order mark at the start of inner lines, and a crash leaves NUL characters. */
+    private static final Pattern LEADING_PADDING = Pattern.compile("^[\\x00\uFEFF]+");
+
     private static final Pattern MULTILINE_JSON_START = Pattern.compile("[\\[{]|\\[\\s*\\{\\s*(\".*)?", Pattern.DOTALL);
 
     /** How lines are interpreted. */
@@ -96,8 +104,10 @@ final class LogFileReader {
                 progress.rejectLine(location, "the line has more than " + MAX_LINE_LENGTH + " characters");
                 continue;
             }
-            // Concatenated files have a byte order mark at the start of inner lines.
-            String content = line.startsWith("\uFEFF") ? line.substring(1) : line;
+            String content = removePadding(line);
+            if (!foundContent && !content.isBlank() && format != LineFormat.TEXT) {
+                checkFirstLine(line);
+            }
             String json = content.isBlank() ? null : convertLine(content, location);
             if (json != null) {
                 return new SourceLine(location, json);
@@ -111,11 +121,13 @@ final class LogFileReader {
         return null;
     }
 
+    private static String removePadding(String line) {
+        String content = LEADING_PADDING.matcher(line).replaceFirst("");
+        return content.endsWith("\0") ? content.substring(0, content.length() - 1) : content;
+    }
+
     private @Nullable String convertLine(String line, String location) throws IOException {
         String stripped = line.strip();
-        if (!foundContent && format != LineFormat.TEXT) {
-            checkFirstLine(stripped);
-        }
         foundContent = true;
         if (line.codePoints().anyMatch(codePoint -> codePoint == INVALID_BYTES)) {
             progress.rejectLine(
@@ -144,13 +156,14 @@ final class LogFileReader {
     }
 
     private static void checkFirstLine(String line) throws IOException {
-        if (MULTILINE_JSON_START.matcher(line).matches()) {
+        if (MULTILINE_JSON_START.matcher(removePadding(line).strip()).matches()) {
             throw new IOException(
                     "it is a JSON array or indented JSON, not one object per line; convert it with jq -c, or pass --format text");
         }
-        if (line.indexOf(0) >= 0) {
+        long nulCount = line.chars().filter(character -> character == 0).count();
+        if (nulCount > 1 && nulCount * MIN_CHARACTERS_PER_NUL > line.length()) {
             throw new IOException(
-                    "it has NUL bytes, so it is binary or UTF-16 without a byte order mark; pass --encoding or --format text");
+                    "it has many NUL bytes, so it is binary or UTF-16 without a byte order mark; pass --encoding or --format text");
         }
     }
 
@@ -172,10 +185,11 @@ final class LogFileReader {
     }
 
     private void checkFirstTimestamp(JsonParser parser, String location) throws IOException {
-        if (!foundTimestamp && !DEFAULT_TIMESTAMP.matcher(parser.getText()).matches()) {
+        if (!foundTimestamp && DateFormat.DEFAULT_TIMESTAMP.tryParse(parser.getText(), ZoneOffset.UTC, false) == null) {
             progress.printNotice(
                     location,
-                    "@timestamp [" + parser.getText() + "] is not ISO 8601, so time ranges match it only if the index"
+                    "@timestamp [" + parser.getText()
+                            + "] has no known format, so time ranges match it only if the index"
                             + " maps it as a date with that format");
         }
         foundTimestamp = true;

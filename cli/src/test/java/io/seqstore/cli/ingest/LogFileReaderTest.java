@@ -86,6 +86,31 @@ class LogFileReaderTest {
     }
 
     @Test
+    void nulBytesOfACrashLoseNoLine() throws IOException {
+        for (String hole : List.of("\0", "\0".repeat(20 << 20))) {
+            for (String text : List.of("%sa\n{}\n", "a%s\n{}\n", "%s\na\n{}", "a\n%s{}\n", "a\n{}%s", "a\n{}\n%s")) {
+                List<String> documents = readDocuments(text.formatted(hole).getBytes(UTF_8), LineFormat.AUTO);
+                assertThat(documents).as(text).hasSize(2).endsWith("{}");
+                assertThat(documents.getFirst()).as(text).contains("\"message\":\"a\"");
+            }
+            assertThat(readDocuments(("disk fu" + hole + "started\n").getBytes(UTF_8), LineFormat.AUTO))
+                    .singleElement()
+                    .asString()
+                    .contains("disk fu\\u0000started");
+        }
+    }
+
+    @Test
+    void wideEncodingWithoutAByteOrderMarkIsRefused() {
+        for (var charset : List.of(StandardCharsets.UTF_16LE, StandardCharsets.UTF_16BE, StandardCharsets.UTF_32LE)) {
+            for (String text : List.of("ok\n", "\n{\"message\":\"disk full\"}\n")) {
+                assertThatThrownBy(() -> readDocuments(text.getBytes(charset), LineFormat.AUTO))
+                        .hasMessageContaining("--encoding");
+            }
+        }
+    }
+
+    @Test
     void invalidLinesAreRejectedAlone() throws IOException {
         assertThat(readDocuments("{\"a\":\"é\"}\ntext\n{}\n".getBytes(StandardCharsets.ISO_8859_1), LineFormat.NDJSON))
                 .containsExactly("{}");

@@ -3,7 +3,6 @@ package io.seqstore.cli;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.cli.console.PollingClient;
 import io.seqstore.cli.console.Terminal;
@@ -12,8 +11,8 @@ import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
 import io.seqstore.common.settings.Quantities;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -34,6 +33,11 @@ import picocli.CommandLine.Parameters;
         showDefaultValues = true,
         sortOptions = false)
 final class SearchCommand implements Callable<Integer> {
+    private static final int PAGE_SIZE = 1000;
+
+    /** Enough hits to show whether their timestamps have digits below a millisecond. */
+    private static final int MIN_HIT_COUNT = 20;
+
     @Mixin
     ConnectionOptions connection = new ConnectionOptions();
 
@@ -85,24 +89,24 @@ final class SearchCommand implements Callable<Integer> {
             long windowMillis = 0;
             if (follow) {
                 // Marks the older matches, which --size excludes, before the search whose hits are printed.
-                searchNewest(client).required("hits").forEach(this::markSeen);
+                searchNewest(client).at("/hits/hits").forEach(this::markSeen);
                 windowMillis = newestMillis;
                 pollMatches(client, windowMillis - lookbackMillis, _ -> {});
             }
-            JsonNode hits = searchNewest(client);
-            List<JsonNode> newestHits = hits.required("hits").valueStream().toList();
-            newestHits.forEach(this::markSeen);
-            if (newestHits.stream().anyMatch(hit -> getTimeMillis(hit) == Long.MIN_VALUE)) {
+            JsonNode response = searchNewest(client);
+            response.path("warnings").forEach(warning -> System.err.println(Terminal.escapeText(warning.asText())));
+            List<JsonNode> newestHits = orderNewestHits(client, response.required("hits"));
+            if (newestHits.stream().anyMatch(hit -> HitTimes.getMillis(hit) == Long.MIN_VALUE)) {
                 System.err.println("documents without a date in [" + timeField
                         + "] have no order and cannot be followed; name the field with --time-field");
             }
-            newestHits.stream().limit(size).toList().reversed().forEach(this::printHit);
+            newestHits.forEach(this::printHit);
             if (!follow) {
                 if (System.out.checkError()) {
                     throw new IOException("cannot write to standard output");
                 }
                 System.err.println(
-                        Math.min(size, newestHits.size()) + " of " + hits.at("/total/value") + " matching documents");
+                        newestHits.size() + " of " + response.at("/hits/total/value") + " matching documents");
                 return 0;
             }
             while (!System.out.checkError()) {
@@ -120,10 +124,36 @@ final class SearchCommand implements Callable<Integer> {
 
     private JsonNode searchNewest(RestClient client) throws IOException {
         return requestPage(
-                        client,
-                        getSearchPath(),
-                        createBody("desc", Math.max(size, 1)).put("track_total_hits", true))
-                .required("hits");
+                client,
+                getSearchPath(),
+                createBody("desc", Math.max(size, MIN_HIT_COUNT)).put("track_total_hits", true));
+    }
+
+    /** Marks the descending {@code hits} as seen, and returns the newest {@link #size} matches in ascending order. */
+    private List<JsonNode> orderNewestHits(RestClient client, JsonNode hits) throws IOException {
+        HitTimes times = new HitTimes(timeField);
+        List<JsonNode> newestHits =
+                new ArrayList<>(hits.required("hits").valueStream().toList().reversed());
+        if (!newestHits.isEmpty()
+                && hits.at("/total/value").asLong() > newestHits.size()
+                && newestHits.stream().anyMatch(hit -> times.parseSubmillisecondNanos(hit) != 0)) {
+            // The server may have omitted later documents of the oldest millisecond.
+            long oldestMillis = HitTimes.getMillis(newestHits.getFirst());
+            if (oldestMillis >= 0) {
+                newestHits.removeIf(hit -> HitTimes.getMillis(hit) == oldestMillis);
+                ObjectNode body = createBody("asc", PAGE_SIZE);
+                addTimeRange(body)
+                        .put("gte", oldestMillis)
+                        .put("lte", oldestMillis)
+                        .put("format", "epoch_millis");
+                scrollMatches(client, body, newestHits::add);
+            }
+        }
+        newestHits.forEach(this::markSeen);
+        return times.sortHits(newestHits).reversed().stream()
+                .limit(size)
+                .toList()
+                .reversed();
     }
 
     /** Keeps the text of each number in the sources. */
@@ -147,8 +177,22 @@ final class SearchCommand implements Callable<Integer> {
     /** Returns the number of hits. After a failure, {@link #seenDocuments} has lost nothing. */
     private int pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
         Set<String> polledDocuments = new HashSet<>();
-        ObjectNode body = createBody("asc", 1000);
+        ObjectNode body = createBody("asc", PAGE_SIZE);
         addTimeRange(body).put("gte", Math.max(0, fromMillis)).put("format", "epoch_millis");
+        scrollMatches(client, body, hit -> {
+            polledDocuments.add(getKey(hit));
+            if (markSeen(hit)) {
+                newHitConsumer.accept(hit);
+            }
+        });
+        seenDocuments = polledDocuments;
+        return polledDocuments.size();
+    }
+
+    /** Passes the hits of an ascending search in the order of their full timestamps. */
+    private void scrollMatches(RestClient client, ObjectNode body, Consumer<JsonNode> consumer) throws IOException {
+        HitTimes times = new HitTimes(timeField);
+        List<JsonNode> tiedHits = new ArrayList<>();
         JsonNode page = requestPage(client, getSearchPath() + "?scroll=1m", body);
         while (page.has("_scroll_id")) {
             ObjectNode scroll = RestClient.MAPPER
@@ -159,30 +203,26 @@ final class SearchCommand implements Callable<Integer> {
                 break;
             }
             for (JsonNode hit : page.at("/hits/hits")) {
-                polledDocuments.add(getKey(hit));
-                if (markSeen(hit)) {
-                    newHitConsumer.accept(hit);
+                if (!tiedHits.isEmpty() && HitTimes.getMillis(hit) != HitTimes.getMillis(tiedHits.getFirst())) {
+                    times.sortHits(tiedHits).forEach(consumer);
+                    tiedHits.clear();
                 }
+                tiedHits.add(hit);
             }
             page = requestNextPage(client, scroll);
         }
-        seenDocuments = polledDocuments;
-        return polledDocuments.size();
+        times.sortHits(tiedHits).forEach(consumer);
     }
 
     /** Returns whether the document is new. A timestamp in the future does not move the window. */
     private boolean markSeen(JsonNode hit) {
-        newestMillis = Math.max(newestMillis, Math.min(getTimeMillis(hit), System.currentTimeMillis()));
+        newestMillis = Math.max(newestMillis, Math.min(HitTimes.getMillis(hit), System.currentTimeMillis()));
         return seenDocuments.add(getKey(hit));
     }
 
     private static String getKey(JsonNode hit) {
         return hit.path("_index").asText() + "/" + hit.path("_id").asText() + "/"
                 + hit.path("_routing").asText();
-    }
-
-    private static long getTimeMillis(JsonNode hit) {
-        return TextNode.valueOf(formatValue(hit.at("/sort/0"))).asLong();
     }
 
     private String getSearchPath() {
@@ -224,28 +264,13 @@ final class SearchCommand implements Callable<Integer> {
             System.out.println(hit.path("_source"));
             return;
         }
-        Map<String, JsonNode> fields = new LinkedHashMap<>();
-        flattenFields("", hit.path("_source"), fields);
+        Map<String, JsonNode> fields = SourceFields.flattenSource(hit);
         StringJoiner line = new StringJoiner("  ");
         Stream.of(timeField, "log.level", "level", "message")
                 .map(fields::remove)
                 .filter(Objects::nonNull)
-                .forEach(value -> line.add(formatValue(value)));
-        fields.forEach((name, value) -> line.add(name + "=" + formatValue(value)));
+                .forEach(value -> line.add(SourceFields.formatValue(value)));
+        fields.forEach((name, value) -> line.add(name + "=" + SourceFields.formatValue(value)));
         System.out.println(Terminal.escapeText(line.toString()));
-    }
-
-    private static String formatValue(JsonNode value) {
-        return value.isTextual() ? value.asText() : value.toString();
-    }
-
-    private static void flattenFields(String prefix, JsonNode object, Map<String, JsonNode> fields) {
-        object.forEachEntry((name, value) -> {
-            if (value.isObject()) {
-                flattenFields(prefix + name + ".", value, fields);
-            } else {
-                fields.put(prefix + name, value);
-            }
-        });
     }
 }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -66,12 +67,11 @@ class CommandLineIT {
 
     @Test
     void ingestNamesAnInvalidIndexOnceAndReportsAnUnparsedTimestamp() throws Exception {
-        Path file =
-                Files.writeString(directory.resolve("app.log"), "{\"@timestamp\":\"2020-01-01 00:00:00\"}\n".repeat(3));
+        Path file = Files.writeString(directory.resolve("app.log"), "{\"@timestamp\":\"Jan  1 00:00:00\"}\n".repeat(3));
         assertThat(runSeqstore("ingest", urlOption, "--index=UPPER", file.toString())
                         .requireStatus(1))
                 .containsOnlyOnce("invalid_index_name_exception")
-                .containsOnlyOnce("is not ISO 8601");
+                .containsOnlyOnce("has no known format");
     }
 
     @Test
@@ -117,6 +117,27 @@ class CommandLineIT {
 
         assertThat(runSeqstore("search", urlOption, "--index=tied", "--size=2").requireStatus(0))
                 .containsSubsequence("second", "third");
+    }
+
+    @Test
+    void searchOrdersTheMicrosecondsOfSeveralShards() throws Exception {
+        client.put("/micros", Map.of("settings", Map.of("number_of_shards", 3))).requireSuccess();
+        List<String> timestamps = IntStream.range(0, 60)
+                .mapToObj(index -> "2020-01-01T00:00:00.%06dZ".formatted(index * 25))
+                .toList();
+        StringBuilder bulk = new StringBuilder();
+        for (String timestamp : timestamps.reversed()) {
+            bulk.append("{\"index\":{\"_id\":\"%1$s\"}}\n{\"@timestamp\":\"%1$s\"}\n".formatted(timestamp));
+        }
+        client.post("/micros/_bulk?refresh=true", bulk.toString()).requireSuccess();
+
+        for (int size : new int[] {1, 30, 60}) {
+            assertThat(runSeqstore("search", urlOption, "--index=micros", "--size=" + size)
+                            .requireStatus(0)
+                            .lines()
+                            .filter(line -> line.startsWith("2020")))
+                    .containsExactlyElementsOf(timestamps.subList(60 - size, 60));
+        }
     }
 
     @Test

@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
@@ -25,6 +26,9 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
     private static final String EXTENDED_TYPE = "extended_stats";
 
     private static final String MONTH_UNITS = "month|quarter|year|1[Mqy]";
+
+    /** A double holds the sum of a batch of smaller integers exactly. */
+    private static final long MAX_EXACT_ADDEND = (1L << 53) / DocumentBatch.CAPACITY;
 
     static StatsAggregation parse(String type, JsonFields fields) {
         double sigma = type.equals(EXTENDED_TYPE) ? fields.getDouble("sigma", 2) : 0;
@@ -63,6 +67,7 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
                 ? options.resolveValues(context)
                 : options.resolveNumbers(context, ValueType.DOUBLE);
         ValueType valueType = source.getType();
+        boolean isInteger = valueType == ValueType.LONG || valueType == ValueType.DATE;
         boolean isExtended = type.equals(EXTENDED_TYPE);
         return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
             @Override
@@ -86,11 +91,22 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
             void addValues(Result result, int start, int end) {
                 long minimum = Long.MAX_VALUE;
                 long maximum = Long.MIN_VALUE;
+                long integerSum = 0;
                 for (int index = start; index < end; index++) {
                     long value = column.values[index];
                     minimum = Math.min(minimum, value);
                     maximum = Math.max(maximum, value);
-                    result.sum.addValue(valueType.toDouble(value));
+                    integerSum += value;
+                }
+                if (isInteger
+                        && minimum > -MAX_EXACT_ADDEND
+                        && maximum < MAX_EXACT_ADDEND
+                        && end - start <= DocumentBatch.CAPACITY) {
+                    result.sum.addValue((double) integerSum);
+                } else {
+                    for (int index = start; index < end; index++) {
+                        result.sum.addValue(valueType.toDouble(column.values[index]));
+                    }
                 }
                 result.addExtremes(end - start, valueType.toDouble(minimum), valueType.toDouble(maximum));
                 for (int index = start; isExtended && index < end; index++) {

@@ -282,12 +282,34 @@ public final class SegmentMatches {
 
         /** Bit 0 stands for document {@code offset}. */
         void collectBits(FixedBitSet bits, int offset, int start, int end) throws IOException {
-            int next = start;
-            while (next < end) {
-                batch.count = bits.intoArray(next - offset, end - offset, offset, batch.documents);
-                next = batch.count == 0 ? end : batch.documents[batch.count - 1] + 1;
-                flushBatch();
+            long[] words = bits.getBits();
+            int[] documents = batch.documents;
+            int lastWordIndex = (end - 1 - offset) >> 6;
+            long mask = -1L << (start - offset);
+            for (int wordIndex = (start - offset) >> 6; wordIndex <= lastWordIndex && start < end; wordIndex++) {
+                long word = words[wordIndex] & mask & (wordIndex == lastWordIndex ? -1L >>> -(end - offset) : -1L);
+                mask = -1L;
+                if (batch.count + Long.bitCount(word) > DocumentBatch.CAPACITY) {
+                    flushBatch();
+                }
+                batch.count = appendDocuments(word, offset + (wordIndex << 6), documents, batch.count);
             }
+            flushBatch();
+        }
+
+        /** Returns the new count. {@link FixedBitSet#intoArray} takes about ten times as long for a time range. */
+        private static int appendDocuments(long word, int firstDocument, int[] documents, int count) {
+            if (word == -1L) {
+                for (int bit = 0; bit < Long.SIZE; bit++) {
+                    documents[count + bit] = firstDocument + bit;
+                }
+                return count + Long.SIZE;
+            }
+            int index = count;
+            for (long remaining = word; remaining != 0; remaining &= remaining - 1) {
+                documents[index++] = firstDocument + Long.numberOfTrailingZeros(remaining);
+            }
+            return index;
         }
 
         void flushBatch() throws IOException {

@@ -58,7 +58,7 @@ public final class AggregationResults {
         for (int index = 0; index < results.length; index++) {
             Aggregations.Entry entry = aggregations.entries.get(index);
             if (entry.aggregation() instanceof KeyListAggregation keyList) {
-                context.keysByTerms.put(keyList.owner(), ((KeyedResult) results[index]).buckets.keySet());
+                context.keysByTerms.put(keyList.owner(), ((KeyedResult<?>) results[index]).buckets.keySet());
                 continue;
             }
             context.generator.writeObjectFieldStart(

@@ -53,8 +53,8 @@ record CompositeAggregation(
         return 0;
     }
 
-    <T> NavigableMap<List<@Nullable TypedValue>, T> createKeyMap() {
-        return new TreeMap<>((left, right) -> compareKeys(left, right, sources.size()));
+    int compareKeys(List<@Nullable TypedValue> left, List<@Nullable TypedValue> right) {
+        return compareKeys(left, right, sources.size());
     }
 
     @Override
@@ -71,7 +71,8 @@ record CompositeAggregation(
     }
 
     final class Result implements AggregationResult {
-        final NavigableMap<List<@Nullable TypedValue>, Bucket> buckets = createKeyMap();
+        final NavigableMap<List<@Nullable TypedValue>, Bucket> buckets =
+                new TreeMap<>(CompositeAggregation.this::compareKeys);
 
         @Override
         public void writeTo(WireWriter writer) {

@@ -9,9 +9,11 @@ import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueSource;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
@@ -24,7 +26,8 @@ final class CompositeAggregator extends BucketAggregator {
 
     private final CompositeAggregation aggregation;
     private final List<CompositeSourceReader> readers = new ArrayList<>();
-    private final NavigableMap<List<@Nullable TypedValue>, Integer> bucketsByKey;
+    private final Map<List<@Nullable TypedValue>, Integer> bucketsByKey = new HashMap<>();
+    private final NavigableSet<List<@Nullable TypedValue>> sortedKeys;
     private final List<@Nullable TypedValue> afterKey = new ArrayList<>();
     private final List<@Nullable TypedValue> currentKey = new ArrayList<>();
     private int bucketCount;
@@ -38,7 +41,7 @@ final class CompositeAggregator extends BucketAggregator {
     CompositeAggregator(CompositeAggregation aggregation, AggregationContext context) throws IOException {
         super(aggregation.children(), context, true);
         this.aggregation = aggregation;
-        this.bucketsByKey = aggregation.createKeyMap();
+        this.sortedKeys = new TreeSet<>(aggregation::compareKeys);
         JsonNode after = aggregation.after();
         for (CompositeSource source : aggregation.sources()) {
             context.reserveBytes(12L * DocumentBatch.CAPACITY);
@@ -130,13 +133,16 @@ final class CompositeAggregator extends BucketAggregator {
     private void addCurrentKey(DocumentBatch batch, int position) throws IOException {
         Integer bucket = bucketsByKey.get(currentKey);
         if (bucket == null) {
-            bucketsByKey.put(new ArrayList<>(currentKey), UNASSIGNED_BUCKET);
-            if (bucketsByKey.size() > aggregation.size()) {
-                context.reserveBytes(
-                        -estimateKeyBytes(bucketsByKey.pollLastEntry().getKey()));
+            List<@Nullable TypedValue> key = new ArrayList<>(currentKey);
+            bucketsByKey.put(key, UNASSIGNED_BUCKET);
+            sortedKeys.add(key);
+            if (sortedKeys.size() > aggregation.size()) {
+                List<@Nullable TypedValue> evictedKey = sortedKeys.removeLast();
+                bucketsByKey.remove(evictedKey);
+                context.reserveBytes(-estimateKeyBytes(evictedKey));
             }
             context.reserveBytes(estimateKeyBytes(currentKey));
-            bottomKey = bucketsByKey.size() == aggregation.size() ? bucketsByKey.lastKey() : null;
+            bottomKey = sortedKeys.size() == aggregation.size() ? sortedKeys.last() : null;
         }
         if (firstDeferredDocument < 0) {
             if (bucket == null || bucket == UNASSIGNED_BUCKET) {
@@ -148,7 +154,7 @@ final class CompositeAggregator extends BucketAggregator {
     }
 
     private static long estimateKeyBytes(List<@Nullable TypedValue> key) {
-        return 96
+        return 144
                 + key.stream()
                         .mapToLong(value -> value == null ? 0 : 64L + value.bytes().length)
                         .sum();

@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -62,9 +63,30 @@ final class HistogramAggregation implements Aggregation {
         return new Result();
     }
 
-    final class Result extends KeyedResult {
+    void renderBuckets(List<Map.Entry<TypedValue, Bucket>> entries, RenderContext context) throws IOException {
+        ValueFormat format = options.resolveFormat(context.fieldTypes, scale.getKeyType());
+        context.startBuckets(keyed);
+        for (Map.Entry<TypedValue, Bucket> entry : entries) {
+            String text = format.hasTextForm()
+                    ? format.formatDouble(entry.getKey().toDouble())
+                    : format.formatValue(entry.getKey());
+            context.startBucket(text);
+            if (format.hasTextForm()) {
+                context.generator.writeStringField("key_as_string", text);
+            }
+            context.generator.writeFieldName("key");
+            ValueFormat.writeRawValue(entry.getKey(), context.generator);
+            boolean wasInGapBucket = context.isInGapBucket;
+            context.isInGapBucket |= entry.getValue().documentCount == 0;
+            context.endBucket(entry.getValue());
+            context.isInGapBucket = wasInGapBucket;
+        }
+        context.endBuckets();
+    }
+
+    final class Result extends KeyedResult<NavigableMap<TypedValue, Bucket>> {
         Result() {
-            super(children);
+            super(children, new TreeMap<>());
         }
 
         @Override
@@ -91,23 +113,7 @@ final class HistogramAggregation implements Aggregation {
             if (order != null) {
                 entries.sort(order);
             }
-            context.startBuckets(keyed);
-            for (Map.Entry<TypedValue, Bucket> entry : entries) {
-                String text = format.hasTextForm()
-                        ? format.formatDouble(entry.getKey().toDouble())
-                        : format.formatValue(entry.getKey());
-                context.startBucket(text);
-                if (format.hasTextForm()) {
-                    context.generator.writeStringField("key_as_string", text);
-                }
-                context.generator.writeFieldName("key");
-                ValueFormat.writeRawValue(entry.getKey(), context.generator);
-                boolean wasInGapBucket = context.isInGapBucket;
-                context.isInGapBucket |= entry.getValue().documentCount == 0;
-                context.endBucket(entry.getValue());
-                context.isInGapBucket = wasInGapBucket;
-            }
-            context.endBuckets();
+            renderBuckets(entries, context);
         }
 
         private Map<TypedValue, Bucket> addEmptyBuckets(ValueFormat format) {

@@ -6,16 +6,14 @@ import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TypedValue;
 import java.util.Collection;
 import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 
 /** A result whose buckets are identified by values. */
-abstract class KeyedResult implements AggregationResult {
-    final NavigableMap<TypedValue, Bucket> buckets = new TreeMap<>();
+abstract class KeyedResult<M extends Map<TypedValue, Bucket>> implements AggregationResult {
+    final M buckets;
     private final Aggregations children;
 
-    KeyedResult(Aggregations children) {
-
+    KeyedResult(Aggregations children, M buckets) {
+        this.buckets = buckets;
         this.children = children;
     }
 

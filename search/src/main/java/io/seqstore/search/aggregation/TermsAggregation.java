@@ -9,6 +9,7 @@ import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -75,13 +76,13 @@ final class TermsAggregation implements Aggregation {
         return new Result();
     }
 
-    final class Result extends KeyedResult {
+    final class Result extends KeyedResult<Map<TypedValue, Bucket>> {
         private long otherDocumentCount;
         /** The most by which a bucket's count can be too low, or -1 if that is unknown. */
         private long countError;
 
         Result() {
-            super(children);
+            super(children, new HashMap<>());
         }
 
         /** Records that buckets with {@code documentCount} documents in total, all ordered after {@code lastKept}, were dropped. */

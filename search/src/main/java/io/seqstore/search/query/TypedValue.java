@@ -1,5 +1,6 @@
 package io.seqstore.search.query;
 
+import com.carrotsearch.hppc.BitMixer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -10,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A sort value or bucket key. Each carries its type because a field can have another type in each index: numbers
- * and dates compare by magnitude and precede booleans, strings and addresses. Use {@link #compareTo} for equality.
+ * and dates compare by magnitude and precede booleans, strings and addresses. Equality agrees with that order.
  *
  * @param number the encoded column value, if the type is not binary
  */
@@ -119,6 +120,21 @@ public record TypedValue(ValueType type, long number, BytesRef bytes) implements
         return Double.isFinite(toDouble()) && Double.isFinite(other.toDouble())
                 ? toDecimal().compareTo(other.toDecimal())
                 : Double.compare(toDouble(), other.toDouble());
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TypedValue value && compareTo(value) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        if (type.isBinary()) {
+            return bytes.hashCode();
+        }
+        // Adding 0.0 turns -0.0, which equals the integer 0, into 0.0. Small integers differ only in the high bits.
+        double magnitude = (type == ValueType.DATE_NANOS ? toDecimal().doubleValue() : toDouble()) + 0.0;
+        return BitMixer.mix(magnitude);
     }
 
     /** For a finite number or a date, which becomes milliseconds. */

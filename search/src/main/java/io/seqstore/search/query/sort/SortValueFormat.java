@@ -73,7 +73,9 @@ final class SortValueFormat {
     TypedValue parseMissingOption(long nowMillis) {
         JsonNode value = key.missingValue();
         TypedValue parsed = value == null || isMissingValue(value) ? null : parseValue(value, nowMillis);
-        return parsed != null && !type.isBinary() && parsed.equals(getMissingNumber(type)) ? null : parsed;
+        return parsed != null && parsed.type() == type && !type.isBinary() && parsed.equals(getMissingNumber(type))
+                ? null
+                : parsed;
     }
 
     /** An integer is a column value, whatever the format of the field. */

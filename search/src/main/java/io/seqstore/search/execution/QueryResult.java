@@ -6,13 +6,9 @@ import io.seqstore.search.aggregation.AggregationResults;
 import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.sort.Hit;
-import io.seqstore.search.query.sort.HitOrder;
-import java.util.ArrayList;
+import io.seqstore.search.query.sort.HitList;
 import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
 
 /** The outcome of the query phase on one shard, or merged over several. Not thread-safe. */
 public final class QueryResult {
@@ -93,21 +89,13 @@ public final class QueryResult {
         fieldErrors.mergeFrom(reader);
         fieldTypes.mergeFrom(reader);
         fieldTypes.reserveMergedBytes(task);
-        List<Hit> mergedHits = new ArrayList<>(reader.readList(Hit::readFrom));
-        if (!mergedHits.isEmpty()) {
-            mergedHits.addAll(hits);
-            mergedHits.sort(source.order());
-            if (source.order().collapses()) {
-                Map<@Nullable TypedValue, Hit> groups = HitOrder.createGroupMap();
-                mergedHits.removeIf(hit -> groups.putIfAbsent(hit.getGroup(), hit) != null);
-            }
-            mergedHits
-                    .subList(Math.min(mergedHits.size(), source.getWindowSize()), mergedHits.size())
-                    .clear();
+        List<Hit> mergedHits = HitList.mergeHits(
+                hits, reader.readList(Hit::readFrom).iterator(), source.order(), source.getWindowSize());
+        if (mergedHits.size() > hits.size()) {
             task.reserveBytes(
                     (mergedHits.size() - hits.size()) * mergedHits.getFirst().estimateHeapBytes());
-            hits = mergedHits;
         }
+        hits = mergedHits;
         aggregations.mergeFrom(reader, task);
     }
 }

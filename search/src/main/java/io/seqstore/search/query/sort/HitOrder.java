@@ -5,12 +5,9 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
 import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.TypedValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -41,11 +38,6 @@ public record HitOrder(List<SortKey> keys, boolean collapses) implements Compara
                 Stream.concat(keys.stream(), Stream.of(SortKey.parse(field, options)))
                         .toList(),
                 true);
-    }
-
-    /** Returns an empty map whose keys are values of {@link Hit#getGroup}. */
-    public static Map<@Nullable TypedValue, Hit> createGroupMap() {
-        return new TreeMap<>((left, right) -> TypedValue.compareOptional(left, right, false, false));
     }
 
     /** Returns the keys that the request named. */

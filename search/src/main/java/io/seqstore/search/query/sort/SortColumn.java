@@ -150,6 +150,11 @@ final class SortColumn {
         hasSegmentValues = column.hasValues();
     }
 
+    /** Returns whether values are cheap only if documents are read in order. */
+    boolean readsIds() {
+        return ids != null;
+    }
+
     boolean isBinary() {
         return type.isBinary();
     }

@@ -2,26 +2,33 @@ package io.seqstore.search.query.sort;
 
 import static java.util.Objects.requireNonNull;
 
+import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.sorting.IndirectSort;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TypedValue;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
-import java.util.PriorityQueue;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;
 
 /** The best hits of one shard so far, and the range of first-key ranks that can still join them. Not thread-safe. */
 public final class TopHits {
+    /** Pending hits are merged once they are this fraction of the capacity, which bounds the comparisons per hit. */
+    private static final int MERGE_DIVISOR = 8;
+
     final BatchHits batchHits;
     final SortColumn[] columns;
     private final HitOrder order;
     private final int capacity;
+    private final boolean readsIds;
 
-    private final PriorityQueue<Hit> queue;
-    private final Map<@Nullable TypedValue, Hit> hitsByGroup = HitOrder.createGroupMap();
+    private final IntArrayList candidatePositions = new IntArrayList();
+    private final List<Hit> pendingHits = new ArrayList<>();
+    private List<Hit> sortedHits = List.of();
+    private int reservedHitCount;
     private final SearchTask task;
     private long reservedBytes;
     private final @Nullable HitBound after;
@@ -45,7 +52,7 @@ public final class TopHits {
         this.columns = batchHits.columns;
         this.order = order;
         this.capacity = capacity;
-        this.queue = new PriorityQueue<>(order.reversed());
+        this.readsIds = Arrays.stream(columns).anyMatch(SortColumn::readsIds);
         this.task = task;
         this.after = after == null ? null : new HitBound(after, batchHits);
         this.bottom = bottom == null ? null : new HitBound(bottom, batchHits);
@@ -107,12 +114,37 @@ public final class TopHits {
         if (position != end) {
             batchHits.readRanks(batch, 1);
         }
+        candidatePositions.clear();
         for (; position != end; position = findCompetitivePosition(position + step, end, step)) {
-            if ((bottom == null || bottom.compareDocument(batch, position) <= 0)
-                    && (after == null || after.compareDocument(batch, position) >= 0)) {
-                offerHit(batchHits.createHit(batch, position, scores == null ? Float.NaN : scores[position]));
+            if (!isWithinBounds(batch, position)) {
+                continue;
+            }
+            if (sortedHits.size() < capacity && !readsIds) {
+                candidatePositions.add(position);
+            } else {
+                offerDocument(batch, position, scores);
             }
         }
+        if (!candidatePositions.isEmpty()) {
+            offerCandidates(batch, scores);
+        }
+    }
+
+    /** Ranks sort far faster than hits. The best documents then exclude the others, and their hits are nearly in order. */
+    private void offerCandidates(DocumentBatch batch, float @Nullable [] scores) throws IOException {
+        long[] ranks = columns[0].ranks;
+        int sign = columns[0].key.descending() ? -1 : 1;
+        for (int position : IndirectSort.mergesort(
+                candidatePositions.toArray(), (left, right) -> sign * Long.compare(ranks[left], ranks[right]))) {
+            if (isCompetitive(ranks[position], ranks[position]) && isWithinBounds(batch, position)) {
+                offerDocument(batch, position, scores);
+            }
+        }
+    }
+
+    private boolean isWithinBounds(DocumentBatch batch, int position) throws IOException {
+        return (bottom == null || bottom.compareDocument(batch, position) <= 0)
+                && (after == null || after.compareDocument(batch, position) >= 0);
     }
 
     /** With {@code search_after}, ranks lie on both sides of the range, so two signed comparisons would be mispredicted. */
@@ -125,37 +157,37 @@ public final class TopHits {
         return position;
     }
 
-    private void offerHit(Hit hit) throws IOException {
+    private void offerDocument(DocumentBatch batch, int position, float @Nullable [] scores) throws IOException {
+        Hit hit = batchHits.createHit(batch, position, scores == null ? Float.NaN : scores[position]);
         if ((after != null && order.compare(hit, after.hit) <= 0)
                 || (bottom != null && order.compare(hit, bottom.hit) >= 0)) {
             return;
         }
-        Hit rival = order.collapses() ? hitsByGroup.get(hit.getGroup()) : null;
-        if (rival != null && (order.compare(rival, hit) < 0 || !queue.remove(rival))) {
-            return;
-        }
-        if (order.collapses()) {
-            hitsByGroup.put(hit.getGroup(), hit);
-        }
-        queue.add(hit);
-        if (queue.size() > capacity) {
-            Hit evicted = queue.remove();
-            if (order.collapses()) {
-                hitsByGroup.remove(evicted.getGroup());
-            }
-        } else if (rival == null && queue.size() % 64 == 0) {
+        pendingHits.add(hit);
+        if (sortedHits.size() + pendingHits.size() >= reservedHitCount + 64) {
             task.reserveBytes(64 * hit.estimateHeapBytes());
             reservedBytes += 64 * hit.estimateHeapBytes();
+            reservedHitCount += 64;
         }
-        if (queue.size() == capacity) {
-            bottom = new HitBound(queue.element(), batchHits);
-            limitRanks(bottom, !columns[0].key.descending());
+        if (pendingHits.size() >= Math.max(capacity - sortedHits.size(), capacity / MERGE_DIVISOR)) {
+            mergePendingHits();
+            if (sortedHits.size() == capacity) {
+                bottom = new HitBound(sortedHits.getLast(), batchHits);
+                limitRanks(bottom, !columns[0].key.descending());
+            }
         }
     }
 
-    /** Returns the hits in no particular order, and releases their heap reservation. */
+    private void mergePendingHits() {
+        pendingHits.sort(order);
+        sortedHits = HitList.mergeHits(sortedHits, pendingHits.iterator(), order, capacity);
+        pendingHits.clear();
+    }
+
+    /** Returns the hits in order, and releases their heap reservation. */
     public List<Hit> drainHits() {
         task.releaseBytes(reservedBytes);
-        return List.copyOf(queue);
+        mergePendingHits();
+        return sortedHits;
     }
 }

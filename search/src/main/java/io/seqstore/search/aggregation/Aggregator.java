@@ -16,6 +16,16 @@ interface Aggregator {
         matches.forEachBatch(this::collectBatch);
     }
 
+    /** Returns whether it has so far withheld documents from a sub-aggregator, at any depth. */
+    default boolean hasDeferredBuckets() {
+        return false;
+    }
+
+    /** Call after each pass, until it returns false. Returns whether it needs the same documents again. */
+    default boolean startNextPass() throws IOException {
+        return false;
+    }
+
     /** Call at most once per {@code parentBucket}, after the last batch. The bucket may have received no document. */
     AggregationResult buildResult(int parentBucket) throws IOException;
 }

@@ -36,7 +36,24 @@ abstract class BucketAggregator implements Aggregator {
     private final LongIntHashMap nestedBuckets = new LongIntHashMap();
     private final BucketStates<IntArrayList> keysByParent;
 
+    private final int eagerKeyCount;
+    final ChildBuckets childBuckets;
+
+    /** Later passes only pass documents on. */
+    private boolean hasFinalCounts;
+
     BucketAggregator(Aggregations children, AggregationContext context, boolean topLevel) throws IOException {
+        this(children, context, topLevel, Integer.MAX_VALUE);
+    }
+
+    /**
+     * @param eagerKeyCount the keys of each parent bucket that are never {@link ChildBuckets deferred}. Unless it is {@link
+     *     Integer#MAX_VALUE}, the subclass must use {@link #addDocuments}.
+     */
+    BucketAggregator(Aggregations children, AggregationContext context, boolean topLevel, int eagerKeyCount)
+            throws IOException {
+        this.eagerKeyCount = eagerKeyCount;
+        this.childBuckets = new ChildBuckets(context, Math.max(ChildBuckets.MIN_EAGER_BUCKET_COUNT, eagerKeyCount));
         this.context = context;
         this.topLevel = topLevel;
         this.resultBucketBytes = children.estimateBucketBytes();
@@ -64,6 +81,25 @@ abstract class BucketAggregator implements Aggregator {
         }
     }
 
+    @Override
+    public final boolean hasDeferredBuckets() {
+        return childBuckets.hasDeferredBuckets() || children.hasDeferredBuckets();
+    }
+
+    @Override
+    public boolean startNextPass() throws IOException {
+        finishCounts();
+        return children.startNextPass();
+    }
+
+    final void finishCounts() {
+        hasFinalCounts = true;
+    }
+
+    final boolean hasFinalCounts() {
+        return hasFinalCounts;
+    }
+
     /** Returns whether only counts are needed, so that {@link #addCount} can replace {@link #addDocument}. */
     final boolean isCountOnly() {
         return topLevel && childBatch == null;
@@ -79,7 +115,7 @@ abstract class BucketAggregator implements Aggregator {
 
     final void addDocument(DocumentBatch batch, int position, int key) throws IOException {
         int bucket = topLevel ? key : getNestedBucket(batch.buckets[position], key);
-        addCount(bucket, 1);
+        addCount(bucket, hasFinalCounts ? 0 : 1);
         if (childBatch != null) {
             appendToChildBatch(childBatch, batch.documents[position], bucket);
         }
@@ -109,22 +145,30 @@ abstract class BucketAggregator implements Aggregator {
             lowestBucket = Math.min(lowestBucket, buckets[index]);
             highestBucket = Math.max(highestBucket, buckets[index]);
         }
-        addCount(highestBucket, 0);
-        long[] counts = documentCounts;
-        for (int index = 0; index < valueCount; index++) {
-            if (buckets[index] != NO_KEY) {
-                counts[buckets[index]]++;
+        if (!hasFinalCounts) {
+            addCount(highestBucket, 0);
+            long[] counts = documentCounts;
+            for (int index = 0; index < valueCount; index++) {
+                if (buckets[index] != NO_KEY) {
+                    counts[buckets[index]]++;
+                }
             }
         }
-        forwardDocuments(batch, column, buckets, valueCount, lowestBucket == NO_KEY);
+        if (childBatch != null) {
+            boolean isTranslated = childBuckets.translateBuckets(buckets, valueCount, highestBucket);
+            forwardDocuments(batch, column, buckets, valueCount, isTranslated || lowestBucket == NO_KEY, childBatch);
+        }
     }
 
-    /** Passes the document of each value that {@code column} has read to the sub-aggregators, without counting it. */
-    final void forwardDocuments(DocumentBatch batch, Column column, int[] buckets, int valueCount, boolean mayHaveNoKey)
+    /** Passes the document of each value that {@code column} has read to the sub-aggregators. */
+    private void forwardDocuments(
+            DocumentBatch batch,
+            Column column,
+            int[] buckets,
+            int valueCount,
+            boolean mayHaveNoKey,
+            DocumentBatch childBatch)
             throws IOException {
-        if (childBatch == null) {
-            return;
-        }
         int[] positions = column.positions;
         if (column.isDense() && !mayHaveNoKey) {
             System.arraycopy(batch.documents, 0, childBatch.documents, 0, valueCount);
@@ -183,11 +227,20 @@ abstract class BucketAggregator implements Aggregator {
         context.reserveBytes(NESTED_BUCKET_BYTES);
         int bucket = nestedBuckets.size();
         nestedBuckets.indexInsert(slot, pair, bucket);
-        keysByParent.getOrCreate(parentBucket).add(key);
+        IntArrayList siblingKeys = keysByParent.getOrCreate(parentBucket);
+        siblingKeys.add(key);
+        if (siblingKeys.size() <= eagerKeyCount) {
+            var _ = childBuckets.assignNumber(bucket);
+        }
         return bucket;
     }
 
-    private int findBucket(int parentBucket, int key) {
+    /** Returns a number above every parent bucket that has documents. */
+    final int getParentLimit() {
+        return topLevel ? 1 : keysByParent.getBucketLimit();
+    }
+
+    final int findBucket(int parentBucket, int key) {
         return topLevel ? key : nestedBuckets.getOrDefault((long) parentBucket << 32 | key, EMPTY_BUCKET);
     }
 
@@ -205,14 +258,11 @@ abstract class BucketAggregator implements Aggregator {
         return bucket < documentCounts.length ? documentCounts[bucket] : 0;
     }
 
-    /** Returns the bucket number that the sub-aggregators received for a key. */
-    int findChildBucket(int parentBucket, int key) {
-        return findBucket(parentBucket, key);
-    }
-
     final Bucket buildBucket(int parentBucket, int key) throws IOException {
         context.reserveBytes(resultBucketBytes);
+        int childBucket = childBuckets.findNumber(findBucket(parentBucket, key));
         return new Bucket(
-                getDocumentCount(parentBucket, key), children.buildResults(findChildBucket(parentBucket, key)));
+                getDocumentCount(parentBucket, key),
+                children.buildResults(childBucket == NO_KEY ? EMPTY_BUCKET : childBucket));
     }
 }

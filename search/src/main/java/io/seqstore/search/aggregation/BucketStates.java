@@ -18,6 +18,11 @@ final class BucketStates<T> {
         this.factory = factory;
     }
 
+    /** Returns a number above every bucket that has an object. */
+    int getBucketLimit() {
+        return states.size();
+    }
+
     T getOrCreate(int bucket) {
         while (states.size() <= bucket) {
             states.add(null);

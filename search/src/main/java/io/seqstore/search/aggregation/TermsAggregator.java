@@ -1,7 +1,5 @@
 package io.seqstore.search.aggregation;
 
-import com.carrotsearch.hppc.IntIntHashMap;
-import com.carrotsearch.hppc.cursors.IntCursor;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -9,11 +7,8 @@ import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.Collection;
-import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.function.Predicate;
@@ -26,12 +21,12 @@ import org.apache.lucene.util.BytesRef;
  * Collects a terms aggregation. A segment's ordinals are translated to shard-wide keys on first use, so no structure
  * has to be rebuilt after a refresh.
  *
- * <p>At the top level, sub-aggregators at first receive only the keys below {@link #firstDeferredKey}. A second pass adds
- * the other keys that the shard returns. Each bucket thus receives all its documents in one pass, in the same order.
+ * <p>Unless the order uses them, sub-aggregators at first receive only some {@link ChildBuckets buckets}. A second pass adds
+ * the others that the shard returns. Each bucket thus receives all its documents in one pass, in the same order.
  */
 final class TermsAggregator extends BucketAggregator {
-    /** A field with at most this many values needs no second pass. */
-    private static final int MIN_EAGER_KEY_COUNT = 1024;
+    /** More terms are read in ordinal order. */
+    private static final int MAX_UNORDERED_TERM_COUNT = 1024;
 
     private final TermsAggregation aggregation;
     private final ValueSource source;
@@ -47,14 +42,19 @@ final class TermsAggregator extends BucketAggregator {
 
     private boolean hasAllKeys;
 
-    private final int firstDeferredKey;
-    private final List<SegmentMatches> deferredSegments = new ArrayList<>();
+    /** The buckets that the shard may return, and their keys. Empty until a later pass needs them. */
+    private final BitSet selectedBuckets = new BitSet(0);
 
-    /** The sub-aggregators' bucket of each deferred key that is returned. Empty before the second pass. */
-    private final IntIntHashMap deferredBuckets = new IntIntHashMap(0);
+    private final BitSet selectedKeys = new BitSet(0);
 
     TermsAggregator(TermsAggregation aggregation, AggregationContext context, boolean topLevel) throws IOException {
-        super(aggregation.children, context, topLevel);
+        super(
+                aggregation.children,
+                context,
+                topLevel,
+                aggregation.children.isEmpty() || aggregation.order.usesMetrics()
+                        ? Integer.MAX_VALUE
+                        : aggregation.shardSize);
         this.aggregation = aggregation;
         this.source = aggregation.options.resolveValues(context);
         ValueFormat format = aggregation.options.createFormat(source.getFormat());
@@ -66,9 +66,6 @@ final class TermsAggregator extends BucketAggregator {
                 : aggregation.exclude.createPredicate(source, format, context.getShard());
         this.column = Column.ofExactValues(source);
         this.dictionary = new KeyDictionary(context, source.getType());
-        this.firstDeferredKey = topLevel && !aggregation.children.isEmpty() && !aggregation.order.usesMetrics()
-                ? Math.max(MIN_EAGER_KEY_COUNT, aggregation.shardSize)
-                : Integer.MAX_VALUE;
     }
 
     @Override
@@ -80,6 +77,23 @@ final class TermsAggregator extends BucketAggregator {
         } else {
             Arrays.fill(keysByOrdinal, 0, ordinalCount, 0);
         }
+        if (!selectedKeys.isEmpty() && source.getType().isBinary()) {
+            translateSelectedKeys();
+        }
+    }
+
+    /** A later pass ignores the other terms, so they are not looked up. */
+    private void translateSelectedKeys() throws IOException {
+        for (int key = selectedKeys.nextSetBit(0); key >= 0; key = selectedKeys.nextSetBit(key + 1)) {
+            long ordinal = column.findOrdinal(dictionary.getValue(key).bytes());
+            if (ordinal >= 0) {
+                keysByOrdinal[(int) ordinal] = key + 1;
+            }
+        }
+        if (source.hasMissingValue()) {
+            int missingOrdinal = column.getOrdinalCount() - 1;
+            keysByOrdinal[missingOrdinal] = translateOrdinal(missingOrdinal) + 1;
+        }
     }
 
     /** Without sub-aggregations, counts by ordinal and translates each ordinal once. */
@@ -88,14 +102,10 @@ final class TermsAggregator extends BucketAggregator {
         boolean usesManyOrdinals =
                 source.getType().isBinary() && matches.getKnownCount() >= column.getOrdinalCount() / 128;
         if (!isCountOnly() || !usesManyOrdinals) {
-            if (usesManyOrdinals && column.getOrdinalCount() > MIN_EAGER_KEY_COUNT) {
+            if (usesManyOrdinals && !hasFinalCounts() && column.getOrdinalCount() > MAX_UNORDERED_TERM_COUNT) {
                 translateOrdinals(matches);
             }
             matches.forEachBatch(this::collectBatch);
-            if (dictionary.getSize() > firstDeferredKey) {
-                context.reserveBytes(matches.getSegment().reader().maxDoc() / Byte.SIZE);
-                deferredSegments.add(matches);
-            }
             return;
         }
         TermsEnum terms = matches.isWholeSegment() && (column.isDense() || aggregation.options.missing() == null)
@@ -157,29 +167,14 @@ final class TermsAggregator extends BucketAggregator {
         int[] keys = getKeyBuffer(valueCount);
         long[] values = column.values;
         boolean isBinary = source.getType().isBinary();
+        boolean skipsOtherTerms = isBinary && !selectedKeys.isEmpty();
         for (int index = 0; index < valueCount; index++) {
             int knownKey = isBinary ? keysByOrdinal[(int) values[index]] - 1 : NO_KEY;
-            keys[index] = knownKey != NO_KEY ? knownKey : getKey(index);
+            keys[index] = knownKey != NO_KEY || skipsOtherTerms ? knownKey : getKey(index);
         }
         if (!column.isDense() || !excludedKeys.isEmpty()) {
             for (int index = 0; index < valueCount; index++) {
-                if (column.isRepeatedValue(index) || excludedKeys.get(keys[index])) {
-                    keys[index] = NO_KEY;
-                }
-            }
-        }
-        if (!deferredBuckets.isEmpty()) {
-            for (int index = 0; index < valueCount; index++) {
-                keys[index] =
-                        keys[index] < firstDeferredKey ? NO_KEY : deferredBuckets.getOrDefault(keys[index], NO_KEY);
-            }
-            forwardDocuments(batch, column, keys, valueCount, true);
-            return;
-        }
-        if (dictionary.getSize() > firstDeferredKey) {
-            for (int index = 0; index < valueCount; index++) {
-                if (keys[index] >= firstDeferredKey) {
-                    addCount(keys[index], 1);
+                if (keys[index] != NO_KEY && (column.isRepeatedValue(index) || excludedKeys.get(keys[index]))) {
                     keys[index] = NO_KEY;
                 }
             }
@@ -187,36 +182,39 @@ final class TermsAggregator extends BucketAggregator {
         addDocuments(batch, column, keys, valueCount);
     }
 
-    /** The second pass. */
-    private void collectDeferredKeys(Collection<Candidate> selected) throws IOException {
-        for (Candidate candidate : selected) {
-            if (candidate.key >= firstDeferredKey) {
-                deferredBuckets.put(candidate.key, firstDeferredKey + deferredBuckets.size());
+    /** The second pass fills the deferred buckets that are returned. Later ones serve sub-aggregators that deferred theirs. */
+    @Override
+    public boolean startNextPass() throws IOException {
+        if (!hasFinalCounts() && childBuckets.hasDeferredBuckets()) {
+            finishCounts();
+            selectReturnedBuckets();
+            BitSet deferredBuckets = new BitSet();
+            selectedBuckets.stream().filter(childBuckets::assignNumber).forEach(deferredBuckets::set);
+            if (!deferredBuckets.isEmpty()) {
+                childBuckets.setActiveBuckets(deferredBuckets);
+                return true;
             }
         }
-        if (deferredBuckets.isEmpty()) {
-            return;
+        if (!super.startNextPass()) {
+            return false;
         }
-        for (SegmentMatches matches : deferredSegments) {
-            startSegment(matches.getSegment());
-            if (source.getType().isBinary()) {
-                // Other terms are translated to key 0, which this pass ignores, so they are not looked up.
-                Arrays.fill(keysByOrdinal, 0, column.getOrdinalCount() - 1, 1);
-                for (IntCursor key : deferredBuckets.keys()) {
-                    long ordinal =
-                            column.findOrdinal(dictionary.getValue(key.value).bytes());
-                    if (ordinal >= 0) {
-                        keysByOrdinal[(int) ordinal] = key.value + 1;
-                    }
-                }
+        if (!aggregation.order.usesMetrics()) {
+            if (selectedBuckets.isEmpty()) {
+                selectReturnedBuckets();
             }
-            matches.forEachBatch(this::collectBatch);
+            childBuckets.setActiveBuckets(selectedBuckets);
         }
+        return true;
     }
 
-    @Override
-    int findChildBucket(int parentBucket, int key) {
-        return key < firstDeferredKey ? super.findChildBucket(parentBucket, key) : deferredBuckets.get(key);
+    /** It omits empty buckets, so with {@code min_doc_count} 0 it may select more than is returned. */
+    private void selectReturnedBuckets() throws IOException {
+        for (int parentBucket = 0; parentBucket < getParentLimit(); parentBucket++) {
+            for (Candidate candidate : selectCandidates(parentBucket, getKeys(parentBucket))) {
+                selectedBuckets.set(findBucket(parentBucket, candidate.key));
+                selectedKeys.set(candidate.key);
+            }
+        }
     }
 
     private int getKey(int valueIndex) throws IOException {
@@ -263,46 +261,59 @@ final class TermsAggregator extends BucketAggregator {
 
     private record Candidate(int key, Map.Entry<TypedValue, Bucket> entry) {}
 
-    @Override
-    public AggregationResult buildResult(int parentBucket) throws IOException {
+    /** Returns the first {@code shard_size} of {@code keys}, with the last one at the head. */
+    private PriorityQueue<Candidate> selectCandidates(int parentBucket, int[] keys) throws IOException {
         context.getShard().getTask().checkActive();
         BucketOrder order = aggregation.order;
         boolean usesMetrics = order.usesMetrics();
         AggregationResults noResults = aggregation.children.createResults();
         PriorityQueue<Candidate> selected =
                 new PriorityQueue<>((left, right) -> order.compare(right.entry, left.entry));
-        long droppedCount = 0;
         long minimumCount = 0;
-        for (int key : aggregation.minDocumentCount == 0 ? getAllKeys() : getKeys(parentBucket)) {
+        for (int key : keys) {
             long documentCount = getDocumentCount(parentBucket, key);
             if (documentCount < minimumCount) {
-                droppedCount += documentCount;
                 continue;
             }
             Bucket bucket = usesMetrics ? buildBucket(parentBucket, key) : new Bucket(documentCount, noResults);
             Map.Entry<TypedValue, Bucket> entry = Map.entry(dictionary.getValue(key), bucket);
-            if (selected.size() == aggregation.shardSize && order.compare(entry, selected.element().entry) > 0) {
-                droppedCount += documentCount;
-            } else {
+            if (selected.size() < aggregation.shardSize || order.compare(entry, selected.element().entry) < 0) {
                 selected.add(new Candidate(key, entry));
             }
             if (selected.size() > aggregation.shardSize) {
-                droppedCount += selected.remove().entry.getValue().documentCount;
+                selected.remove();
             }
             if (selected.size() == aggregation.shardSize && order.isByDescendingCount()) {
                 minimumCount = selected.element().entry.getValue().documentCount;
             }
         }
-        collectDeferredKeys(selected);
+        return selected;
+    }
+
+    @Override
+    public AggregationResult buildResult(int parentBucket) throws IOException {
+        int[] keys = aggregation.minDocumentCount == 0 ? getAllKeys() : getKeys(parentBucket);
         TermsAggregation.Result result = aggregation.new Result();
+        if (keys.length <= aggregation.shardSize) {
+            context.getShard().getTask().checkActive();
+            for (int key : keys) {
+                result.buckets.put(dictionary.getValue(key), buildBucket(parentBucket, key));
+            }
+            return result;
+        }
+        long droppedCount = 0;
+        for (int key : keys) {
+            droppedCount += getDocumentCount(parentBucket, key);
+        }
+        boolean usesMetrics = aggregation.order.usesMetrics();
+        PriorityQueue<Candidate> selected = selectCandidates(parentBucket, keys);
         for (Candidate candidate : selected) {
+            droppedCount -= candidate.entry.getValue().documentCount;
             result.buckets.put(
                     candidate.entry.getKey(),
                     usesMetrics ? candidate.entry.getValue() : buildBucket(parentBucket, candidate.key));
         }
-        if (droppedCount > 0) {
-            result.recordDroppedBuckets(droppedCount, selected.element().entry.getValue());
-        }
+        result.recordDroppedBuckets(droppedCount, selected.element().entry.getValue());
         return result;
     }
 }

@@ -58,7 +58,9 @@ public final class ValueSource {
                     first,
                     first.isUntyped()
                             ? "is past [index.mapping.total_fields.limit] or the number of fields that the heap allows, so it cannot be sorted or aggregated; raise the limit or map the field"
-                            : "has no doc values for sorting or aggregations; use a keyword field instead");
+                            : first.getMapping().definition().path("fielddata").asBoolean()
+                                    ? "has [fielddata], which is not supported for sorting or aggregations; use a keyword field, with a normalizer if needed"
+                                    : "has no doc values for sorting or aggregations; use a keyword field instead");
         }
         List<SearchField> variants = isNumber(first)
                 ? allVariants.stream().filter(ValueSource::isNumber).toList()
@@ -155,6 +157,10 @@ public final class ValueSource {
     /** Returns whether this shard can contribute a value. */
     public boolean isMapped() {
         return !variants.isEmpty() || missingValue != null;
+    }
+
+    public boolean hasMissingValue() {
+        return missingValue != null;
     }
 
     public ValueType getType() {

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** A {@code terms} aggregation on many values computes its sub-aggregations only for the buckets that it returns. */
 class DeferredSubAggregationTest extends LocalSearchTestBase {
@@ -19,11 +21,55 @@ class DeferredSubAggregationTest extends LocalSearchTestBase {
             + "'levels':{'terms':{'field':'level'},'aggs':{'sum':{'sum':{'field':'id'}}}},"
             + "'low':{'filter':{'term':{'level':0}}}}";
 
+    /** Aggregations whose first bucket has all documents. */
+    static List<String> listParents() {
+        return List.of(
+                "'terms':{'field':'unmapped','missing':'all'}",
+                "'terms':{'field':'unmapped','missing':'all','order':{'sum':'desc'}}",
+                "'histogram':{'field':'level','interval':10}",
+                "'range':{'field':'level','ranges':[{'from':0}]}",
+                "'filters':{'filters':[{'match_all':{}}]}",
+                "'composite':{'sources':[{'level':{'histogram':{'field':'level','interval':10}}}]}");
+    }
+
+    @ParameterizedTest
+    @MethodSource("listParents")
+    void defersUnderAnotherAggregation(String parent) throws IOException {
+        addUniqueValues();
+        String terms = "{'terms':{'field':'name.keyword','order':{'_key':'desc'}},'aggs':" + CHILDREN + "}";
+        JsonNode bucket = runAggregation(
+                        "{'match_all':{}}",
+                        "{" + parent + ",'aggs':{'sum':{'sum':{'field':'id'}},'names':" + terms + "}}")
+                .at("/buckets/0");
+        assertThat(bucket.get("doc_count").asInt()).isEqualTo(40_000);
+        assertThat(bucket.at("/sum/value").asLong()).isEqualTo(39_999L * 20_000);
+        assertThat(bucket.get("names")).isEqualTo(runAggregation("{'match_all':{}}", terms));
+    }
+
+    /** The missing value is first seen after the eager buckets, so the second pass must translate its ordinal. */
     @Test
-    void staysWithinTheMemoryLimitOnAUniqueField() throws IOException {
+    void fillsADeferredBucketOfTheMissingValue() throws IOException {
+        addShard(IntStream.range(0, 4000)
+                .mapToObj(id -> id < 3000 ? "{'id':1,'name':'n" + id + "'}" : "{'id':2}")
+                .toArray(String[]::new));
+
+        assertThat(runAggregation(
+                                "{'match_all':{}}",
+                                "{'terms':{'field':'name.keyword','missing':'none'},'aggs':{'sum':{'sum':{'field':'id'}}}}")
+                        .at("/buckets/0/sum/value")
+                        .asInt())
+                .isEqualTo(2000);
+    }
+
+    private void addUniqueValues() throws IOException {
         addShard(IntStream.range(0, 40_000)
                 .mapToObj(id -> "{'id':" + id + ",'name':'n" + id + "','level':" + id % 3 + "}")
                 .toArray(String[]::new));
+    }
+
+    @Test
+    void staysWithinTheMemoryLimitOnAUniqueField() throws IOException {
+        addUniqueValues();
         JsonNode buckets = runAggregation(
                         "{'match_all':{}}",
                         "{'terms':{'field':'name.keyword','order':{'_key':'desc'}},'aggs':" + CHILDREN + "}")
@@ -67,6 +113,45 @@ class DeferredSubAggregationTest extends LocalSearchTestBase {
                 compareWithFilters(query, "text.keyword", "'absent'", options);
             }
         }
+    }
+
+    /** Each level defers buckets, and the frequent values of each begin to appear late. */
+    @Test
+    void givesTheBucketsOfASinglePassOnThreeLevels() throws IOException {
+        Random random = new Random(2);
+        TestIndex shard = addShard();
+        for (int id = 0; id < 12_000; id++) {
+            shard.index(
+                    "id-" + id,
+                    "{\"id\":%d,\"a\":\"v%d\",\"b\":%d,\"c\":\"v%d\"}"
+                            .formatted(
+                                    id,
+                                    id < 2000 ? id + 2 : random.nextInt(2),
+                                    id < 4000 ? id + 2 : random.nextInt(2),
+                                    id < 6000 ? id + 2 : random.nextInt(2)));
+            if (id % 2500 == 0) {
+                shard.acquireView().close();
+            }
+        }
+        String aggregation =
+                "{'terms':{'field':'a.keyword','size':2,'shard_size':2},'aggs':{'b':{'terms':{'field':'b','size':2,'shard_size':2},"
+                        + "'aggs':{'c':{'terms':{'field':'c.keyword','size':2,'shard_size':2},'aggs':{'sum':{'sum':{'field':'id'}}}}}}}}";
+        JsonNode outerBuckets = runAggregation("{'match_all':{}}", aggregation).get("buckets");
+        int comparedCount = 0;
+        for (JsonNode outer : outerBuckets) {
+            for (JsonNode middle : outer.at("/b/buckets")) {
+                for (JsonNode inner : middle.at("/c/buckets")) {
+                    String query = "{'query_string':{'query':'a.keyword:%s AND b:%s AND c.keyword:%s'}}"
+                            .formatted(
+                                    outer.get("key").asText(),
+                                    middle.get("key"),
+                                    inner.get("key").asText());
+                    assertThat(inner.get("sum")).isEqualTo(runAggregation(query, "{'sum':{'field':'id'}}"));
+                    comparedCount++;
+                }
+            }
+        }
+        assertThat(comparedCount).isEqualTo(8);
     }
 
     private void compareWithFilters(String query, String field, String missingKey, String options) throws IOException {

@@ -3,10 +3,10 @@ package io.seqstore.tests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonResponse;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

@@ -28,6 +28,17 @@ Commit 870bb61b. The variants ran as separate three-node clusters at the same ti
 
 The gain is in the first minutes. After ten it is within the noise, and the last `dashboards` window was worse.
 
+## Alone, against 0.3.0
+
+Commit de6b916c, which changes nothing else on this path. Three alternating runs on a 32-core AMD EPYC virtual machine, the four scenarios side by side on 8 cores each, in seconds 20 to 90 of new JVMs.
+
+| µs per document | 0.3.0 | Less inlining |
+|---|---|---|
+| `dense` | 27.7, 24.9, 25.1 | 21.0, 21.8, 21.3 |
+| `dense-file`, container logs | 46.9, 44.1, 43.8 | 36.4, 37.6, 36.0 |
+| `dashboards` | 136, 134, 136 | 93.6, 98.5, 96.6 |
+| `500-indices` | 91.6, 89.5, 87.5 | 80.2, 87.3, 81.1 |
+
 ## Region size
 
 Commit 3c681986 also set `-XX:G1HeapRegionSize=8m`, for the large arrays of its open tail ([594](594-mixed-traffic-at-scale.md)). That tail is not on main, so the option is not either.

@@ -13,3 +13,5 @@ leaves `compactedSeqNo`, which marks the work as unfinished without a new format
 **Cost and limits.** It needs feature level 2 (storage-1). Each step reads all batch metadata. The free space must hold what remains of one segment, and the id index.
 
 **Test.** `DiskSpaceTest#compactionProceedsInStepsIfTheLiveDataExceedsTheFreeSpace`, `#compactionInStepsKeepsTheHistoryOfTheModel`.
+
+**Closed** in 0.4.0, which [has no feature level 1](600-dropping-feature-level-1.md).

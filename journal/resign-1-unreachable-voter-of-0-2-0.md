@@ -9,3 +9,5 @@
 **Limit.** A broken link between two controllers of 0.2.0 is not detected, because neither can test it.
 
 **Test.** `VoterLinksTest`.
+
+**Closed** in 0.4.0, which [has no feature level 1](600-dropping-feature-level-1.md).

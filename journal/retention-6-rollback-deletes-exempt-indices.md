@@ -10,3 +10,5 @@ Found by the independent test of retention. After one node was rolled back, it d
 would stop Logstash during an upgrade, and after a full rollback no code of 0.3.0 runs.
 
 **Test.** `ExternalClientsIT.exemptionFromAPolicyIsRefusedOrSurvivesARollback`, whose last assertion is expected to fail.
+
+**Closed** in 0.4.0, which [has no feature level 1](600-dropping-feature-level-1.md).

@@ -2,6 +2,7 @@ package io.seqstore.rest.search;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -18,6 +19,7 @@ import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.RestRequest;
+import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.HitOrder;
@@ -132,6 +134,16 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                 },
                 task);
         return result.markUnconfirmed(isUnconfirmed.get());
+    }
+
+    /** Runs a search on behalf of another kind of request, and returns its response. Blocks. */
+    JsonNode fetchResponse(SearchService service, ObjectNode body) throws IOException, InterruptedException {
+        try (SearchTask task = service.createTask()) {
+            request.addDisconnectListener(task::cancel);
+            SearchResult result = executeSearch(service, body, null, task);
+            return Json.MAPPER.readTree(
+                    RawJson.renderObject(task, generator -> result.renderFields(generator, false, false)));
+        }
     }
 
     private SearchRequest createPointInTimeRequest(ObjectNode body) {

@@ -8,15 +8,12 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.fields.FieldCatalogs;
-import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
-import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -68,24 +65,19 @@ record TermsEnumEndpoint(SearchService service, Catalog catalog) {
                     .putObject("order")
                     .put("_key", "asc");
         });
-        try (SearchTask task = service.createTask()) {
-            request.addDisconnectListener(task::cancel);
-            SearchResult result = targets.executeSearch(service, body, null, task);
-            JsonNode search = Json.MAPPER.readTree(
-                    RawJson.renderObject(task, generator -> result.renderFields(generator, false, false)));
-            ObjectNode response = Json.MAPPER
-                    .createObjectNode()
-                    .put("complete", search.at("/_shards/failed").asInt() == 0)
-                    .set("_shards", search.get("_shards"));
-            Stream<String> terms = search.path("aggregations").findValuesAsText("key").stream();
-            (indexNamesByPrefix.size() == 1
-                            ? terms
-                            : terms.distinct()
-                                    .sorted(Comparator.comparing(BytesRef::new))
-                                    .limit(size))
-                    .forEach(response.putArray("terms")::add);
-            return RestResponse.ofJson(response);
-        }
+        JsonNode search = targets.fetchResponse(service, body);
+        ObjectNode response = Json.MAPPER
+                .createObjectNode()
+                .put("complete", search.at("/_shards/failed").asInt() == 0)
+                .set("_shards", search.get("_shards"));
+        Stream<String> terms = search.path("aggregations").findValuesAsText("key").stream();
+        (indexNamesByPrefix.size() == 1
+                        ? terms
+                        : terms.distinct()
+                                .sorted(Comparator.comparing(BytesRef::new))
+                                .limit(size))
+                .forEach(response.putArray("terms")::add);
+        return RestResponse.ofJson(response);
     }
 
     /** Returns at least one group. The indices of a pattern can differ in the normalizer of {@code field}. */

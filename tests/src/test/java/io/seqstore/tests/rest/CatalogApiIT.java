@@ -177,6 +177,21 @@ class CatalogApiIT extends SharedCluster {
     }
 
     @Test
+    void listsTheFieldsOfIndicesThatMatchAFilter() {
+        first.sendRequest("PUT /caps-old/_doc/1?refresh {'year':2020,'old':1}");
+        first.sendRequest("PUT /caps-new/_doc/1?refresh {'year':2027,'new':1}");
+
+        String request = "POST /caps-*/_field_caps?fields=old,new {'index_filter':{'range':{'year':{'gte':%d}}}}";
+        assertThat(second.checkResponse(request.formatted(2025), 200, "{'indices':['caps-new']}")
+                        .path("fields")
+                        .fieldNames())
+                .toIterable()
+                .containsExactly("new");
+        second.checkResponse(request.formatted(2030), 200, "{'indices':[]}");
+        second.checkError("POST /caps-*/_field_caps?fields=* {'index_filter':{'unknown':{}}}", 400, "unknown");
+    }
+
+    @Test
     void countsOperationsAndMerges() {
         first.sendRequest("PUT /counted {'settings':{'number_of_shards':1,'number_of_replicas':0}}");
         first.sendRequest("POST /counted/_bulk?refresh {'create':{}}\n{}\n{'create':{}}\n{}\n");

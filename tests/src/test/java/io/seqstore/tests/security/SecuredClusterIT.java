@@ -423,6 +423,22 @@ class SecuredClusterIT {
     }
 
     @Test
+    void indexFilterRevealsNoContentWithoutThePrivilegeToRead() {
+        String body = "{\"index_filter\": {\"match\": {\"confidential\": \"guess\"}}}";
+        String path = "/private/_field_caps?fields=*";
+        assertThat(createIndexKey("private", "read")
+                        .post(path, body)
+                        .requireSuccess()
+                        .path("indices"))
+                .isEmpty();
+        assertThat(createIndexKey("private", "view_index_metadata")
+                        .post(path, body)
+                        .requireSuccess()
+                        .path("indices"))
+                .hasSize(1);
+    }
+
+    @Test
     void clusterManagerCannotCreateCredentials() {
         JsonClient manager = createApiKey("manager", "1d", "{\"cluster\": [\"manage\"]}");
         assertThat(manager.put("/_index_template/unused", "{\"index_patterns\": [\"unused-*\"]}")

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.common.settings.Setting;
 import java.util.HashMap;
 import java.util.List;
@@ -52,6 +53,11 @@ public final class UnsupportedSettings {
                 setting -> setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue())));
         settings.forEach((key, value) -> {
             if (UNKNOWN_LIFECYCLE_KEY.matcher(key).matches()) {
+                throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
+            }
+            if (SlowLog.isThresholdKey(key)) {
+                Setting.ofDuration(key, "-1").parseValue(value);
+            } else if (key.contains(".slowlog.threshold.")) {
                 throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
             }
             String supportedValue =

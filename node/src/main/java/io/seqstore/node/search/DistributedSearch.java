@@ -6,11 +6,13 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
@@ -48,7 +50,10 @@ import org.jspecify.annotations.Nullable;
 public final class DistributedSearch implements AutoCloseable {
     private static final int EAGER_FETCH_HIT_COUNT = 3;
 
+    private static final int MAX_LOGGED_BODY_LENGTH = 4000;
+
     private final Peers peers;
+    private final SearchStatistics statistics;
     private final SearchRequest request;
     private final Preference preference;
     private final List<ShardTarget> targets;
@@ -62,7 +67,8 @@ public final class DistributedSearch implements AutoCloseable {
     private @Nullable Hit previousLastHit;
     private long scrollTotalHits = -1;
 
-    DistributedSearch(Peers peers, SearchRequest request) {
+    DistributedSearch(Peers peers, SearchStatistics statistics, SearchRequest request) {
+        this.statistics = statistics;
         this.peers = peers;
         this.request = request;
         this.preference = Preference.parse(request.preference(), peers.getLocalNodeName());
@@ -92,8 +98,12 @@ public final class DistributedSearch implements AutoCloseable {
 
     /** Returns the result, or the next page of a scroll. After a failed page, the next call repeats it. */
     public SearchResult executePage(SearchTask task) throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        boolean hasSucceeded = false;
         try {
-            return executePhases(task);
+            SearchResult result = executePhases(task);
+            hasSucceeded = true;
+            return result;
         } catch (StoreException failure) {
             StoreException cause = failure instanceof FetchFailedException
                     ? StoreException.from(requireNonNull(failure.getCause()))
@@ -105,7 +115,18 @@ public final class DistributedSearch implements AutoCloseable {
                                     .contains(cause.getType())
                     ? new StoreException(404, "search_context_missing_exception", cause.getReason())
                     : failure;
+        } finally {
+            statistics.recordSearch(System.nanoTime() - startNanos, hasSucceeded);
+            RequestTrace trace = task.getTrace();
+            SlowLog.QUERY.logIfSlow(request.indices(), trace.getSpanNanos("query"), () -> describeSearch(trace));
+            SlowLog.FETCH.logIfSlow(request.indices(), trace.getSpanNanos("fetch"), () -> describeSearch(trace));
         }
+    }
+
+    private String describeSearch(RequestTrace trace) {
+        String body = request.body().toString();
+        return "shards=[" + targets.size() + "] caller=[" + request.owner() + "] trace=[" + trace.formatSpans()
+                + "] source=[" + body.substring(0, Math.min(body.length(), MAX_LOGGED_BODY_LENGTH)) + "]";
     }
 
     private SearchResult executePhases(SearchTask task) throws IOException, InterruptedException {
@@ -141,7 +162,9 @@ public final class DistributedSearch implements AutoCloseable {
                 }
             });
         }
-        acceptFailures(page.awaitResponses(), source);
+        try (page.queryTrace) {
+            acceptFailures(page.awaitResponses(), source);
+        }
         if (scrollTotalHits > 0 && countDeletedIndices() == request.indices().size()) {
             throw StoreException.ofIndexNotFound(request.indices().getFirst().name());
         }
@@ -151,7 +174,7 @@ public final class DistributedSearch implements AutoCloseable {
         if (scrollTotalHits < 0 && types.hasWrongAssumption()) {
             close();
             failures.clear();
-            return executePage(task);
+            return executePhases(task);
         }
         result.sortValueWriter = new SortValueWriter(source.order(), types, positions);
         if (failures.isEmpty()) {
@@ -160,7 +183,9 @@ public final class DistributedSearch implements AutoCloseable {
             result.queryResult.getFieldErrors().throwFirstDefiniteError();
         }
         List<Hit> hits = result.queryResult.getHits();
-        result.renderedHits = page.fetchHits(hits, source.from());
+        try (PhaseTrace fetchTrace = new PhaseTrace(task.getTrace(), "fetch", "fetch-")) {
+            result.renderedHits = page.fetchHits(hits, source.from(), fetchTrace);
+        }
         result.failures = List.copyOf(failures);
         if (scrollKeepAlive != null) {
             scrollTotalHits = scrollTotalHits < 0 ? result.getTotalHits() : scrollTotalHits;
@@ -234,6 +259,7 @@ public final class DistributedSearch implements AutoCloseable {
         private final QueryResult queryResult;
         private final SearchTask task;
         private final QueryRequest query;
+        private final PhaseTrace queryTrace;
         private final Map<Integer, RemoteContext> contextsByShard = new HashMap<>();
         private final Map<RemoteContext, WireReader> renderedHits = new HashMap<>();
 
@@ -250,6 +276,7 @@ public final class DistributedSearch implements AutoCloseable {
                     timeout);
             this.queryResult = queryResult;
             this.task = task;
+            queryTrace = new PhaseTrace(task.getTrace(), "query", "");
             ObjectNode body = scrollTotalHits < 0
                     ? request.body()
                     : request.body().deepCopy().put("track_total_hits", false);
@@ -284,6 +311,7 @@ public final class DistributedSearch implements AutoCloseable {
         void writeRequest(String nodeName, long contextId, WireWriter writer) {
             task.reserveBytes(query.body().length);
             openContexts.putIfAbsent(new RemoteContext(nodeName, contextId), List.of());
+            queryTrace.recordRequest(new RemoteContext(nodeName, contextId));
             query.writeTo(writer);
         }
 
@@ -294,8 +322,11 @@ public final class DistributedSearch implements AutoCloseable {
                 openContexts.put(context, succeededTargets);
             }
             succeededTargets.forEach(target -> contextsByShard.put(target.shardIndex(), context));
+            long arrivalNanos = System.nanoTime();
             queryResult.mergeFrom(reader, task);
-            if (reader.readBoolean()) {
+            boolean hasRenderedHits = reader.readBoolean();
+            queryTrace.recordResponse(context, arrivalNanos, reader);
+            if (hasRenderedHits) {
                 renderedHits.put(context, reader);
                 recordFetchCompletion(context);
             }
@@ -306,7 +337,7 @@ public final class DistributedSearch implements AutoCloseable {
         }
 
         /** Each node returns its hits in the order of the page. */
-        List<BytesRef> fetchHits(List<Hit> hits, int from) throws InterruptedException {
+        List<BytesRef> fetchHits(List<Hit> hits, int from, PhaseTrace fetchTrace) throws InterruptedException {
             List<Hit> pageHits = hits.subList(Math.min(from, hits.size()), hits.size());
             PendingResponses<RemoteContext> pending = new PendingResponses<>(peers, task);
             pageHits.stream().collect(Collectors.groupingBy(this::getContext)).forEach((context, contextHits) -> {
@@ -319,6 +350,7 @@ public final class DistributedSearch implements AutoCloseable {
                                     (hit, writer) -> writer.writeVarInt(hit.shardIndex())
                                             .writeVarInt(hit.document())
                                             .writeInt(Float.floatToRawIntBits(hit.score())));
+                    fetchTrace.recordRequest(context);
                     pending.sendRequest(
                             context.nodeName(), context, SearchMessage.FETCH, payload, task.getRemainingTime());
                 }
@@ -327,6 +359,7 @@ public final class DistributedSearch implements AutoCloseable {
                 PendingResponses.Exchange<RemoteContext> exchange = pending.pollResponse();
                 if (exchange != null) {
                     acceptFetchResponse(exchange);
+                    fetchTrace.recordResponse(exchange.request(), System.nanoTime(), exchange.getPayload());
                 }
             }
             List<BytesRef> result = new ArrayList<>(pageHits.size());

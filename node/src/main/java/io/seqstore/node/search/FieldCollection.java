@@ -59,7 +59,8 @@ final class FieldCollection implements ShardRunner.ShardOperation {
     }
 
     @Override
-    public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+    public CompletableFuture<WireWriter> completeResponse(
+            WireWriter response, SearchContext context, RequestProgress progress) {
         return CompletableFuture.completedFuture(response.writeVarLong(metadataVersion.get()));
     }
 }

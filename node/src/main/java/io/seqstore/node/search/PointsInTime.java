@@ -137,7 +137,8 @@ public final class PointsInTime {
         }
 
         @Override
-        public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+        public CompletableFuture<WireWriter> completeResponse(
+                WireWriter response, SearchContext context, RequestProgress progress) {
             contexts.retainAsPointInTime(context, keepAlive, owner);
             return CompletableFuture.completedFuture(response);
         }

@@ -40,9 +40,11 @@ final class QueryHandler {
 
     private final ShardRunner runner;
     private final Supplier<ClusterMetadata> metadata;
+    private final SearchStatistics statistics;
 
-    QueryHandler(ShardRunner runner, Supplier<ClusterMetadata> metadata) {
+    QueryHandler(ShardRunner runner, Supplier<ClusterMetadata> metadata, SearchStatistics statistics) {
         this.metadata = metadata;
+        this.statistics = statistics;
         this.runner = runner;
     }
 
@@ -62,13 +64,23 @@ final class QueryHandler {
                 contextId,
                 context,
                 CompletableFuture.completedFuture(new WireWriter())
-                        .thenCompose(response ->
-                                fetchHits(context, requireNonNull(context.takePendingFetch()), hits, task, response)));
+                        .thenCompose(response -> fetchHits(
+                                context,
+                                requireNonNull(context.takePendingFetch()),
+                                hits,
+                                task,
+                                response,
+                                new RequestProgress(runner.executor()))));
     }
 
-    /** Renders some of the node's hits, shards in parallel, and appends them to {@code response}. */
+    /** Renders some of the node's hits, shards in parallel, and appends them and the timing to {@code response}. */
     private CompletableFuture<WireWriter> fetchHits(
-            SearchContext context, SearchSource source, List<Hit> hits, SearchTask task, WireWriter response) {
+            SearchContext context,
+            SearchSource source,
+            List<Hit> hits,
+            SearchTask task,
+            WireWriter response,
+            RequestProgress progress) {
 
         Map<Hit, byte[]> renderedHits = Collections.synchronizedMap(new IdentityHashMap<>(hits.size()));
         Collection<List<Hit>> hitsByShard =
@@ -78,15 +90,15 @@ final class QueryHandler {
                         shardHits -> CompletableFuture.runAsync(
                                 () -> Cancellation.createScope(task::checkActive)
                                         .run(() -> renderHits(source, shardHits, context, task, renderedHits::put)),
-                                runner.executor()))
+                                progress))
                 .thenApply(_ -> {
                     hits.forEach(hit -> response.writeByteArray(requireNonNull(renderedHits.remove(hit))));
                     task.close();
-                    return response;
+                    return progress.getTiming().appendTo(response);
                 });
     }
 
-    private static void renderHits(
+    private void renderHits(
             SearchSource source,
             List<Hit> hits,
             SearchContext context,
@@ -94,8 +106,9 @@ final class QueryHandler {
             BiConsumer<Hit, byte[]> consumer) {
         ShardView shard =
                 requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
-        try (QueryContext queryContext =
-                new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
+        try (var _ = statistics.fetches.startShard();
+                QueryContext queryContext =
+                        new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
             shard.view()
                     .runGuarded(() -> new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext)
                             .renderHits(hits, shard::loadDocuments, consumer));
@@ -130,11 +143,14 @@ final class QueryHandler {
         @Override
         public void processShard(int shardIndex, ShardView shard) throws IOException {
             task.checkActive();
-            phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments);
+            try (var _ = statistics.queries.startShard()) {
+                phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments);
+            }
         }
 
         @Override
-        public CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context) {
+        public CompletableFuture<WireWriter> completeResponse(
+                WireWriter response, SearchContext context, RequestProgress progress) {
             QueryResult result = phase.getResult();
             result.writeTo(response);
             int hitCount = result.getHits().size();
@@ -147,10 +163,10 @@ final class QueryHandler {
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);
             response.writeBoolean(fetchesNow);
             if (fetchesNow) {
-                return fetchHits(context, source, result.getHits(), task, response);
+                return fetchHits(context, source, result.getHits(), task, response, progress);
             }
             context.setPendingFetch(task, source);
-            return CompletableFuture.completedFuture(response);
+            return CompletableFuture.completedFuture(progress.getTiming().appendTo(response));
         }
     }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
@@ -143,7 +144,11 @@ final class SearchContexts {
     }
 
     SearchTask createTask(Duration timeout) {
-        return new SearchTask(budget, timeout);
+        return createTask(timeout, new RequestTrace());
+    }
+
+    SearchTask createTask(Duration timeout, RequestTrace trace) {
+        return new SearchTask(budget, timeout, trace);
     }
 
     void removeExpiredContexts() {

@@ -1,8 +1,11 @@
 package io.seqstore.node.search;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.seqstore.common.Json;
 import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -50,6 +53,7 @@ public final class SearchService implements AutoCloseable {
     public record RefreshCounts(int successfulCopies, int failedCopies) {}
 
     private final Peers peers;
+    private final SearchStatistics statistics = new SearchStatistics();
     private final Duration maxDuration;
     private final ExecutorService searchThreads;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -81,8 +85,9 @@ public final class SearchService implements AutoCloseable {
         scrolls = new Scrolls(peers, contexts, this::createTask, maxScrollCount);
         LocalViews views =
                 new LocalViews(peers::getMetadata, copies, indexing, new RemoteSources(peers, copies, indexing));
+        PendingBarriers barriers = new PendingBarriers(views);
         ViewRenewer renewer =
-                new ViewRenewer(views, System::nanoTime, System::currentTimeMillis, new CoalescingTimer(timer));
+                new ViewRenewer(barriers, System::nanoTime, System::currentTimeMillis, new CoalescingTimer(timer));
         fieldTypes = indexing.getFieldTypes();
         refresher = new Refresher(peers, renewer);
         copies.addListener(new LocalCopyListener() {
@@ -91,9 +96,10 @@ public final class SearchService implements AutoCloseable {
                 renewer.invalidateBarrier(copy.shardId());
             }
         });
-        ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, contexts, searchThreads);
+        ShardRunner runner =
+                new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, searchThreads);
         pointsInTime = new PointsInTime(peers, runner);
-        QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata);
+        QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata, statistics);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
         SearchMessage.LIST_FIELDS.registerHandler(
@@ -114,6 +120,11 @@ public final class SearchService implements AutoCloseable {
     /** Returns the task of one request, which the caller closes after it has rendered the response. */
     public SearchTask createTask() {
         return contexts.createTask(maxDuration);
+    }
+
+    /** As {@link #createTask()}, for a search that adds its spans to {@code trace}. */
+    public SearchTask createTask(RequestTrace trace) {
+        return contexts.createTask(maxDuration, trace);
     }
 
     /**
@@ -191,7 +202,7 @@ public final class SearchService implements AutoCloseable {
         if (request.scrollKeepAlive() != null) {
             Scrolls.validateKeepAlive("scroll", request.scrollKeepAlive());
         }
-        return new DistributedSearch(peers, request);
+        return new DistributedSearch(peers, statistics, request);
     }
 
     public PointsInTime getPointsInTime() {
@@ -239,7 +250,15 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
+    /** Returns {@code indices.search} of Elasticsearch's node statistics. */
+    public ObjectNode renderStatistics() {
+        ObjectNode output = Json.MAPPER.createObjectNode().put("open_contexts", contexts.getOpenCount());
+        statistics.renderFields(output);
+        return output;
+    }
+
     public void registerMetrics(PrometheusRegistry registry) {
+        statistics.registerMetrics(registry);
         GaugeWithCallback.builder()
                 .name("seqstore_search_open_contexts")
                 .help("Searches and scrolls that hold views on this node")

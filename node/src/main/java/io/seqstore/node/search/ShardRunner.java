@@ -21,7 +21,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs a {@link NodeRequest} on this node's copies: each shard on a search thread, as soon as its view is recent enough. */
-record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, SearchContexts contexts, Executor executor) {
+record ShardRunner(
+        String nodeName,
+        LocalViews views,
+        ViewRenewer renewer,
+        PendingBarriers barriers,
+        SearchContexts contexts,
+        Executor executor) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRunner.class);
 
     /** The work of one request. Shards are processed concurrently. */
@@ -29,7 +35,8 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
         void processShard(int shardIndex, ShardView shard) throws IOException;
 
         /** Appends the result. The context is removed afterwards unless it is retained or has a pending fetch. */
-        CompletableFuture<WireWriter> completeResponse(WireWriter response, SearchContext context);
+        CompletableFuture<WireWriter> completeResponse(
+                WireWriter response, SearchContext context, RequestProgress progress);
 
         /** Returns whether the views serve later queries, which may need the fields that are being indexed again. */
         default boolean awaitsReindexing() {
@@ -45,6 +52,7 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
         WireReader payload = message.getPayload();
         NodeRequest request = NodeRequest.readFrom(payload);
         SearchTask task = contexts.createTask(request.timeout());
+        RequestProgress progress = new RequestProgress(executor);
         SearchContext context = request.reusesViews()
                 ? contexts.acquireContext(request.contextId(), task)
                 : contexts.createContext(request, task);
@@ -52,9 +60,10 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
                 message,
                 request.contextId(),
                 context,
-                CompletableFuture.supplyAsync(() -> factory.createOperation(payload, task), executor)
+                CompletableFuture.supplyAsync(() -> factory.createOperation(payload, task), progress)
                         .thenCompose(operation -> Futures.collectResults(
-                                        request.targets(), target -> runShard(request, target, context, operation))
+                                        request.targets(),
+                                        target -> runShard(request, target, context, operation, progress))
                                 .thenCompose(outcomes -> operation.completeResponse(
                                         new WireWriter()
                                                 .writeCollection(
@@ -62,7 +71,8 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
                                                                 .flatMap(Optional::stream)
                                                                 .toList(),
                                                         ShardFailure::writeTo),
-                                        context))));
+                                        context,
+                                        progress))));
     }
 
     void respondAndRelease(
@@ -79,7 +89,11 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
     }
 
     private CompletableFuture<Optional<ShardFailure>> runShard(
-            NodeRequest request, ShardTarget target, SearchContext context, ShardOperation operation) {
+            NodeRequest request,
+            ShardTarget target,
+            SearchContext context,
+            ShardOperation operation,
+            RequestProgress progress) {
         CompletableFuture<Long> seqNo = request.readsOpenViews()
                 ? CompletableFuture.completedFuture(-1L)
                 : renewer.awaitRecentView(target.shardId());
@@ -88,26 +102,29 @@ record ShardRunner(String nodeName, LocalViews views, ViewRenewer renewer, Searc
                     views.indexing().awaitReindexing(target.shardId(), covered).thenApply(_ -> covered));
         }
         Duration viewTimeout = Collections.min(List.of(request.viewTimeout(), request.timeout()));
-        return seqNo.orTimeout(viewTimeout.toMillis(), TimeUnit.MILLISECONDS)
-                .handleAsync(
-                        (coveredSeqNo, failure) -> {
-                            StoreException error;
-                            if (failure instanceof TimeoutException) {
-                                error = viewTimeout.equals(request.timeout())
-                                        ? SearchTask.createTimeoutError(viewTimeout)
-                                        : new StoreException(
-                                                503,
-                                                ViewRenewer.NOT_READY_ERROR_TYPE,
-                                                "node [" + nodeName + "] had no recent view within ["
-                                                        + viewTimeout.toMillis() + "ms]");
-                            } else {
-                                error = failure != null
-                                        ? StoreException.from(failure)
-                                        : processShard(target, coveredSeqNo, context, operation);
-                            }
-                            return Optional.ofNullable(error).map(cause -> new ShardFailure(target, nodeName, cause));
-                        },
-                        executor);
+        CompletableFuture<Long> view = seqNo.orTimeout(viewTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        if (!view.isDone()) {
+            progress.trackView(view, barriers.awaitBarrier(target.shardId()));
+        }
+        return view.handleAsync(
+                (coveredSeqNo, failure) -> {
+                    StoreException error;
+                    if (failure instanceof TimeoutException) {
+                        error = viewTimeout.equals(request.timeout())
+                                ? SearchTask.createTimeoutError(viewTimeout)
+                                : new StoreException(
+                                        503,
+                                        ViewRenewer.NOT_READY_ERROR_TYPE,
+                                        "node [" + nodeName + "] had no recent view within [" + viewTimeout.toMillis()
+                                                + "ms]");
+                    } else {
+                        error = failure != null
+                                ? StoreException.from(failure)
+                                : processShard(target, coveredSeqNo, context, operation);
+                    }
+                    return Optional.ofNullable(error).map(cause -> new ShardFailure(target, nodeName, cause));
+                },
+                progress);
     }
 
     private @Nullable StoreException processShard(

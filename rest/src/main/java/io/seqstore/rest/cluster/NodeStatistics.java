@@ -129,7 +129,9 @@ public final class NodeStatistics {
 
     private ObjectNode measureNode(List<CopyStatistics> copies) {
         ObjectNode statistics = Json.MAPPER.createObjectNode().put("timestamp", FaultPoints.getWallClockMillis());
-        statistics.set("indices", sumCopies(copies));
+        statistics.set(
+                "indices",
+                sumCopies(copies).set("search", node.getSearchService().renderStatistics()));
         UnixOperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class);
         statistics
                 .putObject("process")

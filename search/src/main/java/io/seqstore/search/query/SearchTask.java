@@ -1,10 +1,11 @@
 package io.seqstore.search.query;
 
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** The deadline, cancellation flag and heap reservation of one search on one node. Thread-safe. */
+/** The deadline, cancellation flag, trace and heap reservation of one search on one node. Thread-safe. */
 public final class SearchTask implements AutoCloseable {
     public static final String TIMEOUT_ERROR_TYPE = "search_timeout_exception";
 
@@ -29,12 +30,19 @@ public final class SearchTask implements AutoCloseable {
     private final Budget budget;
     private final Duration timeout;
     private final long deadlineNanos;
+    private final RequestTrace trace;
     private volatile boolean cancelled;
+    private volatile boolean isCancellationFinal;
     private boolean closed;
     private long reservedBytes;
     private long excessBytes;
 
     public SearchTask(Budget budget, Duration timeout) {
+        this(budget, timeout, new RequestTrace());
+    }
+
+    public SearchTask(Budget budget, Duration timeout, RequestTrace trace) {
+        this.trace = trace;
         this.budget = budget;
         this.timeout = timeout;
         this.deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -42,6 +50,16 @@ public final class SearchTask implements AutoCloseable {
 
     public void cancel() {
         cancelled = true;
+    }
+
+    /** As {@link #cancel}, with an error that clients do not retry. */
+    public void cancelPermanently() {
+        isCancellationFinal = true;
+        cancel();
+    }
+
+    public RequestTrace getTrace() {
+        return trace;
     }
 
     public Duration getRemainingTime() {
@@ -52,7 +70,8 @@ public final class SearchTask implements AutoCloseable {
     public void checkActive() {
         if (cancelled) {
             // Status 503 makes a coordinator try another copy when this node is stopping.
-            throw new StoreException(503, "task_cancelled_exception", "the search was cancelled");
+            throw new StoreException(
+                    isCancellationFinal ? 400 : 503, "task_cancelled_exception", "the search was cancelled");
         }
         if (System.nanoTime() - deadlineNanos > 0) {
             throw createTimeoutError(timeout);

@@ -88,7 +88,43 @@ class SearchUpgradeIT {
                     .post("/_search/scroll", Map.of("scroll_id", firstPage.required("_scroll_id")));
 
             assertThat(page.text()).contains("disk full");
+            verifyRequestsOfBothReleases();
         }
+    }
+
+    /** Nodes 1 and 2 are upgraded. Each pair of coordinator and copy runs both phases, in a scroll and in a point in time. */
+    private void verifyRequestsOfBothReleases() {
+        sendRequest("node-1", "POST", "/logs/_bulk?refresh=true", DOCUMENT.repeat(9))
+                .requireSuccess();
+        for (String coordinator : NODES) {
+            for (String copyNode : NODES) {
+                String preference = "preference=_only_nodes:" + copyNode;
+                String id = sendRequest(coordinator, "POST", "/logs/_pit?keep_alive=1m&" + preference, "{}")
+                        .requireSuccess()
+                        .required("id")
+                        .asText();
+                // A search with "from" renders no hits in its query phase.
+                assertThat(sendRequest(coordinator, "POST", "/_search", "{'from':1,'pit':{'id':'%s'}}".formatted(id))
+                                .requireSuccess()
+                                .findValues("_source"))
+                        .hasSize(8);
+                assertThat(sendRequest(coordinator, "POST", "/logs/_search?scroll=1m&" + preference, "{}")
+                                .requireSuccess()
+                                .findValues("_source"))
+                        .hasSize(9);
+            }
+            JsonResponse sliced =
+                    sendRequest(coordinator, "POST", "/logs/_search?scroll=1m", "{'slice':{'id':0,'max':2}}");
+            assertThat(sliced.status()).isEqualTo(400);
+            assertThat(sliced.text()).contains("[slice]");
+            assertThat(cluster.getClient(coordinator).get("/_tasks").status()).isEqualTo(400);
+        }
+        assertThat(cluster.getClient("node-1")
+                        .get("/logs/_stats")
+                        .requireSuccess()
+                        .at("/_all/total/indexing/index_total")
+                        .asLong())
+                .isEqualTo(-1);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package io.seqstore.common.metadata;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
@@ -52,8 +53,14 @@ public final class IndexSettings {
             TOTAL_FIELDS_LIMIT,
             HIDDEN);
 
+    /** The lifecycle of a data stream, which its write index carries. No client can set these keys. */
+    public static final String DATA_STREAM_ENABLED_KEY = "index.lifecycle.data_stream.enabled";
+
+    public static final String DATA_STREAM_RETENTION_KEY = "index.lifecycle.data_stream.data_retention";
+
     /** The feature level that introduced each setting, if it is above the first. */
-    private static final Map<String, Integer> FEATURE_LEVELS = Map.of();
+    private static final Map<String, Integer> FEATURE_LEVELS =
+            Map.of(DATA_STREAM_ENABLED_KEY, Release.FEATURE_LEVEL_0_4_0);
 
     private static final String PREFIX = "index.";
 

@@ -44,6 +44,8 @@ public record IndexDefinition(
             LifecyclePolicy.UNCONFIRMED_DATE_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,
+            IndexSettings.DATA_STREAM_ENABLED_KEY,
+            IndexSettings.DATA_STREAM_RETENTION_KEY,
             AliasFence.EPOCH.key());
 
     /** Parses an object that has no other keys. */
@@ -55,6 +57,18 @@ public record IndexDefinition(
         IndexDefinition definition = readFrom(fields);
         fields.rejectUnreadKeys();
         return definition;
+    }
+
+    /** Parses the {@code template} of a composable or component template, which may also have a {@code lifecycle}. */
+    static IndexDefinition parseTemplate(@Nullable JsonNode body) {
+        if (body == null) {
+            return EMPTY;
+        }
+        JsonFields fields = new JsonFields("template", body);
+        IndexDefinition definition = readFrom(fields);
+        JsonNode lifecycle = fields.getNode("lifecycle");
+        fields.rejectUnreadKeys();
+        return lifecycle == null ? definition : definition.withSettings(DataStreamLifecycle.parseSettings(lifecycle));
     }
 
     public static IndexDefinition readFrom(JsonFields fields) {
@@ -164,7 +178,9 @@ public record IndexDefinition(
     /** Throws a status 400 error for a setting, reset or alias filter that a client may not send. */
     public void rejectUnsupportedSettings() {
         aliases.values().forEach(AliasOptions::validateFilter);
-        UnsupportedSettings.rejectIndexSettings(settings);
+        Map<String, String> clientSettings = new TreeMap<>(settings);
+        DataStreamLifecycle.SETTING_KEYS.forEach(clientSettings::remove);
+        UnsupportedSettings.rejectIndexSettings(clientSettings);
         resetKeys.forEach(key -> UnsupportedSettings.rejectReset(Set.of(), key));
     }
 

@@ -68,8 +68,12 @@ public record LifecyclePolicy(
                 .toList();
     }
 
-    /** Returns the policy of {@code index}; without one, a policy that does nothing. */
+    /** Returns the policy of {@code index}, or that of the lifecycle of its data stream; without one, a policy that does nothing. */
     static LifecyclePolicy getPolicy(ClusterMetadata metadata, IndexMetadata index) {
+        DataStreamLifecycle lifecycle = DataStreamLifecycle.findManagingLifecycle(metadata, index);
+        if (lifecycle != null) {
+            return lifecycle.toPolicy();
+        }
         String name = index.settings().getValues().getOrDefault(POLICY_NAME_KEY, "");
         JsonNode stored = ENTRIES.findValue(metadata, name);
         if (stored != null) {

@@ -67,7 +67,8 @@ public final class LifecycleService implements AutoCloseable {
         }
         for (IndexMetadata index : metadata.getIndices()) {
             if ((index.settings().getValues().containsKey(LifecyclePolicy.POLICY_NAME_KEY)
-                            || index.settings().getValues().containsKey(ReplicaExpansion.SETTING_KEY))
+                            || index.settings().getValues().containsKey(ReplicaExpansion.SETTING_KEY)
+                            || DataStreamLifecycle.findManagingLifecycle(metadata, index) != null)
                     && busyIndexIds.add(index.indexId())) {
                 stepExecutor.execute(() -> runStep(index.indexId()));
             }

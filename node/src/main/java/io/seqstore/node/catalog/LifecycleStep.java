@@ -21,7 +21,7 @@ public record LifecycleStep(
     /** Returns null for an index without a policy. */
     public static @Nullable LifecycleStep findStep(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
         String policyName = index.settings().getValues().getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "");
-        if (policyName.isEmpty()) {
+        if (policyName.isEmpty() || DataStreamLifecycle.findManagingLifecycle(metadata, index) != null) {
             return null;
         }
         try {

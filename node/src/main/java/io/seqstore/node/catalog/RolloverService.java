@@ -314,6 +314,7 @@ public final class RolloverService {
         }
         if (group.isDataStream()) {
             planner.appendBackingIndex(groupName, successorName);
+            DataStreamLifecycle.planRollover(planner, source, successor);
         } else {
             planner.rollOverAlias(groupName, successorName);
         }

@@ -107,10 +107,9 @@ public final class Templates {
         fields.getChoice("allow_auto_create", "true");
         fields.ignoreKeys("template", "ignore_missing_component_templates", "version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
-        IndexDefinition definition = IndexDefinition.parse("template", body.get("template"));
+        IndexDefinition definition = IndexDefinition.parseTemplate(body.get("template"));
         definition.rejectUnsupportedSettings();
-        composeTemplate(body, component -> COMPONENTS.findValue(metadata, component))
-                .validateComposition(metadata);
+        validateComposition(metadata, body, component -> COMPONENTS.findValue(metadata, component));
         rejectOverlaps(COMPOSABLE_HEADERS.getValues(metadata), name, patterns, priority);
         rejectDetachedDataStreams(
                 metadata, Map.of(name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null)));
@@ -169,14 +168,13 @@ public final class Templates {
     /** Validates a component template, alone and in the templates that use it, and returns the JSON to store. */
     public static JsonNode prepareComponent(ClusterMetadata metadata, String name, ObjectNode body) {
         JsonFields fields = new JsonFields("component_template", body);
-        IndexDefinition.parse("template", fields.requireNode("template")).validate(metadata);
+        IndexDefinition.parseTemplate(fields.requireNode("template")).validate(metadata);
         fields.ignoreKeys("version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
         Function<String, @Nullable JsonNode> components =
                 component -> component.equals(name) ? body : COMPONENTS.findValue(metadata, component);
         for (String user : listComponentUsers(metadata, name)) {
-            composeTemplate(requireNonNull(COMPOSABLE.findValue(metadata, user)), components)
-                    .validateComposition(metadata);
+            validateComposition(metadata, requireNonNull(COMPOSABLE.findValue(metadata, user)), components);
         }
         return body;
     }
@@ -208,12 +206,21 @@ public final class Templates {
                 .toList();
     }
 
+    private static void validateComposition(
+            ClusterMetadata metadata, JsonNode template, Function<String, @Nullable JsonNode> components) {
+        IndexDefinition definition = composeTemplate(template, components);
+        definition.validateComposition(metadata);
+        if (!template.hasNonNull("data_stream") && DataStreamLifecycle.readFrom(definition.settings()) != null) {
+            throw StoreException.ofIllegalArgument("[lifecycle] requires an index template with [data_stream]");
+        }
+    }
+
     private static IndexDefinition composeTemplate(JsonNode template, Function<String, @Nullable JsonNode> components) {
         IndexDefinition definition = IndexDefinition.EMPTY;
         for (String componentName : readStrings(template, "composed_of")) {
             JsonNode component = components.apply(componentName);
             if (component != null) {
-                definition = definition.withOverrides(IndexDefinition.parse("template", component.get("template")));
+                definition = definition.withOverrides(IndexDefinition.parseTemplate(component.get("template")));
             } else if (!readStrings(template, "ignore_missing_component_templates")
                     .contains(componentName)) {
                 throw new StoreException(
@@ -222,7 +229,7 @@ public final class Templates {
                         "component template [" + componentName + "] does not exist");
             }
         }
-        return definition.withOverrides(IndexDefinition.parse("template", template.get("template")));
+        return definition.withOverrides(IndexDefinition.parseTemplate(template.get("template")));
     }
 
     private static List<Map.Entry<String, Header>> listMatches(Map<String, Header> templates, String name) {

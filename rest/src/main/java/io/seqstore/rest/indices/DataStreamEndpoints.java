@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.DataStreamLifecycle;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
@@ -53,6 +54,49 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
         router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", "/{index}/_ilm/explain")
                 .acceptParameters("only_managed", "only_errors", "master_timeout", Listings.LOCAL_PARAMETER)
                 .handleBlocking(this::explainLifecycle);
+        router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET", "/_data_stream/{name}/_lifecycle")
+                .acceptParameters(IndexParameters.READ_PARAMETERS)
+                .handleBlocking(this::getLifecycles);
+        router.addRoute(Privilege.ADMIN, "PUT", "/_data_stream/{name}/_lifecycle")
+                .acceptBody()
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(request ->
+                        updateLifecycles(request, DataStreamLifecycle.parseSettings(request.parseJsonBody())));
+        router.addRoute(Privilege.ADMIN, "DELETE", "/_data_stream/{name}/_lifecycle")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(request -> updateLifecycles(request, Map.of()));
+    }
+
+    private RestResponse getLifecycles(RestRequest request) {
+        ClusterMetadata metadata = Listings.fetchMetadata(catalog.getMetadataAccess(), request);
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        ArrayNode dataStreams = response.putArray("data_streams");
+        for (String name : selectDataStreams(metadata, request)) {
+            LargeResponses.reserveElements(request, 2);
+            addDataStream(dataStreams, metadata, name);
+        }
+        return LargeResponses.ofJson(request, 200, response);
+    }
+
+    private static ObjectNode addDataStream(ArrayNode dataStreams, ClusterMetadata metadata, String name) {
+        ObjectNode dataStream = dataStreams.addObject().put("name", name);
+        DataStreamLifecycle lifecycle = DataStreamLifecycle.findLifecycle(metadata, name);
+        return lifecycle == null ? dataStream : dataStream.set("lifecycle", lifecycle.toJson());
+    }
+
+    private RestResponse updateLifecycles(RestRequest request, Map<String, String> settings) {
+        catalog.commitPlan(planner -> selectDataStreams(planner.getMetadata(), request)
+                .forEach(name -> DataStreamLifecycle.planUpdate(planner, name, settings)));
+        return RestResponse.ofAcknowledged();
+    }
+
+    private static String describeManager(@Nullable DataStreamLifecycle lifecycle, Map<String, String> indexSettings) {
+        if (lifecycle != null && lifecycle.managesIndex(indexSettings)) {
+            return "Data stream lifecycle";
+        }
+        return indexSettings.getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "").isEmpty()
+                ? "Unmanaged"
+                : "Index Lifecycle Management";
     }
 
     private RestResponse explainLifecycle(RestRequest request) {
@@ -124,10 +168,11 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                     requireNonNull(IndexGroup.ENTRIES.findValue(metadata, name)).listIndexNames().stream()
                             .map(metadata::getIndex)
                             .toList();
-            LargeResponses.reserveElements(request, 8 + 2L * indices.size());
-            ObjectNode dataStream = dataStreams
-                    .addObject()
-                    .put("name", name)
+            LargeResponses.reserveElements(request, 8 + 3L * indices.size());
+            Templates.Match template = Templates.matchTemplates(metadata, name);
+            Map<String, String> nextSettings = template.definition().settings();
+            DataStreamLifecycle lifecycle = DataStreamLifecycle.findLifecycle(metadata, name);
+            ObjectNode dataStream = addDataStream(dataStreams, metadata, name)
                     .putPOJO("timestamp_field", Map.of("name", "@timestamp"))
                     .put(
                             "generation",
@@ -137,20 +182,22 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                             ClusterHealth.ofIndices(metadata, indices)
                                     .getStatus(hasQuorum)
                                     .name())
-                    .put("template", Templates.matchTemplates(metadata, name).templateName())
+                    .put("template", template.templateName())
                     .put("hidden", false)
-                    .put("prefer_ilm", true)
+                    .put("prefer_ilm", DataStreamLifecycle.prefersPolicy(nextSettings))
                     .put("rollover_on_write", false);
             String policyName = indices.getLast().settings().getValues().get(LifecyclePolicy.POLICY_NAME_KEY);
-            dataStream.put(
-                    "next_generation_managed_by", policyName == null ? "Unmanaged" : "Index Lifecycle Management");
+            dataStream.put("next_generation_managed_by", describeManager(lifecycle, nextSettings));
             if (policyName != null) {
                 dataStream.put("ilm_policy", policyName);
             }
             ArrayNode members = dataStream.putArray("indices");
             indices.forEach(index -> members.addObject()
                     .put("index_name", index.name())
-                    .put("index_uuid", Long.toString(index.indexId())));
+                    .put("index_uuid", Long.toString(index.indexId()))
+                    .put(
+                            "managed_by",
+                            describeManager(lifecycle, index.settings().getValues())));
         }
         return LargeResponses.ofJson(request, 200, response);
     }

@@ -14,6 +14,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.DataStreamLifecycle;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
@@ -199,6 +200,7 @@ public final class IndexEndpoints {
         values.remove(LifecyclePolicy.UNCONFIRMED_DATE_KEY);
         values.remove(RolloverService.REQUEST_KEY);
         values.remove(AliasFence.EPOCH.key());
+        DataStreamLifecycle.SETTING_KEYS.forEach(values::remove);
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
         values.put("index.provided_name", index.name());
         values.put("index.uuid", Long.toString(index.indexId()));

@@ -29,6 +29,7 @@ class LifecycleClockIT {
             putPolicy(client, "logs", "\"hot\":{\"actions\":{\"rollover\":{\"max_docs\":1000}}}," + deletePhase);
             putPolicy(client, "one-day", deletePhase);
             putPolicy(client, "one-second", deletePhase.replace("1d", "1s"));
+            putRetentionTemplate(client);
 
             for (long offsetMillis : List.of(-TWO_DAYS_MILLIS, TWO_DAYS_MILLIS)) {
                 scenario.injectFault(new Fault.ClockJump(offsetMillis), leader);
@@ -37,6 +38,7 @@ class LifecycleClockIT {
                 client.post("/" + index + "/_doc?refresh=true", "{}").requireSuccess();
                 client.post("/logs-clock-default/_doc?refresh=true", "{}").requireSuccess();
                 client.post("/logs-clock-default/_rollover").requireSuccess();
+                rollOverRetainedStream(client);
                 scenario.runWorkload(1_500);
             }
             scenario.injectFault(new Fault.None(), leader);
@@ -44,7 +46,8 @@ class LifecycleClockIT {
             Polling.waitUntil(
                     "the policies have run", () -> client.get("/expiring").status() == 404);
 
-            assertThat(Stream.of("/daily*/_count", "/logs-clock-default/_count").map(client::get))
+            assertThat(Stream.of("/daily*/_count", "/logs-clock-default/_count", "/retained/_count")
+                            .map(client::get))
                     .allMatch(
                             response -> response.requireSuccess().path("count").asInt() == 2);
             scenario.checkPromisesAllowingFileCopy();
@@ -90,6 +93,8 @@ class LifecycleClockIT {
             JsonClient client = scenario.cluster.getClient("node-1");
             putPolicy(client, "one-day", "\"delete\":{\"min_age\":\"1d\",\"actions\":{\"delete\":{}}}");
             createIndex(client, "recent", "one-day");
+            putRetentionTemplate(client);
+            rollOverRetainedStream(client);
             scenario.cluster.waitForGreen();
             scenario.killNodes("node-3", "node-4");
 
@@ -99,7 +104,19 @@ class LifecycleClockIT {
             scenario.recoverCluster();
 
             assertThat(client.get("/recent").status()).isEqualTo(200);
+            assertThat(client.get("/_data_stream/retained").requireSuccess().at("/data_streams/0/indices"))
+                    .hasSize(2);
         }
+    }
+
+    private static void putRetentionTemplate(JsonClient client) {
+        client.put("/_index_template/retained", """
+                {"index_patterns": ["retained"], "data_stream": {}, "template": {"lifecycle": {"data_retention": "1d"}}}""").requireSuccess();
+    }
+
+    private static void rollOverRetainedStream(JsonClient client) {
+        client.post("/retained/_doc?refresh=true", "{}").requireSuccess();
+        client.post("/retained/_rollover").requireSuccess();
     }
 
     private static void putPolicy(JsonClient client, String name, String phases) {

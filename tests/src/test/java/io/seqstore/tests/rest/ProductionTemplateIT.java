@@ -1,0 +1,75 @@
+package io.seqstore.tests.rest;
+
+import io.seqstore.tests.Polling;
+import org.junit.jupiter.api.Test;
+
+/** The template features that OpenSearch lacks, and custom analysis across copies and mapping updates. */
+class ProductionTemplateIT extends SharedCluster {
+    @Test
+    void rollsOverAndDeletesByDataRetention() {
+        first.checkError(
+                "PUT /_index_template/plain {'index_patterns':['plain'],'template':{'lifecycle':{}}}",
+                400,
+                "data_stream");
+        first.sendRequest("PUT /_component_template/week {'template':{'lifecycle':{'data_retention':'7d'}}}");
+        first.sendRequest(
+                "PUT /_index_template/retained {'index_patterns':['retained-*'],'data_stream':{},'composed_of':['week']}");
+        for (String name : new String[] {"retained-short", "retained-long"}) {
+            first.sendRequest("POST /" + name + "/_doc?refresh=true {'@timestamp':0}");
+        }
+        first.sendRequest("PUT /_data_stream/retained-long/_lifecycle {'data_retention':'30d'}");
+        first.sendRequest("POST /retained-long/_rollover");
+        first.checkError("PUT /_data_stream/retained-short/_lifecycle {'downsampling':[]}", 400, "downsampling");
+        first.checkError("PUT /_data_stream/retained-short/_lifecycle {'data_retention':'6M'}", 400, "ambiguous");
+        first.checkError("PUT /retained-short/_settings {'lifecycle.data_stream.enabled':true}", 400, "internal");
+        first.sendRequest("PUT /_data_stream/retained-short/_lifecycle {'data_retention':'1s'}");
+
+        Polling.waitUntil(
+                "the first backing index is deleted",
+                () -> !cluster.getClient()
+                        .get("/_data_stream/retained-short")
+                        .requireSuccess()
+                        .toString()
+                        .contains("-000001"));
+        checkCount("retained-short", "*", 0);
+        checkCount("retained-long", "*", 1);
+        second.checkResponse("GET /_data_stream/retained-*/_lifecycle", 200, """
+                {'data_streams':[{'name':'retained-long','lifecycle':{'enabled':true,'data_retention':'30d'}},
+                 {'name':'retained-short','lifecycle':{'enabled':true,'data_retention':'1s'}}]}""");
+        first.sendRequest("DELETE /_data_stream/retained-long/_lifecycle");
+        second.checkResponse(
+                "GET /_data_stream/retained-long",
+                200,
+                "{'data_streams':[{'indices':[{'managed_by':'Unmanaged'},{'managed_by':'Unmanaged'}]}]}");
+    }
+
+    @Test
+    void retainsTheWriteIndexAndAPausedStream() {
+        first.sendRequest("PUT /_index_template/instant {'index_patterns':['instant-*'],'data_stream':{}}");
+        for (String name : new String[] {"instant-paused", "instant-active"}) {
+            first.sendRequest("POST /" + name + "/_doc?refresh=true {'@timestamp':0}");
+            first.sendRequest("POST /" + name + "/_rollover");
+            first.sendRequest("PUT /_data_stream/%s/_lifecycle {'data_retention':'0s','enabled':%s}"
+                    .formatted(name, name.endsWith("active")));
+        }
+
+        Polling.waitUntil(
+                "only the write index remains",
+                () -> cluster.getClient()
+                                .get("/_data_stream/instant-active")
+                                .requireSuccess()
+                                .at("/data_streams/0/indices")
+                                .size()
+                        == 1);
+
+        checkCount("instant-paused", "*", 1);
+        second.checkResponse("GET /_data_stream/instant-active", 200, "{'data_streams':[{'generation':2}]}");
+    }
+
+    private void checkCount(String index, String query, int expectedCount) {
+        second.checkResponse(
+                "POST /%s/_count {'query':{'query_string':{'query':'%s'}}}".formatted(index, query),
+                200,
+                "{'count':" + expectedCount + "}");
+    }
+}

@@ -1,0 +1,52 @@
+package io.seqstore.tests.upgrade;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Release;
+import io.seqstore.tests.harness.JsonClient;
+import io.seqstore.tests.harness.JsonResponse;
+import io.seqstore.tests.harness.ReleaseBuild;
+import io.seqstore.tests.harness.TestCluster;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+
+/** What release 0.3.0 could not read in a template or mapping is refused until the upgrade is finalized. */
+class TemplateUpgradeIT {
+    /** The path and body of each PUT request. */
+    private static final List<String> REQUESTS = """
+            /_data_stream/stream/_lifecycle {'data_retention':'7d'}
+            /_component_template/week {'template':{'lifecycle':{'data_retention':'7d'}}}
+            /_index_template/week {'index_patterns':['week'],'data_stream':{},'template':{'lifecycle':{}}}
+            """.lines().toList();
+
+    @Test
+    void acceptsNewTemplateFeaturesOnlyAfterFinalization() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1).withHeap("256m").create()) {
+            cluster.setClassPath("node-1", ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION));
+            cluster.startAllNodes();
+            cluster.killNodes("node-1");
+            cluster.setClassPath("node-1", System.getProperty("java.class.path"));
+            cluster.startAllNodes();
+            JsonClient client = cluster.getClient();
+            sendRequest(client, "/_index_template/stream {'index_patterns':['stream'],'data_stream':{}}")
+                    .requireSuccess();
+            sendRequest(client, "/_data_stream/stream ").requireSuccess();
+
+            for (String request : REQUESTS) {
+                JsonResponse response = sendRequest(client, request);
+                assertThat(response.status()).as(request).isEqualTo(400);
+                assertThat(response.text()).as(request).contains("feature level");
+            }
+            client.put("/_cluster/feature_level", Map.of("feature_level", Release.FEATURE_LEVEL_0_4_0))
+                    .requireSuccess();
+
+            REQUESTS.forEach(request -> sendRequest(client, request).requireSuccess());
+        }
+    }
+
+    private static JsonResponse sendRequest(JsonClient client, String request) {
+        String[] parts = request.split(" ", 2);
+        return client.put(parts[0], parts[1].replace('\'', '"'));
+    }
+}

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -76,7 +77,7 @@ public final class Templates {
                     composable.getLast().getValue().dataStream != null ? Target.DATA_STREAM : Target.INDEX,
                     composeTemplate(
                             requireNonNull(COMPOSABLE.findValue(metadata, templateName)),
-                            component -> COMPONENTS.findValue(metadata, component)));
+                            component -> findComponent(metadata, component)));
         }
         List<Map.Entry<String, Header>> legacy = listMatches(LEGACY_HEADERS.getValues(metadata), name);
         if (legacy.isEmpty() && Wildcards.matches(BUILT_IN_PATTERN, name)) {
@@ -109,7 +110,7 @@ public final class Templates {
         fields.rejectUnreadKeys();
         IndexDefinition definition = IndexDefinition.parseTemplate(body.get("template"));
         definition.rejectUnsupportedSettings();
-        validateComposition(metadata, body, component -> COMPONENTS.findValue(metadata, component));
+        validateComposition(metadata, body, component -> findComponent(metadata, component));
         rejectOverlaps(COMPOSABLE_HEADERS.getValues(metadata), name, patterns, priority);
         rejectDetachedDataStreams(
                 metadata, Map.of(name, new Header(patterns, priority, List.of(), fields.getNode("data_stream"), null)));
@@ -172,7 +173,7 @@ public final class Templates {
         fields.ignoreKeys("version", "_meta", "deprecated");
         fields.rejectUnreadKeys();
         Function<String, @Nullable JsonNode> components =
-                component -> component.equals(name) ? body : COMPONENTS.findValue(metadata, component);
+                component -> component.equals(name) ? body : findComponent(metadata, component);
         for (String user : listComponentUsers(metadata, name)) {
             validateComposition(metadata, requireNonNull(COMPOSABLE.findValue(metadata, user)), components);
         }
@@ -206,6 +207,14 @@ public final class Templates {
                 .toList();
     }
 
+    /** A stored component template replaces a built-in one. */
+    private static @Nullable JsonNode findComponent(ClusterMetadata metadata, String name) {
+        JsonNode stored = COMPONENTS.findValue(metadata, name);
+        return stored != null
+                ? stored
+                : BuiltInComponents.getTemplates(metadata).get(name);
+    }
+
     private static void validateComposition(
             ClusterMetadata metadata, JsonNode template, Function<String, @Nullable JsonNode> components) {
         IndexDefinition definition = composeTemplate(template, components);
@@ -226,7 +235,10 @@ public final class Templates {
                 throw new StoreException(
                         400,
                         "invalid_index_template_exception",
-                        "component template [" + componentName + "] does not exist");
+                        "component template [" + componentName + "] does not exist"
+                                + (BuiltInComponents.isBuiltIn(componentName)
+                                        ? "; the built-in one needs feature level " + Release.FEATURE_LEVEL_0_4_0
+                                        : ""));
             }
         }
         return definition.withOverrides(IndexDefinition.parseTemplate(template.get("template")));

@@ -1,6 +1,6 @@
 package io.seqstore.rest.indices;
 
-import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -11,6 +11,7 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.node.catalog.BuiltInComponents;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.LifecyclePolicy;
@@ -27,8 +28,10 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Stores, lists and deletes templates and lifecycle policies, which are all named JSON documents. */
 public record TemplateEndpoints(MetadataAccess metadataAccess) {
@@ -98,11 +101,14 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     private RestResponse getValues(RestRequest request, Resource resource) {
         ClusterMetadata metadata = Listings.fetchMetadata(metadataAccess, request);
         Map<String, JsonNode> values = new LinkedHashMap<>();
-        for (String name : selectNames(metadata, request, resource)) {
+        Map<String, JsonNode> builtInValues =
+                resource.entries.equals(Templates.COMPONENTS) ? BuiltInComponents.getTemplates(metadata) : Map.of();
+        for (String name : selectNames(metadata, request, resource, builtInValues.keySet())) {
             values.put(
                     name,
-                    LargeResponses.deferNode(() ->
-                            normalizeSettings(request, requireNonNull(resource.entries.findValue(metadata, name)))));
+                    LargeResponses.deferNode(() -> normalizeSettings(
+                            request,
+                            requireNonNullElse(resource.entries.findValue(metadata, name), builtInValues.get(name)))));
         }
         return LargeResponses.ofJson(request, 200, resource.renderer.apply(values));
     }
@@ -140,7 +146,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     private RestResponse deleteValues(RestRequest request, Resource resource) {
         metadataAccess.commitChanges(metadata -> {
             List<MetadataChange> changes = new ArrayList<>();
-            for (String name : selectNames(metadata, request, resource)) {
+            for (String name : selectNames(metadata, request, resource, Set.of())) {
                 List<String> users = resource.users.apply(metadata, name);
                 if (!users.isEmpty()) {
                     throw StoreException.ofIllegalArgument(
@@ -153,11 +159,15 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
         return RestResponse.ofAcknowledged();
     }
 
-    private static List<String> selectNames(ClusterMetadata metadata, RestRequest request, Resource resource) {
+    private static List<String> selectNames(
+            ClusterMetadata metadata, RestRequest request, Resource resource, Set<String> builtInNames) {
         String names = request.getParameter("name", "*");
-        List<String> selected = metadata.getEntries(resource.entries.getKind()).stream()
-                .map(MetadataEntry::name)
+        List<String> selected = Stream.concat(
+                        metadata.getEntries(resource.entries.getKind()).stream().map(MetadataEntry::name),
+                        builtInNames.stream())
+                .distinct()
                 .filter(name -> Wildcards.isSelected(List.of(names.split(",")), name))
+                .sorted()
                 .toList();
         if (selected.isEmpty()
                 && ((!Wildcards.isPattern(names) && !names.equals("_all"))

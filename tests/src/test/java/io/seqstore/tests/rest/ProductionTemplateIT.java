@@ -6,6 +6,25 @@ import org.junit.jupiter.api.Test;
 /** The template features that OpenSearch lacks, and custom analysis across copies and mapping updates. */
 class ProductionTemplateIT extends SharedCluster {
     @Test
+    void composesBuiltInComponents() {
+        first.sendRequest("""
+                PUT /_index_template/ecs {'index_patterns':['ecs-*'],'data_stream':{},
+                 'composed_of':['logs@mappings','logs@settings','ecs@mappings']}""");
+        first.sendRequest("""
+                POST /ecs-app/_doc?refresh=true {'message':'Disk full','source':{'ip':'10.1.2.3'},'host':{'name':'Web One'},
+                 'event':{'created':1700000000000},'log':{'level':'Warn'}}""");
+
+        checkCount(
+                "ecs-app",
+                "message:disk AND source.ip:[10.0.0.0 TO 10.2.0.0] AND host.name.text:web AND log.level:Warn"
+                        + " AND event.created:[2023-11-01 TO 2023-12-01] AND data_stream.type:logs",
+                1);
+        checkCount("ecs-app", "log.level:warn", 0);
+        second.checkStatus("HEAD /_component_template/ecs@mappings", 200);
+        first.checkError("PUT /_data_stream/ecs-app/_lifecycle {'data_retention':'1d'}", 400, "no effect");
+    }
+
+    @Test
     void rollsOverAndDeletesByDataRetention() {
         first.checkError(
                 "PUT /_index_template/plain {'index_patterns':['plain'],'template':{'lifecycle':{}}}",

@@ -3,12 +3,11 @@ package io.seqstore.tests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Release;
-import io.seqstore.tests.harness.JsonClient;
-import io.seqstore.tests.harness.JsonResponse;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** What release 0.3.0 could not read in a template or mapping is refused until the upgrade is finalized. */
@@ -18,6 +17,7 @@ class TemplateUpgradeIT {
             /_data_stream/stream/_lifecycle {'data_retention':'7d'}
             /_component_template/week {'template':{'lifecycle':{'data_retention':'7d'}}}
             /_index_template/week {'index_patterns':['week'],'data_stream':{},'template':{'lifecycle':{}}}
+            /_index_template/ecs {'index_patterns':['ecs'],'composed_of':['ecs@mappings']}
             """.lines().toList();
 
     @Test
@@ -38,7 +38,7 @@ class TemplateUpgradeIT {
                 assertThat(response.status()).as(request).isEqualTo(400);
                 assertThat(response.text()).as(request).contains("feature level");
             }
-            client.put("/_cluster/feature_level", Map.of("feature_level", Release.FEATURE_LEVEL_0_4_0))
+            client.put("/_cluster/feature_level/" + Release.FEATURE_LEVEL_0_4_0, null)
                     .requireSuccess();
 
             REQUESTS.forEach(request -> sendRequest(client, request).requireSuccess());

@@ -39,7 +39,7 @@ class ProductionTemplateIT extends SharedCluster {
         first.sendRequest("PUT /_data_stream/retained-long/_lifecycle {'data_retention':'30d'}");
         first.sendRequest("POST /retained-long/_rollover");
         first.checkError("PUT /_data_stream/retained-short/_lifecycle {'downsampling':[]}", 400, "downsampling");
-        first.checkError("PUT /_data_stream/retained-short/_lifecycle {'data_retention':'6M'}", 400, "ambiguous");
+        first.checkError("PUT /_data_stream/retained-short/_lifecycle {'data_retention':'6M'}", 400, "value [6M]");
         first.checkError("PUT /retained-short/_settings {'lifecycle.data_stream.enabled':true}", 400, "internal");
         first.sendRequest("PUT /_data_stream/retained-short/_lifecycle {'data_retention':'1s'}");
 

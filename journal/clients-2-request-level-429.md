@@ -36,6 +36,11 @@ resolves its targets and selects shards again. A shard request that may have exe
 **Costs.** A program that calls the Java client's `bulk` directly waits for up to an hour, since the ingester does not identify itself; `timeout` bounds that. A client with several addresses stays on a
 node that is cut off. A node that stops waits for its held bulks until its drain timeout.
 
-**Remains.** A node cannot hold what it has not read: while it is down, has not joined, or has no request memory.
+**Missed at first.** A node that has not joined, or has lost its credential lease, answered 503 before it read the body. With security, the loss of two nodes of three would thus still have stopped pino.
+`HeldBulkFilter` repeats that check. It passed with the real clients through 70 s without a cluster, which exceeds `http.transfer_timeout`; the test keeps 20 s.
+
+**Before the fix,** after 35 s of full disks, the Java ingester had stored 6 of 1,401 lines and pino 1,391. While one shard of three refused writes, syslog-ng lost 128 of 401 lines, and the ingester had not stored 136 after 25 s.
+
+**Remains.** A node holds nothing while it is down or has no request memory.
 
 **Tests.** `ShipperOutageIT` and `CapacityLimitIT`. They replace the tests whose proxy invented its errors, which no server could have passed.

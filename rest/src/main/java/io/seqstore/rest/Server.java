@@ -19,6 +19,7 @@ import io.seqstore.rest.cluster.InfoEndpoints;
 import io.seqstore.rest.cluster.NodeStatistics;
 import io.seqstore.rest.cluster.StatisticsEndpoints;
 import io.seqstore.rest.document.GetEndpoints;
+import io.seqstore.rest.document.HeldBulkFilter;
 import io.seqstore.rest.document.WriteEndpoints;
 import io.seqstore.rest.http.HttpLimits;
 import io.seqstore.rest.http.HttpServer;
@@ -98,7 +99,8 @@ public final class Server implements AutoCloseable {
         HttpLimits limits = HttpLimits.from(settings);
         services = new HttpServices(
                 new Router(),
-                requireMembership(security.createRequestFilter(catalog.getMetadataAccess(), revocations)),
+                new HeldBulkFilter(
+                        requireMembership(security.createRequestFilter(catalog.getMetadataAccess(), revocations))),
                 limits,
                 RequestResources.createForWrites(limits, processorCount),
                 RequestResources.createForReads(limits, processorCount),

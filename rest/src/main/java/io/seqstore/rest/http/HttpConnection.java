@@ -57,6 +57,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
     private final ArrayDeque<HttpObject> pendingInput = new ArrayDeque<>(2);
     private State state = State.IDLE;
     private long stateStartNanos = System.nanoTime();
+    private long requestStartNanos;
     private boolean isOverConnectionLimit;
     private boolean isDraining;
     private boolean hasDecodedInput;
@@ -115,6 +116,9 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         if (exchange != null && state == State.HANDLING) {
             exchange.request.notifyDisconnect();
         } else if (exchange != null) {
+            if (state == State.AUTHENTICATING) {
+                exchange.request.notifyDisconnect();
+            }
             exchange.request.getBody().release();
         }
     }
@@ -147,14 +151,23 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
         HttpLimits limits = services.limits();
         boolean isIdle = state == State.IDLE && !isOverConnectionLimit;
         long timeoutNanos = (isIdle ? limits.idleTimeout() : limits.transferTimeout()).toNanos();
-        if (state != State.HANDLING && System.nanoTime() - stateStartNanos > timeoutNanos) {
+        if (state != State.HANDLING
+                && findInterimStatus() == null
+                && System.nanoTime() - stateStartNanos > timeoutNanos) {
             context.close();
         }
     }
 
+    /** Returns null unless the client waits for this node, which may hold its request. */
+    private @Nullable Integer findInterimStatus() {
+        return exchange != null && (state == State.AUTHENTICATING || state == State.HANDLING)
+                ? exchange.request.getInterimStatus()
+                : null;
+    }
+
     private void sendInterimResponseIfDue(ChannelHandlerContext context) {
-        Integer status = exchange != null && state == State.HANDLING ? exchange.request.getInterimStatus() : null;
-        if (status != null && System.nanoTime() - stateStartNanos > INTERIM_RESPONSE_DELAY.toNanos()) {
+        Integer status = findInterimStatus();
+        if (status != null && System.nanoTime() - requestStartNanos > INTERIM_RESPONSE_DELAY.toNanos()) {
             sendInterimResponse(context, HttpResponseStatus.valueOf(status));
         }
     }
@@ -218,12 +231,13 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             return;
         }
         enterState(State.AUTHENTICATING);
+        requestStartNanos = stateStartNanos;
         current.admitRequest()
                 .whenComplete((ignored, failure) -> runOnEventLoop(context, () -> {
                     if (failure != null) {
                         refuseRequest(context, current, failure);
                     } else {
-                        state = State.READING_BODY;
+                        enterState(State.READING_BODY);
                         if (current.isContinueExpected) {
                             current.isContinueExpected = false;
                             sendInterimResponse(context, HttpResponseStatus.CONTINUE);

@@ -58,7 +58,9 @@ class ShipperOutageIT {
     @BeforeEach
     void startCluster() throws Exception {
         FaultAgent.writeJar(directory.resolve("agent.jar"));
+        // Every disk is above this watermark, so no copy moves off a full one.
         cluster = TestCluster.builder(3)
+                .withSetting("cluster.disk.high_watermark_percent", "0")
                 .withJvmOption("-javaagent:" + directory.resolve("agent.jar") + "=" + directory.resolve("{node}.fault"))
                 .start();
         client = cluster.getClient("node-1");
@@ -100,6 +102,20 @@ class ShipperOutageIT {
                 () -> listLineNumbers("syslog-ng").stream().distinct().count() == lineCount);
     }
 
+    @Test
+    void storesEachLineOnceThroughANodeThatHasNotJoined() throws Exception {
+        createIndices(2);
+        cluster.stopNodes("node-1", "node-2", "node-3");
+        cluster.startNodes("node-1");
+        startPrograms();
+
+        // Longer than the four attempts of pino, each of which waits 3 s for the node to join.
+        sendLinesFor(Duration.ofSeconds(20));
+        cluster.startAllNodes();
+
+        checkEachLineIsStoredOnce("pino", "java", "documented-syslog-ng", "winston");
+    }
+
     /** A bulk above 1 MiB goes to several shards. */
     @Test
     void storesEachLineOnceWhileOneShardRefusesWrites() throws Exception {
@@ -107,11 +123,12 @@ class ShipperOutageIT {
         injectFault(new Fault.NearlyFullDisk(), "node-2");
         waitUntil("a shard is red", () -> client.get("/_cluster/health").text().contains("\"red\""));
 
-        for (int count = 0; count < 200; count++) {
+        for (int count = 0; count < 400; count++) {
             sendLine(30_000);
         }
 
         checkEachLineIsStoredOnce();
+        assertThat(client.get("/_cluster/health/syslog-ng").text()).contains("\"red\"");
     }
 
     /** The reason for the documented timeout. */
@@ -158,10 +175,22 @@ class ShipperOutageIT {
     }
 
     private void startShippers(int replicaCount) throws IOException {
+        createIndices(replicaCount);
+        startPrograms();
+        sendLine(SHORT_LINE_BYTES);
+        checkEachLineIsStoredOnce();
+    }
+
+    private void createIndices(int replicaCount) {
         for (String name : SHIPPER_NAMES) {
             Map<String, Integer> settings = Map.of("number_of_shards", 3, "number_of_replicas", replicaCount);
             client.put("/" + name + "?wait_for_active_shards=all", Map.of("settings", settings))
                     .requireSuccess();
+        }
+    }
+
+    private void startPrograms() throws IOException {
+        for (String name : SHIPPER_NAMES) {
             Process process = new ProcessBuilder(createCommand(name))
                     .redirectErrorStream(true)
                     .redirectOutput(
@@ -170,8 +199,6 @@ class ShipperOutageIT {
             shippers.add(new Shipper(
                     process, new PrintWriter(process.outputWriter(), true), Executors.newSingleThreadExecutor()));
         }
-        sendLine(SHORT_LINE_BYTES);
-        checkEachLineIsStoredOnce();
     }
 
     private List<String> createCommand(String name) throws IOException {

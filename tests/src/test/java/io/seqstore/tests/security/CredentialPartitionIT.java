@@ -1,6 +1,7 @@
 package io.seqstore.tests.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
@@ -12,6 +13,9 @@ import io.seqstore.tests.injection.ProxyNetwork;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -176,6 +180,32 @@ class CredentialPartitionIT {
             admin.put("/_security/user/later", USER).requireSuccess();
             assertThat(admin.delete("/_security/user/later").requireSuccess().has("unconfirmed_nodes"))
                     .isFalse();
+        }
+    }
+
+    @Test
+    void revocationEndsAHeldBulk(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = createCluster(1, directory);
+                ProxyNetwork _ = new ProxyNetwork(cluster.getNodes(), directory)) {
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1");
+            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            JsonClient admin = clients.connectAdmin("node-1");
+            Polling.waitUntil(
+                    "all nodes have joined",
+                    () -> admin.get("/_cluster/health?wait_for_nodes=4").isSuccessful());
+            admin.put("/_security/user/shipper", Map.of("password", "password", "roles", List.of("superuser")))
+                    .requireSuccess();
+            admin.put("/_cluster/drain/node-1", null).requireSuccess();
+            admin.put("/red?wait_for_active_shards=0", null).requireSuccess();
+            JsonClient shipper = clients.connectUser("node-1", "shipper:password")
+                    .withHeader("x-elastic-client-meta", "es=8.19.0,jv=25,hl=2,t=8.19.0");
+
+            CompletableFuture<JsonResponse> response =
+                    CompletableFuture.supplyAsync(() -> shipper.post("/red/_bulk", "{\"index\":{}}\n{}\n"));
+            assertThatThrownBy(() -> response.get(3, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+            admin.delete("/_security/user/shipper").requireSuccess();
+
+            assertThat(response.get().text()).contains("\"status\":401");
         }
     }
 

@@ -1,0 +1,55 @@
+package io.seqstore.rest.document;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.rest.http.Authorizer;
+import io.seqstore.rest.http.Privilege;
+import io.seqstore.rest.http.RequestFilter;
+import io.seqstore.rest.http.RestRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Holds a bulk while {@code next} fails with status 503, because the node has not joined its cluster or cannot confirm credentials.
+ * It applies to the clients that would discard the request. The body is not yet buffered.
+ */
+public record HeldBulkFilter(RequestFilter next) implements RequestFilter {
+    private static final Duration RETRY_DELAY = Duration.ofSeconds(1);
+
+    @Override
+    public CompletableFuture<Authorizer> authenticate(RestRequest request, Privilege privilege) {
+        CompletableFuture<Authorizer> result = next.authenticate(request, privilege);
+        if (result.state() == Future.State.SUCCESS || !request.getPath().endsWith("/_bulk")) {
+            return result;
+        }
+        ClientType clientType = ClientType.identifySender(request, /* hasAttemptCount= */ false);
+        if (clientType.getInterimStatus() == null || PinnedIndex.parseParameters(request) != null) {
+            return result;
+        }
+        request.setInterimStatus(clientType.getInterimStatus());
+        return retryWhileUnavailable(request, privilege, result, System.nanoTime(), clientType.getHoldTimeout(request));
+    }
+
+    private CompletableFuture<Authorizer> retryWhileUnavailable(
+            RestRequest request,
+            Privilege privilege,
+            CompletableFuture<Authorizer> attempt,
+            long startNanos,
+            Duration holdTimeout) {
+        return attempt.exceptionallyCompose(failure -> {
+            Duration waitTime = RETRY_DELAY.plusNanos(System.nanoTime() - startNanos);
+            if (StoreException.from(failure).getStatus() != 503
+                    || request.isDisconnected()
+                    || waitTime.compareTo(holdTimeout) > 0) {
+                return attempt;
+            }
+            request.setWaitTime(waitTime);
+            CompletableFuture<Authorizer> retry = attempt.exceptionallyComposeAsync(
+                    _ -> next.authenticate(request, privilege),
+                    CompletableFuture.delayedExecutor(
+                            RETRY_DELAY.toMillis(), TimeUnit.MILLISECONDS, request.getEventLoop()));
+            return retryWhileUnavailable(request, privilege, retry, startNanos, holdTimeout);
+        });
+    }
+}

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * below the low watermark, and a low cost. The cost counts copies of the same index first, because the shards of one
  * index receive writes at the same time. Once a node has {@link #PEER_LIMIT} replication peers, a further peer costs
  * extra, so that later shards reuse its existing copysets.
+ *
+ * <p>New indices take the writes, so a node with few copies gets no more new shards than the others. The {@link Rebalancer}
+ * fills it with existing copies.
  */
 public final class NodeSelector {
     static final int PEER_LIMIT = 12;
@@ -22,6 +25,7 @@ public final class NodeSelector {
     private static final double LOW_WATERMARK_COST = 1e5;
     private static final double EXTRA_PEER_COST = 2;
     private static final double MEAN_COPY_COUNT_COST = 4;
+    private static final double RECENT_INDEX_COST = 0.5;
     private static final double TIE_BREAK_COST = 1e-3;
 
     private NodeSelector() {}
@@ -40,15 +44,20 @@ public final class NodeSelector {
         List<NodePlacement> peers = listPeers(index, shard, sourceNode);
         Long indexId = shard.shardId().indexId();
         double copyCost = MEAN_COPY_COUNT_COST / (index.getMeanCopyCount() + MEAN_COPY_COUNT_COST + 1);
+        boolean newShard = shard.primaryTerm() == 0;
+        double minCopyCount = newShard ? index.getWeightedMeanCopyCount() : 0;
         Random tieBreaker = new Random((indexId << 20) + shard.shardId().shardNumber() * 31L + peers.size());
         String bestNode = null;
         double bestCost = Double.MAX_VALUE;
         for (NodePlacement candidate : index.getPlacements()) {
-            double cost = candidate.copyCountsByIndex.getOrDefault(indexId, 0) + candidate.shardIds.size() * copyCost;
+            double cost = candidate.copyCountsByIndex.getOrDefault(indexId, 0)
+                    + Math.max(candidate.shardIds.size(), minCopyCount) * copyCost;
+            cost += newShard ? RECENT_INDEX_COST / (1 + Math.abs(indexId - candidate.newestIndexId)) : 0;
+            cost += cost < bestCost ? computePeerCost(candidate, peers) : 0;
             if (cost >= bestCost || findObstacle(candidate.node, shard) != null || !filter.test(candidate.node)) {
                 continue;
             }
-            cost += computeConflictCost(candidate.node, peers) + computePeerCost(candidate, peers);
+            cost += computeConflictCost(candidate.node, peers);
             cost += candidate.node.diskState() == DiskState.NORMAL ? 0 : LOW_WATERMARK_COST;
             cost += cost < bestCost ? tieBreaker.nextDouble() * TIE_BREAK_COST : 0;
             if (cost < bestCost) {

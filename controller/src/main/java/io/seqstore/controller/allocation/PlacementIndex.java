@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class PlacementIndex {
     private final Map<String, NodePlacement> placements = new TreeMap<>();
     private int copyCount;
+    private long squaredCopyCountSum;
 
     private PlacementIndex() {}
 
@@ -78,6 +79,11 @@ public final class PlacementIndex {
         return (double) copyCount / Math.max(1, placements.size());
     }
 
+    /** Returns the copy count of the node of an average copy. Unlike the mean, it does not fall when empty nodes join. */
+    double getWeightedMeanCopyCount() {
+        return (double) squaredCopyCountSum / Math.max(1, copyCount);
+    }
+
     private void putNode(NodeMetadata node) {
         placements.computeIfAbsent(node.name(), ignored -> new NodePlacement(node)).node = node;
     }
@@ -87,11 +93,14 @@ public final class PlacementIndex {
         for (AssignedCopy copy : shard.assignedCopies()) {
             NodePlacement placement = getPlacement(copy.nodeName());
             copyCount += increment;
+            squaredCopyCountSum += 2L * increment * placement.shardIds.size() + 1;
             if (increment > 0) {
                 placement.shardIds.add(shard.shardId());
             } else {
                 placement.shardIds.remove(shard.shardId());
             }
+            placement.newestIndexId =
+                    placement.shardIds.isEmpty() ? 0 : placement.shardIds.last().indexId();
             addCount(placement.copyCountsByIndex, indexId, increment);
             if (copy.nodeName().equals(shard.primaryNode())) {
                 placement.primaryCount += increment;

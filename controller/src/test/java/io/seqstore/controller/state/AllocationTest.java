@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -26,6 +27,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AllocationTest {
     @Test
@@ -197,6 +200,38 @@ class AllocationTest {
         cluster.settleShards();
 
         assertGreenOnDistinctRacks(cluster);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"5, 1, 6, 1", "5, 1, 4, 2", "3, 3, 4, 2"})
+    void addedNodesGetTheirShareOfANewIndex(int oldCount, int addedCount, int shardCount, int replicaCount) {
+        ModelCluster cluster = new ModelCluster(oldCount, 1);
+        IntStream.range(0, 20).forEach(number -> cluster.createIndex("old-" + number, 6));
+        IntStream.range(0, addedCount)
+                .forEach(number ->
+                        cluster.applyCommand(cluster.createRegistration("added-" + number, "rack-0", "disk", 0)));
+        for (String name : List.of("new-1", "new-2", "new-3")) {
+            cluster.executeTransaction(new MetadataChange.CreateIndex(
+                    name, Map.of("number_of_shards", "" + shardCount, "number_of_replicas", "" + replicaCount), "{}"));
+            long indexId = cluster.getMetadata().getIndex(name).indexId();
+            IntSummaryStatistics counts =
+                    countPerNode(cluster, (shard, _) -> shard.shardId().indexId() == indexId);
+            assertThat(counts.getSum()).isEqualTo(12);
+            assertThat(counts.getMax()).isLessThanOrEqualTo(3);
+        }
+    }
+
+    @Test
+    void addedNodeGetsItsShareOfManySmallIndices() {
+        ModelCluster cluster = new ModelCluster(40, 4);
+        IntStream.range(0, 20).forEach(number -> cluster.createIndex("old-" + number, 30));
+        long lastOldId = cluster.getMetadata().getIndex("old-19").indexId();
+        cluster.applyCommand(cluster.createRegistration("added", "rack-0", "disk", 0));
+        IntStream.range(0, 41).forEach(number -> cluster.createIndex("new-" + number, 1));
+        IntSummaryStatistics counts =
+                countPerNode(cluster, (shard, _) -> shard.shardId().indexId() > lastOldId);
+        assertThat(counts.getMin()).isPositive();
+        assertThat(counts.getMax()).isLessThanOrEqualTo(5);
     }
 
     @Test

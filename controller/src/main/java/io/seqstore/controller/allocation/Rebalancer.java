@@ -49,6 +49,11 @@ public final class Rebalancer {
         int recoveringCount;
         int relocatingCount;
         int handoffCount;
+
+        /** A restarted node has not compiled the code of a primary, so its primaries grow by one or by a quarter per round. */
+        boolean acceptsHandoff() {
+            return handoffCount < Math.clamp((int) (primaryLoad / 4), 1, MAX_HANDOFFS_PER_TARGET);
+        }
     }
 
     private final ClusterMetadata metadata;
@@ -207,7 +212,7 @@ public final class Rebalancer {
                             && !node.isAtFloodStage()
                             && isStable.test(node))
                     .map(NodeMetadata::name)
-                    .filter(target -> getLoad(target).handoffCount < MAX_HANDOFFS_PER_TARGET)
+                    .filter(target -> getLoad(target).acceptsHandoff())
                     .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))
                     .filter(target -> getLoad(target).primaryLoad
                             < load.primaryLoad

@@ -13,6 +13,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.Move;
 import io.seqstore.controller.allocation.PlacementIndex;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.protocol.NodeUsage;
@@ -232,6 +233,21 @@ class AllocationTest {
                 countPerNode(cluster, (shard, _) -> shard.shardId().indexId() > lastOldId);
         assertThat(counts.getMin()).isPositive();
         assertThat(counts.getMax()).isLessThanOrEqualTo(5);
+    }
+
+    @Test
+    void returningRackTakesItsPrimariesBackGradually() {
+        ModelCluster cluster = new ModelCluster(40, 10);
+        IntStream.range(0, 15).forEach(number -> cluster.createIndex("logs-" + number, 40));
+        cluster.settleShards();
+        List<String> rack = List.of("n0", "n10", "n20", "n30");
+        rack.forEach(name -> cluster.restartNode(name, "disk", 0));
+        cluster.settleShards();
+        assertThat(Rebalancer.planMoves(cluster.getMetadata(), Map.of(), _ -> true))
+                .extracting(Move::targetNode)
+                .containsOnlyOnceElementsOf(rack);
+        cluster.rebalanceShards(Map.of());
+        assertThat(countPrimaries(cluster).getMin()).isGreaterThanOrEqualTo(11);
     }
 
     @Test

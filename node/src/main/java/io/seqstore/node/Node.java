@@ -25,6 +25,7 @@ import io.seqstore.node.shard.DataNodeSettings;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardRuntime;
+import io.seqstore.node.shard.SilenceMonitor;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageSettings;
@@ -97,6 +98,7 @@ public final class Node implements AutoCloseable {
         controller.addListener((metadata, _) -> levelTracker.observeMetadata(metadata));
 
         Peers peers = new Peers(getName(), transport, controller::getMetadata);
+        resources.push(new SilenceMonitor(peers));
         shards = new ShardRuntime(settings, peers, controller);
         resources.push(shards);
         IndexingService indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());

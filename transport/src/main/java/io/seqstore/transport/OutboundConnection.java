@@ -17,16 +17,22 @@ final class OutboundConnection extends Connection {
     /** Checks are one second apart. They are counted, not timed, so a pause of this process closes nothing. */
     private static final int MAX_UNANSWERED_CHECKS = 8;
 
+    private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
     private final PendingRequests pendingRequests = new PendingRequests();
     private final RefusalLog refusalLog;
+    private final Runnable silenceListener;
+    private volatile long lastReadNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
     private volatile boolean closed;
     private volatile boolean refused;
     private volatile String closeReason = "connection closed";
     private @Nullable ScheduledFuture<?> livenessTimer;
     private boolean awaitingBytes;
+    private long awaitingSinceNanos;
     private int unansweredCheckCount;
 
-    OutboundConnection(RefusalLog refusalLog) {
+    OutboundConnection(RefusalLog refusalLog, Runnable silenceListener) {
+        this.silenceListener = silenceListener;
         this.refusalLog = refusalLog;
     }
 
@@ -51,13 +57,17 @@ final class OutboundConnection extends Connection {
 
     @Override
     void onBytesRead() {
+        lastReadNanos = System.nanoTime();
         awaitingBytes = false;
         unansweredCheckCount = 0;
     }
 
     @Override
     void onFramesWritten(Channel channel) {
-        awaitingBytes = true;
+        if (!awaitingBytes) {
+            awaitingBytes = true;
+            awaitingSinceNanos = System.nanoTime();
+        }
         if (livenessTimer == null) {
             livenessTimer = channel.eventLoop().schedule(() -> checkLiveness(channel), 1, TimeUnit.SECONDS);
         }
@@ -82,8 +92,25 @@ final class OutboundConnection extends Connection {
     /** The closing thread and every requesting thread call this, so a request that races with the close also fails. */
     void failRequestsIfClosed(NodeAddress destination) {
         if (closed) {
-            pendingRequests.failAll(new TransportException(
-                    "no response from " + destination + ": " + closeReason, hasStartedWriting() && !refused));
+            failRequests(destination, closeReason);
+        }
+    }
+
+    void failRequests(NodeAddress destination, String reason) {
+        pendingRequests.failAll(new TransportException(
+                "no response from " + destination + ": " + reason, (hasStartedWriting() && !refused) || !closed));
+    }
+
+    boolean hasReadSince(long nanos) {
+        return lastReadNanos - nanos > 0 && !refused;
+    }
+
+    /** Runs on the event loop, also while the channel is still connecting. */
+    void reportIfSilent() {
+        boolean isSilent =
+                !hasStartedWriting() || (awaitingBytes && System.nanoTime() - awaitingSinceNanos >= SILENCE_NANOS);
+        if (isSilent && !pendingRequests.isEmpty()) {
+            silenceListener.run();
         }
     }
 
@@ -97,6 +124,7 @@ final class OutboundConnection extends Connection {
             channel.close();
             return;
         }
+        reportIfSilent();
         enqueueFrame(Frame.PING);
         onFramesWritten(channel);
     }

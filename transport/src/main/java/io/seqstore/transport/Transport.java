@@ -44,8 +44,10 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -91,6 +93,7 @@ public final class Transport implements AutoCloseable {
     private final NodeAddress localAddress;
     private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(256);
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
+    private final List<BiConsumer<NodeAddress, Lane>> silenceListeners = new CopyOnWriteArrayList<>();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
     private final Map<Route, Long> connectTimesNanos = new ConcurrentHashMap<>();
     private final PendingRequests localRequests = new PendingRequests();
@@ -201,6 +204,26 @@ public final class Transport implements AutoCloseable {
 
     public void addDisconnectListener(Consumer<Disconnection> listener) {
         disconnectListeners.add(listener);
+    }
+
+    /** Calls {@code listener} every second while a request is pending on a connection on which the peer has answered nothing for 500 ms. */
+    public void addSilenceListener(BiConsumer<NodeAddress, Lane> listener) {
+        silenceListeners.add(listener);
+    }
+
+    /** Returns whether {@code destination} has answered on any open connection of this node since the {@link System#nanoTime} {@code nanos}. */
+    public boolean hasAnsweredSince(NodeAddress destination, long nanos) {
+        return Stream.of(Lane.values())
+                .map(lane -> connections.get(new Route(destination, lane)))
+                .anyMatch(connection -> connection != null && connection.hasReadSince(nanos));
+    }
+
+    /** Fails the pending requests of one connection, which stays open. Those that were queued may still be delivered. */
+    public void failRequests(NodeAddress destination, Lane lane, String reason) {
+        OutboundConnection connection = connections.get(new Route(destination, lane));
+        if (connection != null) {
+            connection.failRequests(destination, reason);
+        }
     }
 
     /** Sends a one-way message and takes ownership of {@code payload}. Returns false if a full queue discarded it. */
@@ -408,7 +431,8 @@ public final class Transport implements AutoCloseable {
     }
 
     private OutboundConnection scheduleConnection(Route route) {
-        OutboundConnection connection = new OutboundConnection(refusalLog);
+        OutboundConnection connection = new OutboundConnection(
+                refusalLog, () -> silenceListeners.forEach(listener -> listener.accept(route.destination, route.lane)));
         connection.enqueueFrame(
                 createHandshake(route.destination.name(), route.lane).toFrame());
         long nowNanos = System.nanoTime();
@@ -416,6 +440,7 @@ public final class Transport implements AutoCloseable {
         long connectNanos =
                 connectTimesNanos.merge(route, nowNanos, (previous, now) -> Math.max(now, previous + intervalNanos));
         EventLoop eventLoop = selectEventLoop(route.lane);
+        eventLoop.schedule(connection::reportIfSilent, 1, TimeUnit.SECONDS);
         eventLoop.schedule(
                 () -> {
                     try {

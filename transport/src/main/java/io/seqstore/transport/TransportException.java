@@ -21,7 +21,12 @@ public final class TransportException extends StoreException {
         possiblyDelivered = false;
     }
 
+    /** Returns {@code cause} as the failure of a request that certainly did not reach the peer. */
+    public static TransportException ofUndelivered(StoreException cause) {
+        return new TransportException(cause);
+    }
+
     static TransportException ofSaturatedLink() {
-        return new TransportException(ofOverload("the network between the nodes is saturated; retry later"));
+        return ofUndelivered(ofOverload("the network between the nodes is saturated; retry later"));
     }
 }

@@ -64,8 +64,9 @@ public final class ReadRouter {
             boolean isLocalFirst = attemptNumber == 0
                     && preference.equals(localFirst)
                     && metadata.isCopyStarted(shard, peers.getLocalNodeName());
-            List<String> nodeNames =
-                    isLocalFirst ? localFirst.nodePatterns() : preference.listCandidates(metadata, shard);
+            List<String> nodeNames = isLocalFirst
+                    ? localFirst.nodePatterns()
+                    : peers.moveSilentNodesLast(preference.listCandidates(metadata, shard));
             CompletableFuture<T> attempt = nodeNames.isEmpty()
                     ? CompletableFuture.failedFuture(new StoreException(
                             503,

@@ -120,7 +120,11 @@ abstract class ShardFanOut {
             ShardMetadata shard = metadata.findShard(target.shardId());
             // An index that was deleted during the search has no documents.
             return shard == null
-                    || assignTarget(target, preference.listCandidates(metadata, shard), hasPaused, assignments);
+                    || assignTarget(
+                            target,
+                            peers.moveSilentNodesLast(preference.listCandidates(metadata, shard)),
+                            hasPaused,
+                            assignments);
         });
         assignments.forEach((destination, targets) -> sendRequest(
                 destination.nodeName,

@@ -28,6 +28,7 @@ public final class MessageTypes {
     public static final int SNAPSHOT_SHARD = 140;
     public static final int RESTORE_SHARD = 141;
     public static final int VERIFY_REPOSITORY = 142;
+    public static final int RELAY = 175;
 
     private MessageTypes() {}
 }

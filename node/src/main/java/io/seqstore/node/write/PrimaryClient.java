@@ -3,7 +3,6 @@ package io.seqstore.node.write;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
-import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.MessageTypes;
@@ -50,12 +49,6 @@ final class PrimaryClient {
             admission.submitAttempt(shardId, request, attempt, timeoutMillis, onResult);
             return () -> {};
         }
-        NodeMetadata node = peers.getMetadata().findNode(nodeName);
-        if (node == null) {
-            onResult.accept(new AttemptResult.Rejected(
-                    StoreException.ofUnavailableShard("node [" + nodeName + "] is not registered")));
-            return () -> {};
-        }
         long startMillis = ShardLoop.getMonotonicMillis();
         Supplier<WireWriter> encoder = () -> {
             WireWriter payload = new WireWriter().writeShardId(shardId);
@@ -68,9 +61,8 @@ final class PrimaryClient {
         Duration maxQueueTime =
                 attempt.followsUncertainAttempt() ? ATTEMPT_TIMEOUT : Duration.ofMillis(timeoutMillis / 2);
         // Replication precedes new writes, or else a backlog of these would make healthy copies look silent.
-        CompletableFuture<WireReader> response = peers.getTransport()
-                .requestWithLowPriority(
-                        node.getAddress(), Lane.DATA, MessageTypes.WRITE, encoder, maxQueueTime, ATTEMPT_TIMEOUT);
+        CompletableFuture<WireReader> response = peers.sendRequestWithLowPriority(
+                nodeName, Lane.DATA, MessageTypes.WRITE, encoder, maxQueueTime, ATTEMPT_TIMEOUT);
         response.thenApply(AttemptResult::readFrom)
                 .exceptionally(PrimaryClient::classifyFailure)
                 .thenAccept(onResult);

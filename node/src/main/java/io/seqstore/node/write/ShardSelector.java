@@ -1,5 +1,8 @@
 package io.seqstore.node.write;
 
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -7,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -24,12 +28,14 @@ final class ShardSelector {
     private record Candidates(long metadataVersion, int[] healthyShards, int[] localShards) {}
 
     private final String localNodeName;
+    private final Predicate<String> isSilent;
     private final long indexId;
     private final ShardLoad[] loads;
     private final AtomicLong routedBytes;
     private volatile Candidates candidates = new Candidates(-1, new int[0], new int[0]);
 
-    ShardSelector(String localNodeName, IndexMetadata index) {
+    ShardSelector(String localNodeName, IndexMetadata index, Predicate<String> isSilent) {
+        this.isSilent = isSilent;
         this.localNodeName = localNodeName;
         indexId = index.indexId();
         loads = new ShardLoad[index.getShardCount()];
@@ -47,13 +53,13 @@ final class ShardSelector {
         if (current.healthyShards.length == 0) {
             return (int) (turn % loads.length);
         }
-        int shardNumber = findResponsiveShard(current.healthyShards, turn, nowMillis);
+        int shardNumber = findResponsiveShard(metadata, current.healthyShards, turn, nowMillis);
         if (current.localShards.length == 0 || Arrays.binarySearch(current.localShards, shardNumber) >= 0) {
             return shardNumber;
         }
         // The second term varies which local shard meets which remote one.
-        int localShardNumber =
-                findResponsiveShard(current.localShards, turn + turn / current.healthyShards.length, nowMillis);
+        int localShardNumber = findResponsiveShard(
+                metadata, current.localShards, turn + turn / current.healthyShards.length, nowMillis);
         ShardLoad local = loads[localShardNumber];
         ShardLoad remote = loads[shardNumber];
         long lead = local.getOperationCount() - remote.getOperationCount();
@@ -63,11 +69,13 @@ final class ShardSelector {
         return prefersLocal ? localShardNumber : shardNumber;
     }
 
-    /** Returns the first shard from {@code turn} on that is not stalled, or the shard of {@code turn} if all are. */
-    private int findResponsiveShard(int[] shardNumbers, long turn, long nowMillis) {
+    /** Returns the first shard from {@code turn} on that is not stalled and whose primary is not silent, or else the shard of {@code turn}. */
+    private int findResponsiveShard(ClusterMetadata metadata, int[] shardNumbers, long turn, long nowMillis) {
         for (int offset = 0; offset < shardNumbers.length; offset++) {
             int shardNumber = shardNumbers[(int) ((turn + offset) % shardNumbers.length)];
-            if (!loads[shardNumber].isStalled(nowMillis)) {
+            String primaryNode =
+                    metadata.getShard(new ShardId(indexId, shardNumber)).primaryNode();
+            if (!loads[shardNumber].isStalled(nowMillis) && !isSilent.test(requireNonNull(primaryNode))) {
                 return shardNumber;
             }
         }

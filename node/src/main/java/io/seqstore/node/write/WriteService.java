@@ -109,7 +109,7 @@ public final class WriteService {
         }
         IndexMetadata index = group.getIndex();
         ShardSelector selector = selectorsByIndexId.computeIfAbsent(
-                index.indexId(), indexId -> new ShardSelector(peers.getLocalNodeName(), index));
+                index.indexId(), indexId -> new ShardSelector(peers.getLocalNodeName(), index, peers::isSilent));
         int shardNumber = group.getShardNumber() != ItemGroup.ANY_SHARD
                 ? group.getShardNumber()
                 : selector.selectShard(peers.getMetadata(), group.getSourceBytes(), ShardLoop.getMonotonicMillis());

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 /** The syntax of index, alias and data stream names. */
 public final class IndexNames {
     public static final int MAX_NAME_BYTES = 255;
-    static final String BACKING_INDEX_PREFIX = ".ds-";
+    public static final String BACKING_INDEX_PREFIX = ".ds-";
 
     private static final Pattern INVALID_PART = Pattern.compile("[\\\\/*?\"<>| ,#:\\p{Cc}\\p{Cs}]|^[-_+]|^\\.{0,2}$");
     private static final Pattern BACKING_INDEX =

@@ -60,6 +60,14 @@ public record RestorePlan(
         if (new HashSet<>(targetNames.values()).size() < targetNames.size()) {
             throw createError("several indices would get the same name: " + targetNames);
         }
+        Map<String, String> sourceNames = new TreeMap<>();
+        targetNames.forEach((name, targetName) -> {
+            String sourceName = IndexNames.getResourceName(name);
+            String otherName = sourceNames.put(IndexNames.getResourceName(targetName), sourceName);
+            if (otherName != null && !otherName.equals(sourceName)) {
+                throw createError("[" + otherName + "] and [" + sourceName + "] would get the same name");
+            }
+        });
     }
 
     /** Returns the indices to restore, by target name. */
@@ -125,7 +133,9 @@ public record RestorePlan(
             indexAliases.forEach(alias -> addAliasMember(planner, alias, index.name()));
         }
         if (!missingIndices.isEmpty()) {
-            snapshot.groups().forEach((name, group) -> addDataStream(planner, name, group));
+            snapshot.groups().values().stream()
+                    .filter(IndexGroup::isDataStream)
+                    .forEach(stream -> addDataStream(planner, stream));
         }
         return true;
     }
@@ -270,8 +280,7 @@ public record RestorePlan(
             planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE).forEach(settings::putIfAbsent);
         }
         if (!targetName.equals(index.name())) {
-            IndexNames.validateName(targetName, false);
-            if (!IndexNames.getResourceName(index.name()).equals(index.name())) {
+            if (isBackingIndex(index.name()) && !isBackingIndex(targetName)) {
                 settings.remove(IndexSettings.HIDDEN.key());
             }
             // A rollover would derive the next name from the original one.
@@ -297,7 +306,11 @@ public record RestorePlan(
                 || metadata.getIndex(writeMember.indexName()).settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0;
     }
 
-    /** A renamed index joins no group, where it would duplicate the documents of the original. */
+    private static boolean isBackingIndex(String indexName) {
+        return !IndexNames.getResourceName(indexName).equals(indexName);
+    }
+
+    /** A renamed index joins no alias, where it would duplicate the documents of the original. */
     private List<IndexGroup.Member> selectMembers(IndexGroup group) {
         return group.members().stream()
                 .filter(member -> member.indexName().equals(targetNames.get(member.indexName())))
@@ -333,10 +346,20 @@ public record RestorePlan(
                 List.of()));
     }
 
-    private void addDataStream(IndexPlanner planner, String name, IndexGroup group) {
+    private void addDataStream(IndexPlanner planner, IndexGroup stream) {
         List<IndexGroup.Member> members = new ArrayList<>();
-        selectMembers(group).forEach(member -> members.add(RestoredMembers.createMember(group, member.indexName())));
-        if (group.isDataStream() && !members.isEmpty()) {
+        for (String indexName : stream.listIndexNames()) {
+            String targetName = targetNames.get(indexName);
+            if (targetName != null && isBackingIndex(targetName)) {
+                members.add(new IndexGroup.Member(
+                        targetName,
+                        null,
+                        null,
+                        RestoredMembers.createMember(stream, indexName).origin()));
+            }
+        }
+        if (!members.isEmpty()) {
+            String name = IndexNames.getResourceName(members.getFirst().indexName());
             IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), name);
             if (existing != null) {
                 if (!existing.isDataStream()) {

@@ -13,6 +13,7 @@ import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.snapshot.IndexRenaming;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
 import io.seqstore.node.snapshot.Snapshot;
@@ -194,13 +195,11 @@ public final class SnapshotEndpoints {
                 "rename_replacement");
         Repository repository = openRepository(request);
         Snapshot snapshot = repository.readSnapshot(request.getRequiredParameter("snapshot"));
+        IndexRenaming renaming = parseRenaming(fields);
         Map<String, String> targetNames = new TreeMap<>();
         for (String name : selectIndices(
                 snapshot.indices().stream().map(Snapshot.Index::name).toList(), fields, request)) {
-            String targetName = renameIndex(name, fields);
-            if (targetName.equals(name)) {
-                rejectRenamedDataStream(name, fields);
-            }
+            String targetName = renaming.renameIndex(name);
             authorizeIndex(request, Privilege.ADMIN, targetName);
             targetNames.put(name, targetName);
         }
@@ -236,30 +235,14 @@ public final class SnapshotEndpoints {
         return request.getRequiredParameter("repository");
     }
 
-    private static String renameIndex(String name, JsonFields fields) {
+    private static IndexRenaming parseRenaming(JsonFields fields) {
         if (fields.getString("rename_pattern") == null && fields.getString("rename_replacement") == null) {
-            return name;
+            return IndexRenaming.NONE;
         }
         if (fields.getBoolean("include_aliases", false)) {
             throw StoreException.ofIllegalArgument("[include_aliases] is not supported with [rename_pattern]");
         }
-        try {
-            return name.replaceAll(fields.requireString("rename_pattern"), fields.requireString("rename_replacement"));
-        } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
-            throw StoreException.ofIllegalArgument(
-                    "invalid [rename_pattern] or [rename_replacement]: " + e.getMessage());
-        }
-    }
-
-    /** A backing index that keeps its name rejoins its data stream, which a pattern for the stream's name does not intend. */
-    private static void rejectRenamedDataStream(String indexName, JsonFields fields) {
-        String streamName = IndexNames.getResourceName(indexName);
-        for (String name : List.of(streamName, indexName.replaceFirst("^\\.ds-", ""))) {
-            if (!renameIndex(name, fields).equals(name)) {
-                throw StoreException.ofIllegalArgument("[rename_pattern] cannot rename data stream [" + streamName
-                        + "]; match the whole name of its backing index [" + indexName + "] instead");
-            }
-        }
+        return new IndexRenaming(fields.requireString("rename_pattern"), fields.requireString("rename_replacement"));
     }
 
     /** A wildcard includes hidden indices, and fails on one that the caller may not read, instead of omitting it. */

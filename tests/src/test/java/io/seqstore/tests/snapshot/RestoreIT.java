@@ -527,16 +527,54 @@ class RestoreIT {
     }
 
     @Test
-    void refusesToRenameADataStream() {
+    void restoresARecreatedDataStreamUnderAnotherName() {
+        client.put("/logs-app-default/_create/1", "{}").requireSuccess();
+        client.post("/logs-app-default/_rollover").requireSuccess();
+        client.put("/logs-app-default/_create/2", "{}").requireSuccess();
+        List<String> names =
+                createSnapshot("stream", "logs-app-default").stream().sorted().toList();
+        client.delete("/_data_stream/logs-app-default").requireSuccess();
+        client.put("/logs-app-default/_create/live?refresh", "{}").requireSuccess();
+
+        Map.of("^logs-(.+)-default$", "logs-$1-copy", "default", "old", "(.+)", "$1.restored")
+                .forEach((pattern, replacement) -> {
+                    restoreSnapshot("stream", Map.of("rename_pattern", pattern, "rename_replacement", replacement))
+                            .requireSuccess();
+
+                    String stream = "logs-app-default".replaceAll(pattern, replacement);
+                    assertThat(client.get("/_data_stream/" + stream)
+                                    .requireSuccess()
+                                    .findValuesAsText("index_name"))
+                            .isEqualTo(names.stream()
+                                    .map(name -> name.replace("logs-app-default", stream))
+                                    .toList());
+                    assertThat(client.get("/" + stream + "/_search")
+                                    .requireSuccess()
+                                    .findValuesAsText("_id"))
+                            .containsExactlyInAnyOrder("1", "2");
+                    assertThat(client.put("/" + stream + "/_create/2", "{}").status())
+                            .isEqualTo(409);
+                    assertThat(client.post("/" + stream + "/_rollover")
+                                    .requireSuccess()
+                                    .path("new_index")
+                                    .asText())
+                            .endsWith("-000003");
+                });
+        assertThat(client.get("/logs-app-default/_search").requireSuccess().findValuesAsText("_id"))
+                .containsExactly("live");
+    }
+
+    @Test
+    void renamesABackingIndexOnlyWithItsStreamOrToAPlainIndex() {
         client.put("/_data_stream/logs-app-default", null).requireSuccess();
         createSnapshot("stream", "logs-app-default");
         client.delete("/_data_stream/logs-app-default").requireSuccess();
 
-        for (String pattern : List.of("^logs-(.+)", "^logs-(.+)-default$", "^logs-(.+)-000001")) {
-            assertThat(restoreSnapshot("stream", Map.of("rename_pattern", pattern, "rename_replacement", "copy-$1"))
-                            .status())
-                    .isEqualTo(400);
-        }
+        Map.of("^logs-(.+)-000001", "copy-$1", "000001", "000002", "app", "a b")
+                .forEach((pattern, replacement) -> assertThat(restoreSnapshot(
+                                        "stream", Map.of("rename_pattern", pattern, "rename_replacement", replacement))
+                                .status())
+                        .isEqualTo(400));
         restoreSnapshot("stream", Map.of("rename_pattern", "^\\.ds-(.+)", "rename_replacement", "copy-$1"))
                 .requireSuccess();
         assertThat(client.get("/_data_stream/logs-app-default").status()).isEqualTo(404);

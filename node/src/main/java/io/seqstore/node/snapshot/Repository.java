@@ -360,7 +360,8 @@ public final class Repository {
                 new Snapshot.Outcome(Snapshot.State.FAILED, 0, 0, reason),
                 List.of(),
                 Map.of(),
-                Map.of());
+                Map.of(),
+                /* hasMappingHistory= */ true);
     }
 
     public Snapshot readSnapshot(String name) throws IOException {

@@ -79,6 +79,15 @@ public record RestorePlan(
         return indices;
     }
 
+    public List<String> listWarnings() {
+        return snapshot.hasMappingHistory()
+                ? List.of()
+                : List.of(
+                        "snapshot [" + snapshot.name()
+                                + "] is from a release before 0.3.0 and has only the latest mapping of each index, which now applies to all documents;"
+                                + " if a mapping changed after the first write, searches can match other documents than in the original");
+    }
+
     /** Returns the aliases that the restore creates or extends. */
     public List<String> listAliasNames() {
         return snapshot.groups().entrySet().stream()

@@ -1,5 +1,6 @@
 package io.seqstore.node.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -26,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param groups the aliases and data streams of the cluster
  * @param globalEntries templates and lifecycle policies, as JSON by kind and name
+ * @param hasMappingHistory false if a release before 0.3.0 took it
  */
 public record Snapshot(
         String name,
@@ -35,7 +37,8 @@ public record Snapshot(
         Outcome outcome,
         List<Index> indices,
         Map<String, IndexGroup> groups,
-        Map<String, Map<String, String>> globalEntries) {
+        Map<String, Map<String, String>> globalEntries,
+        @JsonIgnore boolean hasMappingHistory) {
 
     /** Release 0.3.0 refuses a description with an unknown key. */
     public Snapshot {
@@ -182,15 +185,15 @@ public record Snapshot(
     Snapshot withEarlierMappings(EarlierMappings... entries) {
         Map<String, List<String>> mappingsByName =
                 Stream.of(entries).collect(Collectors.toMap(EarlierMappings::indexName, EarlierMappings::mappings));
-        return withOutcome(
-                outcome,
-                indices.stream()
-                        .map(index -> index.withEarlierMappings(mappingsByName.getOrDefault(index.name, List.of())))
-                        .toList());
+        List<Index> newIndices = indices.stream()
+                .map(index -> index.withEarlierMappings(mappingsByName.getOrDefault(index.name, List.of())))
+                .toList();
+        return new Snapshot(name, uuid, clusterUuid, startMillis, outcome, newIndices, groups, globalEntries, true);
     }
 
     private Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
-        return new Snapshot(name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries);
+        return new Snapshot(
+                name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries, hasMappingHistory);
     }
 
     Snapshot withFailure(String reason) {

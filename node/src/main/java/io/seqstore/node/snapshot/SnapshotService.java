@@ -206,6 +206,7 @@ public final class SnapshotService implements AutoCloseable {
 
     /** Creates the indices of {@code plan}, or resumes their restore, and starts to fill them. Each opens once it is complete. */
     public CompletableFuture<?> startRestore(Repository repository, RestorePlan plan) throws IOException {
+        plan.listWarnings().forEach(LOGGER::warn);
         Closeable lock = repository.acquireRestoreLock(plan.snapshot());
         CompletableFuture<?> completion;
         try {
@@ -277,7 +278,8 @@ public final class SnapshotService implements AutoCloseable {
                                 List.of()))
                         .toList(),
                 IndexGroup.ENTRIES.getValues(metadata),
-                globalEntries);
+                globalEntries,
+                /* hasMappingHistory= */ true);
     }
 
     /** Returns what the latest snapshot of each shard holds. */

@@ -125,7 +125,7 @@ public final class SnapshotEndpoints {
                         .collect(Collectors.toSet()),
                 fields.getBoolean(GLOBAL_STATE_FIELD, true),
                 fields.getBoolean(VERIFY_FIELD, true));
-        return respondToStart(request, () -> renderSnapshot(completion.join()));
+        return RestResponse.ofJson(renderStart(request, () -> renderSnapshot(completion.join())));
     }
 
     private RestResponse listSnapshots(RestRequest request) throws IOException {
@@ -219,10 +219,13 @@ public final class SnapshotEndpoints {
                 fields.getBoolean(GLOBAL_STATE_FIELD, false));
         plan.listAliasNames().forEach(alias -> authorizeIndex(request, Privilege.ADMIN, alias));
         CompletableFuture<?> completion = service.startRestore(repository, plan);
-        return respondToStart(request, () -> {
+        ObjectNode response = renderStart(request, () -> {
             completion.join();
             return renderIndices(snapshot, targetNames);
         });
+        plan.listWarnings()
+                .forEach(warning -> response.withArrayProperty("warnings").add(warning));
+        return RestResponse.ofJson(response);
     }
 
     private Repository openRepository(RestRequest request) throws IOException {
@@ -304,12 +307,11 @@ public final class SnapshotEndpoints {
         IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(privilege, name), indexName);
     }
 
-    private static RestResponse respondToStart(RestRequest request, Supplier<ObjectNode> resultSupplier) {
+    private static ObjectNode renderStart(RestRequest request, Supplier<ObjectNode> resultSupplier) {
         ObjectNode response = Json.MAPPER.createObjectNode();
-        return RestResponse.ofJson(
-                request.getBooleanParameter(WAIT_PARAMETER, false)
-                        ? response.set("snapshot", resultSupplier.get())
-                        : response.put("accepted", true));
+        return request.getBooleanParameter(WAIT_PARAMETER, false)
+                ? response.set("snapshot", resultSupplier.get())
+                : response.put("accepted", true);
     }
 
     private static ObjectNode renderSnapshot(Snapshot snapshot) {

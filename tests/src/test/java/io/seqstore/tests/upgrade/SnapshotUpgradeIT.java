@@ -3,7 +3,6 @@ package io.seqstore.tests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -23,6 +22,7 @@ class SnapshotUpgradeIT {
 
     private TestCluster cluster;
     private int restoreCount;
+    private String lastRestoreResponse = "";
 
     /** The second mapping version makes a field searchable in later documents only. */
     @Test
@@ -54,8 +54,11 @@ class SnapshotUpgradeIT {
             restartNode(CURRENT_BUILD);
             cluster.getClient().put("/_cluster/feature_level/3", null).requireSuccess();
             assertThat(countMatches(restoreIndex("current"))).isOne();
-            int matchCount = countMatches(restoreIndex("previous"));
-            KnownBug.expectFailure("known-27", () -> assertThat(matchCount).isOne());
+            assertThat(lastRestoreResponse).doesNotContain("warnings");
+            assertThat(countMatches(restoreIndex("previous")))
+                    .as("matches under the latest mapping")
+                    .isEqualTo(2);
+            assertThat(lastRestoreResponse).contains("warnings", "only the latest mapping");
         }
     }
 
@@ -140,11 +143,12 @@ class SnapshotUpgradeIT {
 
     private String restoreIndex(String snapshotName) {
         String name = "restored-" + restoreCount++;
-        cluster.getClient()
+        lastRestoreResponse = cluster.getClient()
                 .post(
                         "/_snapshot/backup/" + snapshotName + "/_restore?wait_for_completion=true",
                         Map.of("rename_pattern", "logs", "rename_replacement", name))
-                .requireSuccess();
+                .requireSuccess()
+                .toString();
         return name;
     }
 

@@ -39,6 +39,7 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -124,9 +125,14 @@ public final class Repository {
         return callBlocking(() -> findId() != null);
     }
 
-    private @Nullable String findId() throws IOException {
+    @Nullable
+    String findId() throws IOException {
         Path file = directory.resolve(ID_FILE_NAME);
         return FileLookups.exists(file) ? Files.readString(file) : null;
+    }
+
+    boolean isLockedByThisProcess() throws IOException {
+        return callBlocking(() -> DirectoryLock.isHeldByThisProcess(directory));
     }
 
     private <T> T callBlocking(Callable<T> action) throws IOException {
@@ -187,8 +193,10 @@ public final class Repository {
      * snapshot too, and each must be readable, so a failed look-up never passes for an empty repository.
      *
      * @param restoredUuidsSupplier gives the snapshots whose restore in this cluster is incomplete
+     * @param lockVerifier throws if the lock does not exclude other nodes
      */
-    void deleteSnapshot(String name, Supplier<Set<String>> restoredUuidsSupplier) throws IOException {
+    void deleteSnapshot(String name, Supplier<Set<String>> restoredUuidsSupplier, IOConsumer<Repository> lockVerifier)
+            throws IOException {
         callBlocking(() -> {
             try (var _ = acquireLock();
                     var snapshotLock = SnapshotLocks.tryAcquire(resolveSnapshotLock(name), false)) {
@@ -205,6 +213,7 @@ public final class Repository {
                             "concurrent_snapshot_execution_exception",
                             "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
                 }
+                lockVerifier.accept(this);
                 recordDeletion(name);
                 deleteUnusedIncrements(otherNames);
                 Files.deleteIfExists(resolveSnapshot(name));
@@ -260,11 +269,14 @@ public final class Repository {
     }
 
     /** Marks {@code snapshot} as failed, after freeing its space: a full repository could not store the description. The caller holds the lock. */
-    void recordFailure(Snapshot snapshot, String reason) throws IOException {
+    void recordFailure(Snapshot snapshot, String reason, IOConsumer<Repository> lockVerifier) throws IOException {
         List<String> otherNames = new ArrayList<>(listSnapshotNames());
         if (otherNames.remove(snapshot.name())) {
             try {
-                callBlocking(() -> deleteUnusedIncrements(otherNames));
+                callBlocking(() -> {
+                    lockVerifier.accept(this);
+                    return deleteUnusedIncrements(otherNames);
+                });
             } finally {
                 writeSnapshot(snapshot.withFailure(reason));
             }

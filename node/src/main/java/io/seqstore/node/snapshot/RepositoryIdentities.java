@@ -15,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Binds a registered repository to one directory, so that a node without the mount cannot write a snapshot to its own disk. */
@@ -23,6 +24,10 @@ final class RepositoryIdentities {
     static final EntryType<Identity> ENTRIES = new EntryType<>("snapshot_repository_id", Identity.class);
 
     private static final Duration PEER_TIMEOUT = Duration.ofSeconds(5);
+
+    /** Release 0.3.0 sends this text too, with the error type of every other verification. */
+    private static final String LOCAL_LOCK_REASON =
+            "does not share file locks between nodes; mount it without nolock or local_lock";
 
     record Identity(String id) {}
 
@@ -39,12 +44,12 @@ final class RepositoryIdentities {
                         Repository repository = Repository.open(allowedRoots, location);
                         repository.verifyId(id);
                         try (DirectoryLock lock = isLocked ? repository.tryAcquireLock() : null) {
-                            if (lock != null) {
+                            // A lock that this node holds for a snapshot or a deletion should have excluded the sender.
+                            if (lock != null || (isLocked && repository.isLockedByThisProcess())) {
                                 throw new StoreException(
                                         500,
                                         "repository_verification_exception",
-                                        "location [" + location
-                                                + "] does not share file locks between nodes; mount it without nolock or local_lock");
+                                        "location [" + location + "] " + LOCAL_LOCK_REASON);
                             }
                         }
                         return new WireWriter();
@@ -60,20 +65,28 @@ final class RepositoryIdentities {
 
     /** Returns the identity to store. Fails if a data node sees another directory or other locks. Blocks. */
     Identity createIdentity(Repository repository) throws IOException {
-        ClusterMetadata metadata = peers.getMetadata();
         String id = repository.initializeId();
         try (DirectoryLock lock = repository.tryAcquireLock()) {
-            verifyPeers(metadata, repository, id, lock != null);
+            // A silent node is checked when it coordinates a snapshot, or writes a file of one.
+            verifyPeers(repository, id, lock != null, error -> error.getStatus() < 503);
         }
         return new Identity(id);
     }
 
-    private void verifyPeers(ClusterMetadata metadata, Repository repository, String id, boolean isLocked) {
+    /** Fails if the lock of {@code repository}, which the caller holds, does not exclude a running data node. Blocks. */
+    void verifyExclusion(Repository repository) throws IOException {
+        String id = repository.findId();
+        if (id != null) {
+            verifyPeers(repository, id, true, error -> error.getReason().endsWith(LOCAL_LOCK_REASON));
+        }
+    }
+
+    private void verifyPeers(Repository repository, String id, boolean isLocked, Predicate<StoreException> isRefusal) {
         Futures.collectResults(
-                        metadata.getNodes().stream()
+                        peers.getMetadata().getNodes().stream()
                                 .filter(node -> node.descriptor().hasDataRole())
                                 .map(NodeMetadata::name)
-                                .filter(peers::isReachable)
+                                .filter(name -> peers.isReachable(name) && !name.equals(peers.getLocalNodeName()))
                                 .toList(),
                         nodeName -> peers.sendRequest(
                                         nodeName,
@@ -86,8 +99,7 @@ final class RepositoryIdentities {
                                         PEER_TIMEOUT)
                                 .handle((_, failure) -> {
                                     StoreException error = failure == null ? null : StoreException.from(failure);
-                                    // A silent node is checked when it coordinates a snapshot, or writes a file of one.
-                                    if (error != null && error.getStatus() < 503) {
+                                    if (error != null && isRefusal.test(error)) {
                                         throw new StoreException(
                                                 error.getStatus(),
                                                 error.getType(),

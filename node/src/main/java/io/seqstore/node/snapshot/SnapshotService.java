@@ -163,7 +163,8 @@ public final class SnapshotService implements AutoCloseable {
                                 .map(RestoreBlock::findSource)
                                 .filter(Objects::nonNull)
                                 .map(RestorePlan::parseSnapshotUuid)
-                                .collect(Collectors.toSet()));
+                                .collect(Collectors.toSet()),
+                        identities::verifyExclusion);
     }
 
     /**
@@ -325,7 +326,7 @@ public final class SnapshotService implements AutoCloseable {
                         "indices " + omittedNames + " were deleted during the snapshot");
             }
         } catch (RuntimeException e) {
-            repository.recordFailure(started, StoreException.from(e).getReason());
+            repository.recordFailure(started, StoreException.from(e).getReason(), identities::verifyExclusion);
             throw e;
         }
         Snapshot completed = started.withSuccess(indices, previousShards.values());

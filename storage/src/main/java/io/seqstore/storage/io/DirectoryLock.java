@@ -14,6 +14,8 @@ public final class DirectoryLock implements Closeable {
     /** Closing any descriptor of a file releases the process's lock, so a second attempt must not open the file. */
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
+    private static final String LOCK_NAME = "node.lock";
+
     private final Path path;
     private final FileChannel channel;
 
@@ -34,7 +36,11 @@ public final class DirectoryLock implements Closeable {
     /** As {@link #acquire}, but returns null if the directory is in use. */
     public static @Nullable DirectoryLock tryAcquire(Path directory) throws IOException {
         new LocalDisk().createDirectories(directory);
-        return tryAcquire(directory, "node.lock");
+        return tryAcquire(directory, LOCK_NAME);
+    }
+
+    public static boolean isHeldByThisProcess(Path directory) throws IOException {
+        return LOCKED_PATHS.contains(directory.toRealPath().resolve(LOCK_NAME));
     }
 
     /** Locks only what {@code lockName} stands for in an existing, shared {@code directory}. Returns null if that is in use. */

@@ -171,6 +171,42 @@ class RepositoryLockIT {
         }
     }
 
+    /** The snapshot of node-1 waits for a shard that has no node, and holds the lock meanwhile. */
+    @Test
+    @Tag("external")
+    @EnabledIfEnvironmentVariable(named = "SEQSTORE_TEST_TOOLS", matches = ".+")
+    void deletionThroughARemountWithLocalLocksKeepsTheFilesOfARunningSnapshot() throws Exception {
+        try (TestCluster cluster = startCluster(3)) {
+            JsonClient client = cluster.getClient("node-1");
+            client.put(REPOSITORY + "/empty" + WAIT, null).requireSuccess();
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            List.of("node-1", "node-2", "node-3")
+                    .forEach(name -> client.put("/_cluster/drain/" + name, null).requireSuccess());
+            client.put("/unassigned?wait_for_active_shards=0", null).requireSuccess();
+            Process tracer =
+                    injectFault(cluster, "node-2", "fcntl:retval=0", sharedDirectory.resolve("cluster/node.lock"));
+            try {
+                client.put(REPOSITORY + "/running", null).requireSuccess();
+                waitUntil(
+                        "an increment exists",
+                        () -> sharedDirectory
+                                        .resolve("cluster/increments")
+                                        .toFile()
+                                        .list()
+                                        .length
+                                > 0);
+
+                assertThat(cluster.getClient("node-2")
+                                .delete(REPOSITORY + "/empty")
+                                .text())
+                        .contains("does not share file locks");
+                assertThat(getState(client, "empty")).isEqualTo("SUCCESS");
+            } finally {
+                tracer.destroyForcibly().waitFor();
+            }
+        }
+    }
+
     private Process injectFault(TestCluster cluster, String nodeName, String injection, Path... paths)
             throws IOException {
         List<String> command = new ArrayList<>(List.of(

@@ -19,9 +19,9 @@ version, and cannot repeat an earlier step.
 
 **Cost.** The mapping versions count toward the metadata limits, as in the original. A mapping update gets 503 during the restore.
 
-**Open: snapshots that 0.1.0 or 0.2.0 took.** No fix is possible. Take two indices with `"dynamic": false` and the document `{"a": 1}` under version 0. The first maps `a` in version 1.
+**Limit: snapshots that 0.1.0 or 0.2.0 took.** No fix is possible, so their restore returns a warning. Take two indices with `"dynamic": false` and the document `{"a": 1}` under version 0. The first maps `a` in version 1.
 The second maps it in version 0, and its version 1 adds only the `_meta` that the first had from the start. Their snapshots have the same mapping and operations, but only the second index finds `a:1`.
 A restore also uses the latest mapping while a node of 0.2.0 is in the cluster, because its primaries cannot write under another version.
 
 **Tests.** `RestoreIT.restoredIndexMatchesWhatTheOriginalDid` and `restoresMappingVersionsLargerThanATransaction`.
-`SnapshotUpgradeIT` restores before the finalization and after a rollback, and expects the failure for a snapshot of 0.2.0 and for a restore beside a node of 0.2.0.
+`SnapshotUpgradeIT` restores before the finalization and after a rollback, and expects the warning and the latest mapping for a snapshot of 0.2.0.

@@ -7,6 +7,9 @@ another.
 
 **Fix.** The node that gives a repository its identity holds the lock, and every running data node must fail to take it.
 
-**Limits.** A later remount, and the nodes of another cluster, are not checked.
+**After a remount.** The check is repeated before each deletion of files. Repeating it unchanged was a wrong guess: while a snapshot runs, its coordinator holds the real lock, so every
+peer fails to take it and the check passes. A peer now also refuses if it holds the lock itself. Only that refusal stops a deletion, so a node without the mount does not.
 
-**Test.** `RepositoryLockIT.refusesAMountWhoseLocksAreLocal`, with strace in place of such a mount. No real NFS mount was tested.
+**Limits.** The nodes of another cluster are not asked.
+
+**Test.** `RepositoryLockIT.refusesAMountWhoseLocksAreLocal` and `deletionThroughARemountWithLocalLocksKeepsTheFilesOfARunningSnapshot`, with strace in place of such a mount. No real NFS mount was tested.

@@ -22,9 +22,9 @@ public record ClusterHealth(
 
     /** In order of severity. */
     public enum Status {
-        /** Every copy is in sync, and none is on a disk at the flood stage. */
+        /** Every copy is in sync, none is on a disk at the flood stage, and no restore is incomplete. */
         GREEN,
-        /** Every shard accepts writes. */
+        /** Every shard accepts writes, from clients or from its restore. */
         YELLOW,
         /** A shard {@linkplain #refusesWrites refuses writes}. */
         RED
@@ -62,7 +62,10 @@ public record ClusterHealth(
         int activeCount = Math.min(startedCount, settings.getCopyCount());
         int initializingCount = Math.min(recoveringCount, settings.getCopyCount() - activeCount);
         int unassignedCount = settings.getCopyCount() - activeCount - initializingCount;
-        Status status = startedCount - floodStageCount >= settings.getCopyCount() ? Status.GREEN : Status.YELLOW;
+        Status status = startedCount - floodStageCount >= settings.getCopyCount()
+                        && !settings.getValues().containsKey(IndexSettings.RESTORE_SOURCE_KEY)
+                ? Status.GREEN
+                : Status.YELLOW;
         return new ClusterHealth(
                 refusesWrites(metadata, shard) ? Status.RED : status,
                 hasPrimary ? 1 : 0,

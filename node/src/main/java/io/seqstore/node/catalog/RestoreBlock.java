@@ -17,9 +17,13 @@ public final class RestoreBlock {
     /** Returns {@code index}, or throws a status 503 error while it is being restored. */
     public static IndexMetadata requireRestored(IndexMetadata index) {
         if (findSource(index) != null) {
-            throw StoreException.ofUnavailableShard("index [" + index.name()
-                    + "] is being restored; if that was interrupted, repeat the restore or delete the index");
+            throw createError(index);
         }
         return index;
+    }
+
+    public static StoreException createError(IndexMetadata index) {
+        return StoreException.ofUnavailableShard("index [" + index.name()
+                + "] is being restored; if that has failed, repeat the restore or delete the index");
     }
 }

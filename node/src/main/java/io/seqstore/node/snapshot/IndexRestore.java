@@ -4,6 +4,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.search.SearchService;
@@ -13,11 +14,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
 
 /** Executes a {@link RestorePlan}. Every step can be repeated after an interruption. Blocks. */
 record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tasks, RestorePlan plan) {
-    /** Creates the global state, then the blocked indices, their aliases and data streams. A refusal leaves no new index. */
-    ClusterMetadata createMetadata() {
+    /**
+     * Creates the global state, then the blocked indices, their aliases and data streams. A refusal leaves no new index.
+     *
+     * @param progressPlanner extends each transaction that creates indices, and learns whether that is the last
+     */
+    ClusterMetadata createMetadata(BiConsumer<IndexPlanner, Boolean> progressPlanner) {
         catalog.checkPlan(planner -> plan.addChanges(planner, Long.MAX_VALUE));
         plan.planGlobalState()
                 .forEach(changes -> catalog.getMetadataAccess().commitChanges(current -> {
@@ -26,7 +32,7 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
                 }));
         List<Long> createdIds = new ArrayList<>();
         try {
-            return createIndices(createdIds);
+            return createIndices(createdIds, progressPlanner);
         } catch (RuntimeException failure) {
             // Only the controllers check the limits of the cluster. Data streams come last, so none has these indices.
             if (StoreException.from(failure).getStatus() < 500 && !createdIds.isEmpty()) {
@@ -39,13 +45,14 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
         }
     }
 
-    private ClusterMetadata createIndices(List<Long> createdIds) {
+    private ClusterMetadata createIndices(List<Long> createdIds, BiConsumer<IndexPlanner, Boolean> progressPlanner) {
         AtomicBoolean isComplete = new AtomicBoolean();
         List<String> plannedNames = new ArrayList<>();
         ClusterMetadata metadata;
         do {
             metadata = catalog.commitPlan(planner -> {
                 isComplete.set(plan.addChanges(planner, RestorePlan.MAX_TRANSACTION_BYTES));
+                progressPlanner.accept(planner, isComplete.get());
                 plannedNames.clear();
                 plannedNames.addAll(planner.listNewNames());
             });
@@ -59,9 +66,6 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
 
     /** Fills {@code target}, removes its block and returns true, unless another request did. */
     boolean restoreIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
-        if (RestoreBlock.findSource(target) == null) {
-            return false;
-        }
         try {
             fillIndex(repository, source, target);
             openIndex(source, target);

@@ -28,9 +28,11 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -98,8 +100,17 @@ public record RestorePlan(
                 .toList();
     }
 
+    /** Returns the UUIDs of the snapshots that have an incomplete index in this cluster. */
+    static Set<String> listRestoredUuids(ClusterMetadata metadata) {
+        return metadata.getIndices().stream()
+                .map(RestoreBlock::findSource)
+                .filter(Objects::nonNull)
+                .map(RestorePlan::parseSnapshotUuid)
+                .collect(Collectors.toSet());
+    }
+
     /** @param source a value of {@link IndexSettings#RESTORE_SOURCE_KEY} */
-    static String parseSnapshotUuid(String source) {
+    private static String parseSnapshotUuid(String source) {
         return source.substring(0, source.indexOf('/'));
     }
 
@@ -230,6 +241,10 @@ public record RestorePlan(
     boolean isIncomplete(@Nullable IndexMetadata index) {
         String source = index == null ? null : RestoreBlock.findSource(index);
         return source != null && parseSnapshotUuid(source).equals(snapshot.uuid());
+    }
+
+    boolean isIncompleteCopy(IndexMetadata target, Snapshot.Index source) {
+        return getSource(source).equals(RestoreBlock.findSource(target));
     }
 
     /** The dynamic fields of such an index are stored after its creation, in compressed form. */

@@ -32,6 +32,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the snapshot or the restore of each shard on a node that holds a copy of it. */
 final class ShardTasks {
@@ -107,6 +108,7 @@ final class ShardTasks {
     private CompletableFuture<WireReader> routeTask(
             int messageType, Task task, Map<String, StoreException> repositoryFailures, Set<String> retriedCauses) {
         AtomicReference<String> lastCause = new AtomicReference<>(OTHER_CAUSE);
+        AtomicReference<@Nullable StoreException> lastCorruption = new AtomicReference<>();
         CompletableFuture<WireReader> attempt = new ReadRouter(peers).routeRead(task.shardId, null, nodeName -> {
             lastCause.set(OTHER_CAUSE);
             StoreException earlierFailure = repositoryFailures.get(nodeName);
@@ -123,6 +125,8 @@ final class ShardTasks {
             });
             return response.exceptionally(failure -> {
                 StoreException cause = StoreException.from(failure);
+                lastCorruption.set(
+                        cause.getStatus() == 500 && cause.getType().equals("corrupt_index_exception") ? cause : null);
                 if (cause.getStatus() == 503 && cause.getType().equals("repository_exception")) {
                     repositoryFailures.put(nodeName, cause);
                 } else if (cause.getStatus() == 503) {
@@ -131,10 +135,16 @@ final class ShardTasks {
                 throw cause;
             });
         });
-        return attempt.exceptionallyCompose(
-                failure -> StoreException.from(failure).getStatus() == 503 && retriedCauses.add(lastCause.get())
-                        ? routeTask(messageType, task, repositoryFailures, retriedCauses)
-                        : CompletableFuture.failedFuture(failure));
+        return attempt.exceptionallyCompose(failure -> {
+            StoreException corruption = lastCorruption.get();
+            if (corruption != null && messageType == MessageTypes.RESTORE_SHARD) {
+                // The router reports this as an unavailable copy, but no later attempt can read the snapshot.
+                return CompletableFuture.failedFuture(corruption);
+            }
+            return StoreException.from(failure).getStatus() == 503 && retriedCauses.add(lastCause.get())
+                    ? routeTask(messageType, task, repositoryFailures, retriedCauses)
+                    : CompletableFuture.failedFuture(failure);
+        });
     }
 
     /** Repeats {@code check}, which may block, until {@code response} is done, and fails that if the check does. */

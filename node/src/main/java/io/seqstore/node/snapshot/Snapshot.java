@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.search.mapping.FieldCatalog;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -84,6 +85,11 @@ public record Snapshot(
             return new Index(name, indexId, settings, mappingJson, mappings, shards);
         }
 
+        /** A successful snapshot omits such an index. */
+        boolean awaitsRestore() {
+            return settings.containsKey(IndexSettings.RESTORE_SOURCE_KEY);
+        }
+
         public int parseShardCount() {
             Setting<Integer> setting = IndexSettings.NUMBER_OF_SHARDS;
             return setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue()));
@@ -154,12 +160,24 @@ public record Snapshot(
                 .filter(increment -> !reusableIncrements.contains(increment))
                 .mapToLong(Increment::sizeBytes)
                 .sum();
-        Set<String> omittedNames = listOmittedNames(storedIndices);
-        String reason = omittedNames.isEmpty()
-                ? null
-                : "indices " + omittedNames + " were deleted during the snapshot, and are not part of it";
+        String reason = describeOmissions(storedIndices);
         return withOutcome(
                 new Outcome(State.SUCCESS, FaultPoints.getWallClockMillis(), addedBytes, reason), storedIndices);
+    }
+
+    private @Nullable String describeOmissions(List<Index> storedIndices) {
+        List<String> incompleteNames =
+                indices.stream().filter(Index::awaitsRestore).map(Index::name).toList();
+        Set<String> deletedNames = listOmittedNames(storedIndices);
+        incompleteNames.forEach(deletedNames::remove);
+        List<String> reasons = new ArrayList<>();
+        if (!deletedNames.isEmpty()) {
+            reasons.add("indices " + deletedNames + " were deleted during the snapshot, and are not part of it");
+        }
+        if (!incompleteNames.isEmpty()) {
+            reasons.add("indices " + incompleteNames + " were being restored, and are not part of the snapshot");
+        }
+        return reasons.isEmpty() ? null : String.join("; ", reasons);
     }
 
     Set<String> listOmittedNames(List<Index> storedIndices) {

@@ -24,7 +24,6 @@ import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.storage.io.DirectoryLock;
-import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -38,7 +37,6 @@ import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -58,22 +56,22 @@ public final class SnapshotService implements AutoCloseable {
     static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES =
             List.of(LifecyclePolicy.ENTRIES, Templates.COMPONENTS, Templates.LEGACY, Templates.COMPOSABLE);
 
-    private final Catalog catalog;
     private final MetadataAccess metadataAccess;
     private final List<Path> allowedRoots;
     private final ShardTasks tasks;
     private final RepositoryIdentities identities;
     private final SearchService searchService;
-    private final CompletableFuture<Void> closure = new CompletableFuture<>();
+    private final NodeClosure closure = new NodeClosure();
+    private final RestoreCoordinator restores;
 
     public SnapshotService(Node node, Catalog catalog) {
-        this.catalog = catalog;
         metadataAccess = catalog.getMetadataAccess();
         allowedRoots = node.getSettings().get(ALLOWED_ROOTS);
         searchService = node.getSearchService();
         Peers peers = new Peers(node.getName(), node.getTransport(), node::getMetadata);
         identities = new RepositoryIdentities(peers, allowedRoots);
         tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), allowedRoots);
+        restores = new RestoreCoordinator(node, catalog, tasks, closure, this::openRepository);
     }
 
     /** Runs {@code action}, reporting an I/O failure as a repository error. */
@@ -159,18 +157,15 @@ public final class SnapshotService implements AutoCloseable {
         openRepository(repositoryName)
                 .deleteSnapshot(
                         name,
-                        () -> callUntilClosed(metadataAccess::fetchConfirmedMetadata).getIndices().stream()
-                                .map(RestoreBlock::findSource)
-                                .filter(Objects::nonNull)
-                                .map(RestorePlan::parseSnapshotUuid)
-                                .collect(Collectors.toSet()),
+                        () -> RestorePlan.listRestoredUuids(
+                                closure.waitForResult(metadataAccess.fetchConfirmedMetadata())),
                         identities::verifyExclusion);
     }
 
     /**
      * Starts a snapshot of the indices that {@code indexSelector} chooses from current metadata.
      *
-     * @param requiredNames the indices whose deletion fails the snapshot, which omits any other
+     * @param requiredNames the indices whose deletion or incomplete restore fails the snapshot, which omits any other
      * @param verifiesReusedFiles false saves reading the earlier increments, but lets a damaged one spoil this snapshot too
      */
     public CompletableFuture<Snapshot> startSnapshot(
@@ -182,8 +177,9 @@ public final class SnapshotService implements AutoCloseable {
             boolean verifiesReusedFiles)
             throws IOException {
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
-        Snapshot started = describeSnapshot(
-                Repository.validateName(name), metadata, indexSelector.apply(metadata), includeGlobalState);
+        List<IndexMetadata> indices = indexSelector.apply(metadata);
+        indices.stream().filter(index -> requiredNames.contains(index.name())).forEach(RestoreBlock::requireRestored);
+        Snapshot started = describeSnapshot(Repository.validateName(name), metadata, indices, includeGlobalState);
         DirectoryLock lock = repository.acquireLock();
         try {
             List<String> earlierNames = repository.listSnapshotNames();
@@ -205,52 +201,17 @@ public final class SnapshotService implements AutoCloseable {
         }
     }
 
-    /** Creates the indices of {@code plan}, or resumes their restore, and starts to fill them. Each opens once it is complete. */
-    public CompletableFuture<?> startRestore(Repository repository, RestorePlan plan) throws IOException {
-        plan.listWarnings().forEach(LOGGER::warn);
-        Closeable lock = repository.acquireRestoreLock(plan.snapshot());
-        CompletableFuture<?> completion;
-        try {
-            completion = callUntilClosed(() ->
-                    CompletableFuture.supplyAsync(() -> restoreIndices(repository, plan), Thread::startVirtualThread));
-        } catch (RuntimeException failure) {
-            lock.close();
-            throw failure;
-        }
-        return CompletableFuture.supplyAsync(
-                () -> callRepository(() -> {
-                    try (lock) {
-                        return callUntilClosed(() -> completion);
-                    }
-                }),
-                Thread::startVirtualThread);
-    }
-
-    /** Waits for the result of {@code operation}. The futures of a closed node never complete, and its process may go on. */
-    private <T> T callUntilClosed(Supplier<CompletableFuture<T>> operation) {
-        CompletableFuture<T> result = operation.get();
-        CompletableFuture.anyOf(result, closure).join();
-        if (!result.isDone()) {
-            throw new StoreException(503, "node_closed_exception", "the coordinating node stopped");
-        }
-        return result.join();
+    /** @param plan the plan of {@code request} */
+    public CompletableFuture<?> startRestore(Repository repository, RestoreRequest request, RestorePlan plan)
+            throws IOException {
+        return restores.startRestore(repository, request, plan);
     }
 
     /** Fails the running snapshots and restores, which releases their locks. */
     @Override
     public void close() {
-        closure.complete(null);
-    }
-
-    private CompletableFuture<?> restoreIndices(Repository repository, RestorePlan plan) {
-        IndexRestore restore = new IndexRestore(catalog, searchService, tasks, plan);
-        ClusterMetadata metadata = restore.createMetadata();
-        return Futures.collectResults(
-                plan.selectIndices().entrySet(),
-                entry -> runInBackground(
-                        "restore of index [" + entry.getKey() + "] from snapshot ["
-                                + plan.snapshot().name() + "]",
-                        () -> restore.restoreIndex(repository, entry.getValue(), metadata.getIndex(entry.getKey()))));
+        restores.close();
+        closure.endWaits();
     }
 
     private static Snapshot describeSnapshot(
@@ -269,7 +230,6 @@ public final class SnapshotService implements AutoCloseable {
                 FaultPoints.getWallClockMillis(),
                 new Snapshot.Outcome(Snapshot.State.IN_PROGRESS, 0, 0, null),
                 indices.stream()
-                        .map(RestoreBlock::requireRestored)
                         .map(index -> new Snapshot.Index(
                                 index.name(),
                                 index.indexId(),
@@ -314,9 +274,7 @@ public final class SnapshotService implements AutoCloseable {
             throws IOException {
         List<Snapshot.Index> indices;
         try {
-            indices = callUntilClosed(() -> CompletableFuture.supplyAsync(
-                    () -> storeIndices(repository, started, previousShards, verifiesReusedFiles),
-                    Thread::startVirtualThread));
+            indices = closure.callAction(() -> storeIndices(repository, started, previousShards, verifiesReusedFiles));
             Set<String> omittedNames = started.listOmittedNames(indices);
             omittedNames.retainAll(requiredNames);
             if (!omittedNames.isEmpty()) {
@@ -409,6 +367,7 @@ public final class SnapshotService implements AutoCloseable {
 
     private static List<IndexMetadata> findSources(Snapshot snapshot, ClusterMetadata metadata) {
         return snapshot.indices().stream()
+                .filter(index -> !index.awaitsRestore())
                 .map(index -> metadata.findIndex(index.indexId()))
                 .filter(Objects::nonNull)
                 .toList();
@@ -432,7 +391,7 @@ public final class SnapshotService implements AutoCloseable {
                         Thread::startVirtualThread);
     }
 
-    private static <T> CompletableFuture<T> runInBackground(String description, Callable<T> action) {
+    static <T> CompletableFuture<T> runInBackground(String description, Callable<T> action) {
         LOGGER.info("{} started", description);
         return CompletableFuture.supplyAsync(() -> callRepository(action), Thread::startVirtualThread)
                 .whenComplete((result, failure) -> {

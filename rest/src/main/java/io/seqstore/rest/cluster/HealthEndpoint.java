@@ -147,7 +147,10 @@ public record HealthEndpoint(
                 return false;
             }
             ClusterHealth health = ClusterHealth.ofIndices(metadata, indices);
-            return health.status().compareTo(requiresAllShards ? ClusterHealth.Status.GREEN : worstStatus) <= 0
+            return health.status().compareTo(worstStatus) <= 0
+                    && (!requiresAllShards
+                            || (health.status() != ClusterHealth.Status.RED
+                                    && health.initializingShards() + health.unassignedShards() == 0))
                     && health.activeShards() >= minimumActiveShards
                     && (allowsRelocating || health.relocatingShards() == 0)
                     && (allowsInitializing || health.initializingShards() == 0);

@@ -16,6 +16,7 @@ import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.snapshot.IndexRenaming;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
+import io.seqstore.node.snapshot.RestoreRequest;
 import io.seqstore.node.snapshot.Snapshot;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.rest.http.LargeResponses;
@@ -33,11 +34,11 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Repositories, snapshots and restores. */
@@ -195,14 +196,22 @@ public final class SnapshotEndpoints {
                 "rename_replacement");
         Repository repository = openRepository(request);
         Snapshot snapshot = repository.readSnapshot(request.getRequiredParameter("snapshot"));
-        IndexRenaming renaming = parseRenaming(fields);
-        Map<String, String> targetNames = new TreeMap<>();
-        for (String name : selectIndices(
-                snapshot.indices().stream().map(Snapshot.Index::name).toList(), fields, request)) {
-            String targetName = renaming.renameIndex(name);
-            authorizeIndex(request, Privilege.ADMIN, targetName);
-            targetNames.put(name, targetName);
-        }
+        List<String> names =
+                snapshot.indices().stream().map(Snapshot.Index::name).toList();
+        Set<String> selectedNames = Set.copyOf(selectIndices(names, fields, request));
+        RestoreRequest restore = new RestoreRequest(
+                getRepositoryName(request),
+                snapshot.name(),
+                snapshot.uuid(),
+                IntStream.range(0, names.size())
+                        .filter(number -> selectedNames.contains(names.get(number)))
+                        .boxed()
+                        .toList(),
+                parseRenaming(fields),
+                fields.getBoolean("include_aliases", true));
+        RestorePlan plan = restore.createPlan(snapshot, fields.getBoolean(GLOBAL_STATE_FIELD, false));
+        Map<String, String> targetNames = plan.targetNames();
+        targetNames.values().forEach(name -> authorizeIndex(request, Privilege.ADMIN, name));
         for (Snapshot.Index index : snapshot.indices()) {
             String targetName = targetNames.getOrDefault(index.name(), index.name());
             if (!targetName.equals(index.name())) {
@@ -212,13 +221,8 @@ public final class SnapshotEndpoints {
                         name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name));
             }
         }
-        RestorePlan plan = new RestorePlan(
-                snapshot,
-                targetNames,
-                fields.getBoolean("include_aliases", true),
-                fields.getBoolean(GLOBAL_STATE_FIELD, false));
         plan.listAliasNames().forEach(alias -> authorizeIndex(request, Privilege.ADMIN, alias));
-        CompletableFuture<?> completion = service.startRestore(repository, plan);
+        CompletableFuture<?> completion = service.startRestore(repository, restore, plan);
         ObjectNode response = renderStart(request, () -> {
             completion.join();
             return renderIndices(snapshot, targetNames);

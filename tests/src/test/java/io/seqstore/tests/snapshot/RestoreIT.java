@@ -232,6 +232,20 @@ class RestoreIT {
     }
 
     @Test
+    void patternsOmitAndNameAnIncompleteIndex() throws Exception {
+        client.put("/logs-old/_doc/1", "{}").requireSuccess();
+        createSnapshot("first", "*");
+        client.delete("/logs-old").requireSuccess();
+        flipLastByte(listIncrements().getFirst());
+        assertThat(restoreSnapshot("first", Map.of()).text()).contains("corrupt");
+        client.put("/logs-live/_doc/1?refresh", "{}").requireSuccess();
+
+        assertThat(createSnapshot("second", "*")).containsExactly("logs-live");
+        assertThat(client.get(REPOSITORY + "/second").text()).contains("[logs-old] were being restored");
+        assertThat(client.get("/_cat/indices/logs-old").text()).startsWith("yellow");
+    }
+
+    @Test
     void damagedDescriptionDoesNotDisableTheRepository() throws Exception {
         client.put("/logs/_doc/1", "{}").requireSuccess();
         createSnapshot("first", "*");
@@ -782,7 +796,7 @@ class RestoreIT {
         client.put("/_snapshot/link", Map.of("type", "fs", "settings", Map.of("location", "link")))
                 .requireSuccess();
         client.post(REPOSITORY + "/blocked/_restore").requireSuccess();
-        cluster.waitForGreen();
+        client.get("/_cluster/health?wait_for_active_shards=all").requireSuccess();
         var restore =
                 CompletableFuture.supplyAsync(() -> restoreSnapshot("first", Map.of()), Thread::startVirtualThread);
         Polling.waitUntil(

@@ -230,7 +230,7 @@ class SnapshotFaultIT {
             CommandResult.runCommand(List.of("mkfifo", increment.toString())).requireStatus(0);
             client.put("/_cluster/drain/node-1", null).requireSuccess();
             client.post(REPOSITORY + "/first/_restore").requireSuccess();
-            cluster.waitForGreen();
+            waitForAllCopies(client);
             String firstNode = cluster.findPrimaryNode("logs", 0);
             String secondNode = firstNode.equals("node-2") ? "node-3" : "node-2";
 
@@ -239,13 +239,74 @@ class SnapshotFaultIT {
             Thread.sleep(10_500);
             Files.move(original, increment, StandardCopyOption.ATOMIC_MOVE);
             cluster.startNodes(firstNode);
-            cluster.waitForGreen();
+            waitForAllCopies(client);
             cluster.killNodes(secondNode);
             cluster.startNodes(secondNode);
 
             Polling.waitUntil(
                     "the restore is complete", () -> client.get("/logs/_doc/1").isSuccessful());
         }
+    }
+
+    /** A named pipe blocks the restore until its coordinator is dead. */
+    @Test
+    void anotherNodeResumesAnInterruptedRestore() throws Exception {
+        try (TestCluster cluster = startCluster(3)) {
+            JsonClient client = cluster.getClient("node-3");
+            client.put("/logs-1/_doc/1", "{}").requireSuccess();
+            client.put("/logs-2/_doc/1", "{}").requireSuccess();
+            createSnapshot(client, "first");
+            client.delete("/logs-1,logs-2").requireSuccess();
+            Path increments = sharedDirectory.resolve("cluster/increments");
+            Path originals = Files.move(increments, sharedDirectory.resolve("originals"));
+            Files.createDirectory(increments);
+            String[] fileNames = originals.toFile().list();
+            for (String name : fileNames) {
+                CommandResult.runCommand(
+                                List.of("mkfifo", increments.resolve(name).toString()))
+                        .requireStatus(0);
+            }
+            client.put("/logs-live/_doc/1?refresh", "{}").requireSuccess();
+            cluster.getClient("node-1").post(REPOSITORY + "/first/_restore").requireSuccess();
+            waitForAllCopies(client);
+
+            assertThat(client.get("/_cluster/health")
+                            .requireSuccess()
+                            .path("status")
+                            .asText())
+                    .isEqualTo("yellow");
+            assertThat(client.get("/logs-*/_search").status()).isEqualTo(503);
+            assertThat(client.put(REPOSITORY + "/named" + WAIT, Map.of("indices", "logs-1"))
+                            .status())
+                    .isEqualTo(503);
+
+            cluster.killNodes("node-1", "node-2", "node-3");
+            for (String name : fileNames) {
+                Files.move(originals.resolve(name), increments.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+            }
+            // Without the mount, no node can resume before the deletion.
+            Path unmounted = Files.move(sharedDirectory.resolve("cluster"), sharedDirectory.resolve("unmounted"));
+            cluster.startNodes("node-2", "node-3");
+            Polling.retryUntilSuccess(
+                    "an index is deleted",
+                    () -> client.delete("/logs-2?accept_data_loss=true").requireSuccess());
+            Files.move(unmounted, sharedDirectory.resolve("cluster"));
+
+            Polling.waitUntil(
+                    "the restore is complete",
+                    () -> client.get("/logs-1/_doc/1").isSuccessful());
+            assertThat(client.get("/logs-2").status()).isEqualTo(404);
+            cluster.startNodes("node-1");
+            cluster.waitForGreen();
+        }
+    }
+
+    /** The health of an incomplete index is never green. */
+    private static void waitForAllCopies(JsonClient client) {
+        Polling.retryUntilSuccess(
+                "all copies have started",
+                () -> client.get("/_cluster/health?wait_for_active_shards=all&wait_for_nodes=3")
+                        .requireSuccess());
     }
 
     @Test

@@ -138,7 +138,11 @@ class SnapshotUpgradeIT {
         cluster.stopNodes("node-1");
         cluster.setClassPath("node-1", build);
         cluster.startNodes("node-1");
-        cluster.waitForGreen();
+        Polling.retryUntilSuccess(
+                "all copies have started",
+                () -> cluster.getClient("node-1")
+                        .get("/_cluster/health?wait_for_active_shards=all&wait_for_status=yellow")
+                        .requireSuccess());
     }
 
     private String restoreIndex(String snapshotName) {

@@ -1,0 +1,32 @@
+package io.seqstore.node.snapshot;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * An authorized restore, in a form that is small enough for the cluster metadata.
+ *
+ * @param indexNumbers the positions in {@link Snapshot#indices} of the indices to restore
+ */
+public record RestoreRequest(
+        String repositoryName,
+        String snapshotName,
+        String snapshotUuid,
+        List<Integer> indexNumbers,
+        IndexRenaming renaming,
+        boolean includeAliases) {
+
+    /** Throws status 404 if {@code snapshot} has replaced the one of this request. */
+    public RestorePlan createPlan(Snapshot snapshot, boolean includeGlobalState) {
+        if (!snapshot.uuid().equals(snapshotUuid)) {
+            throw Repository.createMissingError(snapshotName);
+        }
+        Map<String, String> targetNames = new TreeMap<>();
+        for (int number : indexNumbers) {
+            String name = snapshot.indices().get(number).name();
+            targetNames.put(name, renaming.renameIndex(name));
+        }
+        return new RestorePlan(snapshot, targetNames, includeAliases, includeGlobalState);
+    }
+}

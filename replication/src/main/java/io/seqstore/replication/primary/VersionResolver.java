@@ -40,6 +40,8 @@ final class VersionResolver {
     private static final long MIN_TIME_SLICE_MILLIS = 20;
 
     private static final int DEFERRED_STATUS = 429;
+    private static final String COMPACTED_DETAIL = "the result of the first attempt was compacted";
+    private static final String ALIAS_MOVED_DETAIL = "the primary changed while an alias of the index moved";
 
     private final HostContext host;
     private final long startMillis;
@@ -109,7 +111,7 @@ final class VersionResolver {
                 && request.getRequestId().getTimestampMillis()
                         <= log.getForgottenRequestMillis(attempt.firstUncertainTerm())
                 && !retryGuard.isTooRecentToExpire(attempt)) {
-            resolver.failUnansweredItems();
+            resolver.failUnansweredItems(COMPACTED_DETAIL);
         }
         return resolver.resolveRemainingItems(mappingVersion);
     }
@@ -145,15 +147,22 @@ final class VersionResolver {
             seqNo = batch.getLastSeqNo() + 1;
         }
         if (firstSeqNo <= log.getStore().getUnreplayableSeqNo()) {
-            failUnansweredItems();
+            failUnansweredItems(COMPACTED_DETAIL);
+        } else if (mayFollowAliasMove(recoveredTerm)) {
+            failUnansweredItems(ALIAS_MOVED_DETAIL);
         }
     }
 
-    private void failUnansweredItems() {
+    /** A deposed primary can stamp a write after the move was acknowledged, and a later promotion can keep it. */
+    private boolean mayFollowAliasMove(long term) {
+        return isAliasStale && term < log.getTerm();
+    }
+
+    private void failUnansweredItems(String detail) {
         for (int index = answeredItems.nextClearBit(0);
                 index < request.getItemCount();
                 index = answeredItems.nextClearBit(index)) {
-            failWithUnknownOutcome(index, "the result of the first attempt was compacted");
+            failWithUnknownOutcome(index, detail);
             answeredItems.set(index);
         }
     }
@@ -162,9 +171,8 @@ final class VersionResolver {
     private void recoverResult(Operation operation, long term) {
         WriteItem item = request.getItem(operation.itemIndex());
         boolean internal = item.versionType() == VersionType.INTERNAL;
-        if (isAliasStale && term < log.getTerm()) {
-            // A deposed primary can stamp a write after the move was acknowledged, and a later promotion can keep it.
-            failWithUnknownOutcome(operation.itemIndex(), "the primary changed while an alias of the index moved");
+        if (mayFollowAliasMove(term)) {
+            failWithUnknownOutcome(operation.itemIndex(), ALIAS_MOVED_DETAIL);
         } else if (item.action() == WriteAction.CREATE) {
             setStoredResult(operation, term, false);
         } else if (item.ifSeqNo() != Operation.NO_SEQ_NO || (internal && item.action() == WriteAction.DELETE)) {

@@ -2,6 +2,7 @@ package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
@@ -49,17 +50,36 @@ class AliasScenarioTest extends Scenario {
         assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
     }
 
+    /** A conflict in the index that has lost the alias would tell a shipper that the document is stored. */
+    @Test
+    void itemWithoutAnOperationIsNotAnsweredFromTheFormerIndexAfterAPromotion() {
+        indexDocument("a");
+        network.blockLink(primary.getName(), replicaA.getName());
+        Reply<WriteResults> write = sendAliasWrite(WriteItem.of(WriteAction.CREATE, "a", null), WriteItem.GENERATED);
+        scheduler.runFor(15);
+        raiseEpoch();
+        promoteCopy(replicaB);
+        waitForMetadata(replicaB);
+        network.unblockAllLinks();
+
+        assertThat(awaitResult(write).getFailure(0).getStatus()).isEqualTo(503);
+    }
+
     private void raiseEpoch() {
         controller.commitCommand(new Command.Transaction(
                 2, List.of(AliasFence.createEpochChange(controller.getMetadata().getIndex(shardId.indexId())))));
     }
 
     private Reply<WriteResults> sendAliasWrite() {
+        return sendAliasWrite(WriteItem.GENERATED);
+    }
+
+    private Reply<WriteResults> sendAliasWrite(WriteItem... items) {
         return cluster.getClient()
                 .sendWrite(
                         shardId,
                         cluster.getClient()
-                                .createRequest(shardId, List.of(WriteItem.GENERATED))
+                                .createRequest(shardId, List.of(items))
                                 .withAliasEpoch(0));
     }
 }

@@ -11,6 +11,7 @@ import io.microraft.model.message.PreVoteRequest;
 import io.microraft.model.message.PreVoteResponse;
 import io.microraft.model.message.RaftMessage;
 import io.microraft.model.message.VoteRequest;
+import io.microraft.model.message.VoteResponse;
 import io.microraft.statemachine.StateMachine;
 import io.microraft.transport.Transport;
 import io.seqstore.common.NodeAddress;
@@ -233,7 +234,10 @@ final class MicroRaftNode implements Transport {
 
     /** Of two simultaneous candidates, only one passes the pre-vote, so that the vote is not split. */
     private boolean admitMessage(RaftMessage message, int term) {
-        if (message instanceof AppendEntriesRequest && message.getTerm() >= term) {
+        if (isGrantedVote(message) && !host.acceptsCandidate(store.getLog().getLastEntry())) {
+            // This node sends no request with its present log, so the vote is for that of an earlier process.
+            return false;
+        } else if (message instanceof AppendEntriesRequest && message.getTerm() >= term) {
             attemptTerm = -1;
         } else if (message instanceof PreVoteResponse response) {
             precedenceEndTick = response.isGranted() ? precedenceEndTick : 0;
@@ -261,6 +265,11 @@ final class MicroRaftNode implements Transport {
             }
             host.getEventLoop().schedule(ELECTION_RETRY_MILLIS, this::attemptElection);
         }
+    }
+
+    private static boolean isGrantedVote(RaftMessage message) {
+        return (message instanceof PreVoteResponse preVote && preVote.isGranted())
+                || (message instanceof VoteResponse vote && vote.isGranted());
     }
 
     private static @Nullable EntryId findCandidateEntry(RaftMessage message) {

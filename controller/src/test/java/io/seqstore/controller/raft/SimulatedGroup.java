@@ -2,6 +2,7 @@ package io.seqstore.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.microraft.model.message.RaftMessage;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
@@ -161,6 +162,13 @@ final class SimulatedGroup {
         machine.disk = machine.disk.copyAfterPowerLoss(random);
         machine.runtimeRecord = new MemoryRuntimeRecord();
         killMember(name, false);
+    }
+
+    /** Delivers a message that was sent to an earlier process of the receiver. */
+    void deliverMessage(String receiverName, RaftMessage message) {
+        Member sender = getMember(((Voter) message.getSender()).getId());
+        getMember(receiverName)
+                .handleMessage(sender, MessageTypes.RAFT_MESSAGE, MicroRaftCodec.encodeMessage(message, 0));
     }
 
     void isolateMembers(List<String> names) {

@@ -2,7 +2,6 @@ package io.seqstore.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
@@ -209,8 +208,9 @@ class RaftDirectoryTest {
         assertThat(readState(content, content.length)).isEqualTo(DirectoryState.UNVERIFIED);
     }
 
+    /** A stated limit: without the marker, the bytes equal those of a power loss just before the fsync. */
     @Test
-    void zeroedLastFrameIsCorruptionAlthoughAPowerLossUndidTheRename() throws IOException {
+    void zeroedLastFrameCountsAsTornIfAPowerLossUndidTheRename() throws IOException {
         disk.syncDirectory(LOG_PATH.getParent());
         RaftDirectory directory = openAfterReboot(disk);
         directory.writeLog(directory.readLog(VOTERS), DirectoryState.CURRENT);
@@ -227,11 +227,7 @@ class RaftDirectoryTest {
             states.add(reopened.getState());
         }
 
-        assertThat(states).contains(DirectoryState.REPLACED);
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(states).containsOnly(DirectoryState.REPLACED),
-                "known bug known-5 no longer shows");
+        assertThat(states).containsOnly(DirectoryState.REPLACED, DirectoryState.UNVERIFIED);
     }
 
     private DirectoryState readState(byte[] content, int length) throws IOException {

@@ -15,11 +15,11 @@ import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
-import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
+import io.seqstore.controller.client.PositionQuery;
 import io.seqstore.controller.client.ShardRequestBatcher;
 import io.seqstore.controller.client.UsageSampler;
 import io.seqstore.controller.client.VersionReader;
@@ -41,10 +41,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -68,6 +69,10 @@ public final class ControllerClient implements AutoCloseable {
 
     /** The value of a committed command, with metadata that contains its effect. */
     private record Committed(long value, ClusterMetadata metadata) {}
+
+    private interface RegistrationFactory {
+        Command createCommand(long previousIncarnation, boolean positionQueryComplete);
+    }
 
     private final EventLoop loop;
     private final EventLoop heartbeatLoop;
@@ -95,6 +100,9 @@ public final class ControllerClient implements AutoCloseable {
     private volatile double diskUsedFraction;
     private volatile long incarnation;
     private volatile boolean stopping;
+
+    /** By previous incarnation. An attempt to register that follows a committed one finds this process's own. */
+    private final ConcurrentNavigableMap<Long, PositionQuery> positionQueries = new ConcurrentSkipListMap<>();
 
     /** Starts following the metadata. It does not wait for a controller. {@link #close} closes {@code ports}. */
     public ControllerClient(Settings settings, ControllerPorts ports, WitnessStore witnessStore) throws IOException {
@@ -166,21 +174,21 @@ public final class ControllerClient implements AutoCloseable {
         long processId = ports.getRandom().nextLong();
         List<Long> unstartedProcessIds = processRecorder.apply(processId);
         long startPosition = logPosition.getAsLong();
-        return attemptRegistration(metadata -> {
-                    NodeMetadata previous = metadata.findNode(nodeName);
-                    return new Command.RegisterNode(
-                            descriptor,
-                            previous == null ? 0 : previous.incarnation(),
-                            processId,
-                            diskId,
-                            incarnationFile.getIncarnation(),
-                            startPosition,
-                            unstartedProcessIds);
-                })
+        return attemptRegistration((previousIncarnation, queryComplete) -> new Command.RegisterNode(
+                        descriptor,
+                        previousIncarnation,
+                        processId,
+                        diskId,
+                        incarnationFile.getIncarnation(),
+                        startPosition,
+                        unstartedProcessIds,
+                        queryComplete))
                 .thenApplyAsync(
                         committed -> {
                             incarnationFile.recordIncarnation(committed.value);
-                            return adoptIncarnation(committed.value);
+                            long adopted = adoptIncarnation(committed.value);
+                            completePositionQuery(startPosition);
+                            return adopted;
                         },
                         diskLoop);
     }
@@ -308,7 +316,7 @@ public final class ControllerClient implements AutoCloseable {
         witnessStore.persistWitness();
     }
 
-    private CompletableFuture<Committed> attemptRegistration(Function<ClusterMetadata, Command> commandFactory) {
+    private CompletableFuture<Committed> attemptRegistration(RegistrationFactory commandFactory) {
         return subscription
                 .waitUntil(metadata -> metadata.getVersion() > 0)
                 .thenCompose(this::verifyDirectoryIsNoCopy)
@@ -347,9 +355,16 @@ public final class ControllerClient implements AutoCloseable {
     }
 
     private CompletableFuture<Committed> commitRegistration(
-            ClusterMetadata metadata, Function<ClusterMetadata, Command> commandFactory) {
-        return commitPreviousPosition(metadata)
-                .thenCompose(_ -> commitCommand(commandFactory.apply(metadata), COMMAND_TIMEOUT))
+            ClusterMetadata metadata, RegistrationFactory commandFactory) {
+        NodeMetadata previous = metadata.findNode(nodeName);
+        PositionQuery query = positionQueries.computeIfAbsent(
+                previous == null ? 0 : previous.incarnation(),
+                previousIncarnation -> new PositionQuery(network, previousIncarnation));
+        return query.askControllers(metadata)
+                .thenCompose(complete -> commitPreviousPosition(query)
+                        .thenCompose(_ -> commitCommand(
+                                commandFactory.createCommand(query.getPreviousIncarnation(), complete),
+                                COMMAND_TIMEOUT)))
                 .exceptionallyCompose(failure -> {
                     LOG.warn(
                             "registration failed and is retried: {}",
@@ -361,32 +376,32 @@ public final class ControllerClient implements AutoCloseable {
                 });
     }
 
-    /**
-     * Commits the highest log position that a controller has received from the previous incarnation, with which the registration
-     * compares the disk. A follower that is cut off from the leader cannot commit it.
-     */
-    private CompletableFuture<?> commitPreviousPosition(ClusterMetadata metadata) {
-        NodeMetadata previous = metadata.findNode(nodeName);
-        if (previous == null) {
-            return CompletableFuture.completedFuture(true);
+    /** Commits the position with which the registration compares the disk. */
+    private CompletableFuture<?> commitPreviousPosition(PositionQuery query) {
+        long position = query.getHighestPosition();
+        return position == 0
+                ? CompletableFuture.completedFuture(true)
+                : commitCommand(
+                        new Command.RecordLogPosition(nodeName, query.getPreviousIncarnation(), position),
+                        COMMAND_TIMEOUT);
+    }
+
+    /** Asks the controllers that were silent at the registration until they answer, since a sole candidate waits for them. */
+    private void completePositionQuery(long startPosition) {
+        NodeMetadata node = getMetadata().findNode(nodeName);
+        if (node == null
+                || node.incarnation() != incarnation
+                || !node.diskConfirmation().pending()) {
+            return;
         }
-        return metadata.getNodes().stream()
-                .filter(node ->
-                        node.descriptor().hasControllerRole() && !node.name().equals(nodeName))
-                .map(node -> network.request(
-                                node.getAddress(),
-                                MessageTypes.READ_LOG_POSITION,
-                                new WireWriter().writeVarLong(previous.incarnation()),
-                                PING_TIMEOUT)
-                        .thenApply(WireReader::readLong)
-                        .exceptionally(_ -> 0L))
-                .reduce(CompletableFuture.completedFuture(0L), (left, right) -> left.thenCombine(right, Math::max))
-                .thenCompose(position -> position == 0
-                        ? CompletableFuture.completedFuture(true)
-                        : commitCommand(
-                                        new Command.RecordLogPosition(nodeName, previous.incarnation(), position),
-                                        COMMAND_TIMEOUT)
-                                .thenApply(_ -> true));
+        PositionQuery query = positionQueries.lowerEntry(incarnation).getValue();
+        query.askControllers(getMetadata())
+                .thenCompose(complete -> complete
+                        ? executeCommand(new Command.CompletePositionQuery(
+                                nodeName, incarnation, query.getHighestPosition() <= startPosition))
+                        : CompletableFuture.completedFuture(getMetadata()))
+                .whenComplete(
+                        (_, _) -> loop.schedule(REGISTRATION_RETRY_MILLIS, () -> completePositionQuery(startPosition)));
     }
 
     private long adoptIncarnation(long registeredIncarnation) {

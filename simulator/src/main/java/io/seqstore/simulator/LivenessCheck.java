@@ -122,7 +122,7 @@ final class LivenessCheck {
         return cluster.getNetwork().getShardMessageCount() == messageCount;
     }
 
-    /** Acts as the operator: restarts the failed copies, and forces a promotion if every in-sync disk is gone. */
+    /** Acts as the operator: restarts the failed copies, and forces a promotion if every in-sync disk is gone, or all but one that has rebooted. */
     private void repairShardWithoutPrimary(ShardId shardId) {
         ShardMetadata shard = cluster.getShard(shardId);
         if (shard.primaryTerm() == 0 || cluster.getController().getMetadata().hasStartedPrimary(shard)) {
@@ -141,6 +141,18 @@ final class LivenessCheck {
                             shardId,
                             shard.historyId(),
                             scheduler.drawElement(cluster.getNodes()).getName()));
+        } else {
+            cluster.getChecker()
+                    .findUnprovableSurvivor(shard)
+                    .ifPresent(nodeName -> acceptUnprovenCopy(shard, nodeName));
         }
+    }
+
+    /** The new history is compared with no earlier write, so the copy is checked first. */
+    private void acceptUnprovenCopy(ShardMetadata shard, String nodeName) {
+        cluster.getChecker().checkHoldsAcknowledged(shard.shardId(), nodeName);
+        cluster.getController()
+                .commitCommand(new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName))
+                .ifPresent(_ -> cluster.getCoverage().countState(Coverage.State.UNPROVEN_COPY_ACCEPTED));
     }
 }

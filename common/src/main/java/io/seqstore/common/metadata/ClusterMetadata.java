@@ -249,6 +249,14 @@ public final class ClusterMetadata {
                 && member.incarnation() >= getNode(copy.nodeName()).oldestProvenIncarnation();
     }
 
+    /** Returns whether the copy is the only candidate, and every start of its node since its admission is {@linkplain DiskConfirmation confirmed}. */
+    public boolean isConfirmedSoleCandidate(ShardMetadata shard, String nodeName) {
+        InSyncCopy member = shard.findCandidate(nodeName);
+        return member != null
+                && shard.inSyncCopies().size() + shard.eligibleCopies().size() == 1
+                && getNode(nodeName).diskConfirmation().isCompleteFor(member);
+    }
+
     /** Returns text such as {@code shard [logs][3]}, for messages. */
     public String describeShard(ShardId shardId) {
         return "shard [" + getIndex(shardId.indexId()).name() + "][" + shardId.shardNumber() + "]";

@@ -26,9 +26,33 @@ public record NodeMetadata(
         long stateSinceMillis,
         boolean draining,
         DiskState diskState,
-        boolean linksImpaired) {
+        boolean linksImpaired,
+        DiskConfirmation diskConfirmation) {
     private static final int DRAINING_FLAG = 1;
     private static final int LINKS_IMPAIRED_FLAG = 2;
+
+    public NodeMetadata(
+            NodeDescriptor descriptor,
+            long incarnation,
+            long oldestTrustedIncarnation,
+            long oldestProvenIncarnation,
+            NodeState state,
+            long stateSinceMillis,
+            boolean draining,
+            DiskState diskState,
+            boolean linksImpaired) {
+        this(
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                oldestProvenIncarnation,
+                state,
+                stateSinceMillis,
+                draining,
+                diskState,
+                linksImpaired,
+                DiskConfirmation.COMPLETE);
+    }
 
     public String name() {
         return descriptor.name();
@@ -74,7 +98,8 @@ public record NodeMetadata(
                 nowMillis,
                 draining,
                 diskState,
-                linksImpaired);
+                linksImpaired,
+                diskConfirmation);
     }
 
     public NodeMetadata withDraining(boolean newDraining) {
@@ -87,7 +112,8 @@ public record NodeMetadata(
                 stateSinceMillis,
                 newDraining,
                 diskState,
-                linksImpaired);
+                linksImpaired,
+                diskConfirmation);
     }
 
     public NodeMetadata withDiskState(DiskState newDiskState) {
@@ -100,7 +126,8 @@ public record NodeMetadata(
                 stateSinceMillis,
                 draining,
                 newDiskState,
-                linksImpaired);
+                linksImpaired,
+                diskConfirmation);
     }
 
     public NodeMetadata withLinksImpaired(boolean newLinksImpaired) {
@@ -113,7 +140,22 @@ public record NodeMetadata(
                 stateSinceMillis,
                 draining,
                 diskState,
-                newLinksImpaired);
+                newLinksImpaired,
+                diskConfirmation);
+    }
+
+    public NodeMetadata withDiskConfirmation(DiskConfirmation newConfirmation) {
+        return new NodeMetadata(
+                descriptor,
+                incarnation,
+                oldestTrustedIncarnation,
+                oldestProvenIncarnation,
+                state,
+                stateSinceMillis,
+                draining,
+                diskState,
+                linksImpaired,
+                newConfirmation);
     }
 
     public static NodeMetadata readFrom(WireReader reader) {
@@ -137,7 +179,10 @@ public record NodeMetadata(
                 stateSinceMillis,
                 (flags & DRAINING_FLAG) != 0,
                 reader.readEnum(DiskState.values()),
-                (flags & LINKS_IMPAIRED_FLAG) != 0);
+                (flags & LINKS_IMPAIRED_FLAG) != 0,
+                reader.hasRemaining()
+                        ? new DiskConfirmation(reader.readVarLong(), reader.readBoolean())
+                        : DiskConfirmation.COMPLETE);
     }
 
     public void writeTo(WireWriter writer) {
@@ -153,5 +198,8 @@ public record NodeMetadata(
         writer.writeVarLong(stateSinceMillis)
                 .writeByte((draining ? DRAINING_FLAG : 0) | (linksImpaired ? LINKS_IMPAIRED_FLAG : 0))
                 .writeEnum(diskState);
+        if (!diskConfirmation.equals(DiskConfirmation.COMPLETE)) {
+            writer.writeVarLong(diskConfirmation.oldestIncarnation()).writeBoolean(diskConfirmation.pending());
+        }
     }
 }

@@ -1,7 +1,10 @@
 package io.seqstore.controller.allocation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskConfirmation;
 import io.seqstore.common.metadata.ShardMetadata;
 import java.util.List;
 import java.util.function.Predicate;
@@ -25,6 +28,20 @@ public final class PromotionAdvisor {
     }
 
     /**
+     * Returns whether the node runs the only usable candidate of a shard without a primary, and nothing shows that its disk is current.
+     * Unless another candidate or a silent controller returns, only an operator promotes it.
+     */
+    public boolean isUnprovenLastCopy(String nodeName) {
+        AssignedCopy copy = shard.findAssignedCopy(nodeName);
+        return copy != null
+                && shard.primaryNode() == null
+                && shard.conflictNode() == null
+                && listRunningCandidates().equals(List.of(nodeName))
+                && !metadata.isCopyProven(shard, copy)
+                && !metadata.isConfirmedSoleCandidate(shard, nodeName);
+    }
+
+    /**
      * Returns the other nodes whose copies hold acknowledged writes that a forced promotion of {@code nodeName} may lose. An
      * operator who promotes a stale copy has thereby declared the absent in-sync copies lost.
      *
@@ -32,7 +49,9 @@ public final class PromotionAdvisor {
      */
     public List<String> findBypassedNodes(String nodeName, boolean empty) {
         AssignedCopy target = shard.findAssignedCopy(nodeName);
-        if (!empty && target != null && !mayLackAcknowledgedWrites(target)) {
+        if (!empty && isUnprovenLastCopy(nodeName)) {
+            return listNodes(copy -> !copy.equals(target) && metadata.isCopyPromotable(shard, copy));
+        } else if (!empty && target != null && !mayLackAcknowledgedWrites(target)) {
             return List.of();
         }
         return listNodes(copy -> !copy.equals(target)
@@ -51,8 +70,10 @@ public final class PromotionAdvisor {
                     + "] fetches the operations that only the other copies hold, and is then promoted" + explainWait();
         }
         List<String> candidates = listNodes(copy -> metadata.isCopyPromotable(shard, copy));
-        List<String> runningCandidates = listNodes(copy -> metadata.isCopyPromotable(shard, copy) && isRunning(copy));
-        if (!runningCandidates.isEmpty()) {
+        List<String> runningCandidates = listRunningCandidates();
+        if (runningCandidates.size() == 1 && isUnprovenLastCopy(runningCandidates.getFirst())) {
+            return explainUnprovenCopy(runningCandidates.getFirst());
+        } else if (!runningCandidates.isEmpty()) {
             return "the copies on the nodes " + runningCandidates
                     + " are candidates. Unless a disk is proven to be current, as after a clean shutdown"
                     + " or a crash without a reboot, they are first compared with the others" + explainWait();
@@ -68,6 +89,33 @@ public final class PromotionAdvisor {
                 + (completeCopies.isEmpty()
                         ? ""
                         : " on one of the nodes " + completeCopies + ", whose copies hold every acknowledged write");
+    }
+
+    private String explainUnprovenCopy(String nodeName) {
+        List<String> awaitedNodes =
+                listNodes(copy -> !copy.nodeName().equals(nodeName) && metadata.isDiskTrusted(shard, copy));
+        DiskConfirmation confirmation = metadata.getNode(nodeName).diskConfirmation();
+        String cause;
+        if (!awaitedNodes.isEmpty()) {
+            cause = "The shard waits for the nodes " + awaitedNodes
+                    + " to compare their copies with it. Start or restart them";
+        } else if (shard.inSyncCopies().size() + shard.eligibleCopies().size() > 1) {
+            cause =
+                    "Every other candidate has returned with an empty or old disk. Start such a node on its own disk, if that exists";
+        } else if (confirmation.isRefusedFor(requireNonNull(shard.findCandidate(nodeName)))) {
+            cause = "The node has changed its address, or the controllers have not confirmed its log position";
+        } else {
+            cause =
+                    "The shard waits until every controller has confirmed the node's log position. Start the absent controllers";
+        }
+        return "the copy on node [" + nodeName
+                + "] is the only usable candidate, and its node restarted without proof that its disk is current, as after a power loss. "
+                + cause
+                + ". To continue from this copy, run seqstore promote-stale --all-shards --accept-data-loss. That loses no acknowledged write unless the disk is an old image or a copy";
+    }
+
+    private List<String> listRunningCandidates() {
+        return listNodes(copy -> metadata.isCopyPromotable(shard, copy) && isRunning(copy));
     }
 
     private String explainWait() {

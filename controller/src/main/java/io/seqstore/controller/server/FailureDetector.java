@@ -33,6 +33,11 @@ public final class FailureDetector {
         long highestLogPosition;
         long submittedLogPosition;
 
+        /** A node can ask for the position of its previous incarnation after it has registered. */
+        long previousIncarnation;
+
+        long previousLogPosition;
+
         Observation(long incarnation, long nowMillis) {
             this.incarnation = incarnation;
             heardAtMillis = nowMillis;
@@ -54,9 +59,12 @@ public final class FailureDetector {
     /** Returns the highest log position that this incarnation has sent, or 0. */
     public long getHighestLogPosition(String nodeName, long incarnation) {
         Observation observation = observations.get(nodeName);
-        return observation != null && observation.incarnation == incarnation && incarnation > 0
-                ? observation.highestLogPosition
-                : 0;
+        if (observation == null || incarnation == 0) {
+            return 0;
+        } else if (observation.incarnation == incarnation) {
+            return observation.highestLogPosition;
+        }
+        return observation.previousIncarnation == incarnation ? observation.previousLogPosition : 0;
     }
 
     public void recordHeartbeat(String nodeName, Heartbeat heartbeat) {
@@ -157,7 +165,12 @@ public final class FailureDetector {
     private Observation getObservation(String nodeName, long incarnation) {
         Observation observation = observations.get(nodeName);
         if (observation == null || observation.incarnation < incarnation) {
+            Observation previous = observation;
             observation = new Observation(incarnation, nowMillis);
+            if (previous != null) {
+                observation.previousIncarnation = previous.incarnation;
+                observation.previousLogPosition = previous.highestLogPosition;
+            }
             observations.put(nodeName, observation);
         }
         return observation;

@@ -41,7 +41,8 @@ public sealed interface Command {
                         reader.readString(),
                         reader.readVarLong(),
                         reader.readLong(),
-                        reader.hasRemaining() ? reader.readList(WireReader::readLong) : List.of());
+                        reader.hasRemaining() ? reader.readList(WireReader::readLong) : List.of(),
+                        reader.hasRemaining() && reader.readBoolean());
             case 3 -> new SetNodeState(reader.readString(), reader.readVarLong(), reader.readEnum(NodeState.values()));
             case 4 -> new RecordLogPosition(reader.readString(), reader.readVarLong(), reader.readLong());
             case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
@@ -62,6 +63,7 @@ public sealed interface Command {
                 new RecordFinalPosition(
                         reader.readString(), reader.readVarLong(), reader.readString(), reader.readLong());
             case 30 -> new Conditional(EntryConditions.readFrom(reader), readFrom(reader));
+            case 31 -> new CompletePositionQuery(reader.readString(), reader.readVarLong(), reader.readBoolean());
             default -> throw new CorruptDataException("unknown controller command tag=" + tag);
         };
     }
@@ -92,6 +94,7 @@ public sealed interface Command {
      * @param diskIncarnation the last incarnation that ran on the disk. Each one records itself there before it sends anything.
      * @param logPosition the durable log position before this process appended anything
      * @param unstartedProcessIds earlier processes that ended before they appended anything, so that their first position was final
+     * @param positionQueryComplete every controller has told the node the last position that it received from {@code previousIncarnation}
      */
     record RegisterNode(
             NodeDescriptor descriptor,
@@ -100,7 +103,8 @@ public sealed interface Command {
             String diskId,
             long diskIncarnation,
             long logPosition,
-            List<Long> unstartedProcessIds)
+            List<Long> unstartedProcessIds,
+            boolean positionQueryComplete)
             implements Command {
         public RegisterNode(
                 NodeDescriptor descriptor,
@@ -109,7 +113,7 @@ public sealed interface Command {
                 String diskId,
                 long diskIncarnation,
                 long logPosition) {
-            this(descriptor, previousIncarnation, processId, diskId, diskIncarnation, logPosition, List.of());
+            this(descriptor, previousIncarnation, processId, diskId, diskIncarnation, logPosition, List.of(), true);
         }
 
         @Override
@@ -118,6 +122,19 @@ public sealed interface Command {
             writer.writeVarLong(previousIncarnation).writeLong(processId);
             writer.writeString(diskId).writeVarLong(diskIncarnation).writeLong(logPosition);
             writer.writeCollection(unstartedProcessIds, (id, output) -> output.writeLong(id));
+            writer.writeBoolean(positionQueryComplete);
+        }
+    }
+
+    /**
+     * States that the controllers which were silent at the registration of {@code incarnation} have answered. It needs feature level 3.
+     *
+     * @param diskCurrent none of them has received a position beyond the one that the node registered with
+     */
+    record CompletePositionQuery(String nodeName, long incarnation, boolean diskCurrent) implements Command {
+        @Override
+        public void writeFields(WireWriter writer) {
+            writer.writeByte(31).writeString(nodeName).writeVarLong(incarnation).writeBoolean(diskCurrent);
         }
     }
 

@@ -4,6 +4,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.controller.allocation.PlacementRule;
 import java.util.ArrayList;
 import java.util.List;
@@ -118,8 +119,13 @@ public final class Planner {
             case Command.RegisterNode register -> {
                 FeatureLevelPlanner.admitNode(editor, register.descriptor());
                 ConvertedIndexPlanner.markReleaseMappings(editor);
-                return nodes.registerNode(register, timeMillis);
+                NodeMetadata previous =
+                        getMetadata().findNode(register.descriptor().name());
+                long incarnation = nodes.registerNode(register, timeMillis);
+                DiskConfirmationPlanner.recordRegistration(editor, previous, register);
+                return incarnation;
             }
+            case Command.CompletePositionQuery query -> DiskConfirmationPlanner.completeQuery(editor, query);
             case Command.InitializeCluster initialize -> {
                 if (getMetadata().getClusterUuid().isEmpty()) {
                     editor.setClusterUuid(initialize.clusterUuid());

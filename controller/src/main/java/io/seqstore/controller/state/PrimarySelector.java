@@ -117,7 +117,8 @@ final class PrimarySelector {
                 : promoteAmong(shard, reports);
     }
 
-    /** A copy with a proven disk needs no other. Without one, any candidate may be the only one with a current disk. */
+    /** A copy with a proven disk needs no other. Without one, any candidate may be the only one with a current disk,
+     * and one that cannot be compared with another may be an old image. */
     private ShardMetadata promoteReportedCopy(ShardMetadata shard, PendingShard pending, long nowMillis) {
         ClusterMetadata metadata = editor.getMetadata();
         List<AssignedCopy> promotableCopies = filterCopies(shard, copy -> isPromotable(shard, copy));
@@ -144,11 +145,14 @@ final class PrimarySelector {
         }
         // An intact candidate has reached every global checkpoint, so a copy with a higher one shows that none is left.
         long maxSeqNo = completeReports.getFirst().content().maxSeqNo();
+        boolean corroborated = reports.size() + failedReports.size() > 1
+                || metadata.isConfirmedSoleCandidate(
+                        shard, completeReports.getFirst().nodeName());
         return listUsableReports(shard.assignedCopies(), pending).stream()
                 .filter(report -> report.content().globalCheckpoint() > maxSeqNo)
                 .findFirst()
                 .map(report -> shard.withHandoffNode(null).withConflictNode(report.nodeName()))
-                .orElseGet(() -> promoteAmong(shard, completeReports));
+                .orElseGet(() -> corroborated ? promoteAmong(shard, completeReports) : shard.withHandoffNode(null));
     }
 
     /** The lost changes may have admitted any assigned copy and removed any other, so neither set is evidence. */

@@ -13,6 +13,7 @@ import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PlacementRule;
+import io.seqstore.controller.allocation.PromotionAdvisor;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -147,9 +148,11 @@ final class ShardController {
         }
         requireCondition(
                 shard.historyId() == command.historyId(), shard, "no longer has historyId=" + command.historyId());
+        boolean unproven = new PromotionAdvisor(metadata, shard).isUnprovenLastCopy(command.nodeName());
         for (AssignedCopy copy : shard.assignedCopies()) {
             requireCondition(
                     shard.conflictNode() != null
+                            || unproven
                             || !metadata.isCopyPromotable(shard, copy)
                             || !metadata.getNode(copy.nodeName()).isReachable(),
                     shard,
@@ -201,7 +204,10 @@ final class ShardController {
         if (!keptShards.isEmpty()
                 && (releasedShards.isEmpty() || shards.stream().allMatch(metadata::hasStartedPrimary))) {
             throw StoreException.ofIllegalArgument("node [" + nodeName + "] may hold the last copy of "
-                    + metadata.describeShard(keptShards.getFirst().shardId()));
+                    + metadata.describeShard(keptShards.getFirst().shardId())
+                    + (metadata.hasStartedPrimary(keptShards.getFirst())
+                            ? ""
+                            : " that is current; see _cluster/allocation/explain, and seqstore promote-stale"));
         }
         for (ShardMetadata shard : releasedShards) {
             getPendingShard(shard.shardId()).markCopyUncompared();
@@ -251,17 +257,26 @@ final class ShardController {
         return pendingShards.computeIfAbsent(shardId, ignored -> new PendingShard());
     }
 
-    /** A primary removes an in-sync copy itself. Without a primary, another candidate must be running. */
+    /**
+     * A primary removes an in-sync copy itself. Without a primary, another candidate must be running, and be proven or have a second
+     * one to be compared with. It would otherwise pass as a sole candidate.
+     */
     private boolean canDoWithout(ShardMetadata shard, String nodeName) {
         ClusterMetadata metadata = editor.getMetadata();
         if (shard.primaryTerm() == 0 || metadata.hasStartedPrimary(shard)) {
             return shard.findInSyncCopy(nodeName) == null;
         }
+        List<AssignedCopy> otherCopies = shard.assignedCopies().stream()
+                .filter(copy -> !copy.nodeName().equals(nodeName) && metadata.isCopyPromotable(shard, copy))
+                .toList();
+        boolean needsProof = otherCopies.size() == 1
+                && shard.findCandidate(nodeName) != null
+                && !getPendingShard(shard.shardId()).isMetadataLost();
         return shard.primaryNode() == null
                 && shard.conflictNode() == null
-                && shard.assignedCopies().stream()
-                        .anyMatch(copy -> metadata.isCopyPromotable(shard, copy)
-                                && metadata.getNode(copy.nodeName()).isLive());
+                && otherCopies.stream()
+                        .anyMatch(copy -> metadata.getNode(copy.nodeName()).isLive()
+                                && (!needsProof || metadata.isCopyProven(shard, copy)));
     }
 
     private static List<InSyncCopy> filterAssigned(ShardMetadata shard, List<InSyncCopy> copies) {

@@ -2,7 +2,6 @@ package io.seqstore.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.ShardId;
@@ -88,7 +87,8 @@ class PromotionTest {
         NODES.forEach(name ->
                 cluster.applyCommand(cluster.createReport(getShard(), name, true, name.equals(replicaA) ? 10 : -1)));
 
-        assertThat(getShard().primaryNode()).isEqualTo(trusted ? replicaA : null);
+        assertThat(getShard().primaryNode()).isNull();
+        assertThat(createAdvisor().isUnprovenLastCopy(replicaA)).isEqualTo(trusted);
         assertThat(getShard().historyId()).isOne();
         assertThat(getShard().findAssignedCopy(replicaA).mayHaveMissedWrites()).isEqualTo(!trusted);
     }
@@ -287,19 +287,58 @@ class PromotionTest {
         assertThat(isDiskTrusted(primary)).isTrue();
     }
 
-    /** Expected to fail: leads-3. The node was cut off and copied at position 100, and may have acknowledged more since. */
-    @Test
-    void directoryThatWasCopiedFromACutOffNodeIsNotTrusted() {
-        long incarnation = cluster.getMetadata().getNode(primary).incarnation();
-        cluster.applyCommand(new Command.RecordLogPosition(primary, incarnation, 100));
-        cluster.setNodeState(NodeState.ABSENT, List.of(primary));
-        Endpoint endpoint = new Endpoint("clone", 9300);
+    /** The node was cut off and copied at position 100, and may have acknowledged more since. */
+    @ParameterizedTest
+    @CsvSource({"false, false, true", "true, false, false", "true, true, true"})
+    void soleCandidateAtAnotherAddressNeedsAFinalPosition(boolean moved, boolean positionFinal, boolean promoted) {
+        requestCandidates(List.of(primary), List.of());
+        NodeMetadata node = cluster.getMetadata().getNode(primary);
+        cluster.applyCommand(new Command.RecordLogPosition(primary, node.incarnation(), 100));
+        if (positionFinal) {
+            cluster.recordFinalPosition(primary, 100);
+        }
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        Endpoint endpoint = moved ? new Endpoint("clone", 9300) : node.transportEndpoint();
         var descriptor = new NodeDescriptor(primary, "rack-0", "clone", endpoint, endpoint, false, true);
 
-        cluster.applyCommand(new Command.RegisterNode(descriptor, incarnation, -1, "disk", incarnation, 100));
+        cluster.applyCommand(
+                new Command.RegisterNode(descriptor, node.incarnation(), -1, "disk", node.incarnation(), 100));
+        // Neither a second start at that address nor one on an empty disk confirms the first.
+        long incarnation = cluster.getMetadata().getNode(primary).incarnation();
+        cluster.applyCommand(new Command.RegisterNode(descriptor, incarnation, -2, "empty", Long.MAX_VALUE, 0));
+        restartOnFirstDisk(primary, incarnation, 100);
+        reportCopy(primary, 10);
 
-        boolean trusted = isDiskTrusted(primary);
-        assertThrows(AssertionError.class, () -> assertThat(trusted).isFalse());
+        assertThat(getShard().primaryNode()).isEqualTo(promoted ? primary : null);
+        assertThat(createAdvisor().isUnprovenLastCopy(primary)).isEqualTo(!promoted);
+    }
+
+    @Test
+    void lastUnprovenCopyIsPromotedOnlyByAnOperatorWhoNamesTheLostNodes() {
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        restartAndReport(replicaA, 10);
+        cluster.applyCommand(new Command.RemoveNode(primary));
+        assertThatThrownBy(() -> cluster.applyCommand(new Command.RemoveNode(replicaB)))
+                .hasMessageContaining("promote-stale");
+        reportCopy(replicaA, 10);
+        cluster.advanceTime(DAY_MILLIS);
+        assertThat(explainShard()).contains("waits for the nodes [" + replicaB + "]", "promote-stale --all-shards");
+        assertThat(createAdvisor().findBypassedNodes(replicaA, false)).containsExactly(replicaB);
+
+        cluster.applyCommand(new Command.PromoteStaleCopy(getShard().shardId(), 1, replicaA));
+
+        assertThat(getShard().primaryNode()).isEqualTo(replicaA);
+        assertThat(getShard().historyId()).isEqualTo(2);
+    }
+
+    @Test
+    void unprovenCopyIsNotForcedWhileAnotherCandidateRuns() {
+        cluster.setNodeState(NodeState.ABSENT, NODES);
+        List.of(replicaA, replicaB).forEach(name -> restartAndReport(name, 10));
+
+        assertThatThrownBy(() -> cluster.applyCommand(
+                        new Command.PromoteStaleCopy(getShard().shardId(), 1, replicaA)))
+                .hasMessageContaining("on the running node");
     }
 
     private boolean isDiskTrusted(String nodeName) {

@@ -43,6 +43,7 @@ final class ExplanationRenderer {
                 .put("explanation", AllocationExplainer.explainShard(metadata, shard))
                 .put("primary_term", shard.primaryTerm())
                 .put("history_id", shard.historyId());
+        PromotionAdvisor advisor = new PromotionAdvisor(metadata, shard);
         ArrayNode copies = body.putArray("copies");
         for (AssignedCopy copy : shard.assignedCopies()) {
             boolean eligible = shard.findEligibleCopy(copy.nodeName()) != null;
@@ -51,9 +52,8 @@ final class ExplanationRenderer {
                     .put("primary", copy.nodeName().equals(shard.primaryNode()))
                     .put("in_sync", !eligible && metadata.isCopyPromotable(shard, copy))
                     .put("eligible", eligible && metadata.isCopyPromotable(shard, copy))
-                    .put(
-                            "may_lack_acknowledged_writes",
-                            new PromotionAdvisor(metadata, shard).mayLackAcknowledgedWrites(copy))
+                    .put("may_lack_acknowledged_writes", advisor.mayLackAcknowledgedWrites(copy))
+                    .put("unproven", advisor.isUnprovenLastCopy(copy.nodeName()))
                     .put("explanation", AllocationExplainer.explainCopy(metadata, shard, copy));
         }
         ArrayNode decisions = body.putArray("node_allocation_decisions");

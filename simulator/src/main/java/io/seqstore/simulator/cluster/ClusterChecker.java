@@ -74,6 +74,30 @@ public final class ClusterChecker {
                 && member.incarnation() > rebootedIncarnationsByNode.getOrDefault(copy.nodeName(), 0L);
     }
 
+    /**
+     * Returns the node of the only candidate that has survived, if the controllers cannot know that its disk is current. It has rebooted,
+     * and either the other candidates are lost, or there are none and a controller never confirmed the start.
+     */
+    public Optional<String> findUnprovableSurvivor(ShardMetadata shard) {
+        List<InSyncCopy> survivors = streamCandidates(shard)
+                .filter(member -> hasSurvived(member)
+                        && !(cluster.getNode(member.nodeName()).isMediaDamaged()
+                                && requireNonNull(shard.findAssignedCopy(member.nodeName()))
+                                        .failed()))
+                .toList();
+        return survivors.stream()
+                .filter(member -> survivors.size() == 1
+                        && !hasDiskEvidence(shard, requireNonNull(shard.findAssignedCopy(member.nodeName())))
+                        && (streamCandidates(shard).count() > 1
+                                || cluster.getController()
+                                        .getMetadata()
+                                        .getNode(member.nodeName())
+                                        .diskConfirmation()
+                                        .isRefusedFor(member)))
+                .map(InSyncCopy::nodeName)
+                .findAny();
+    }
+
     /** Returns whether a shard has all its copies in sync, with every checkpoint at the primary's highest slot. */
     public boolean hasConverged(ShardMetadata shard) {
         int copyCount = cluster.getSpec().replicaCount() + 1;
@@ -122,6 +146,15 @@ public final class ClusterChecker {
                     .distinct()
                     .toList();
             checkRule(versions.size() == 1, "P2: copies have different versions of a document", id, versions);
+        }
+    }
+
+    /** Checks that the node's copy, if it is open, has fsynced every acknowledged write. */
+    public void checkHoldsAcknowledged(ShardId shardId, String nodeName) {
+        NodeProcess process = cluster.getNode(nodeName).findProcess();
+        CheckedStore store = process == null ? null : process.findStore(shardId);
+        if (process != null && store != null) {
+            store.checkHoldsAcknowledged(process.getDurablePosition());
         }
     }
 
@@ -234,7 +267,10 @@ public final class ClusterChecker {
                 && (node == null || !node.isReachable());
     }
 
-    /** Ends the checks of the history if a restored disk is promoted without evidence, and no intact candidate was left that the controller could have waited for. */
+    /**
+     * Ends the checks of the history if a restored disk is promoted although no intact candidate was left. That is excused only for a sole
+     * candidate, or for an image that was compared with another undetected image.
+     */
     private void requireIntactCandidate(ShardMetadata previous, ShardMetadata shard) {
         ClusterMetadata metadata = cluster.getController().getMetadata();
         List<InSyncCopy> usableCandidates = streamCandidates(previous)
@@ -253,6 +289,15 @@ public final class ClusterChecker {
                 && !proven
                 && usableCandidates.stream().noneMatch(this::hasSurvived)
                 && !cluster.getModel(shard.shardId()).isAbandoned()) {
+            long comparedCount = previous.assignedCopies().stream()
+                    .filter(copy ->
+                            shard.findAssignedCopy(copy.nodeName()) != null && metadata.isDiskTrusted(previous, copy))
+                    .count();
+            checkRule(
+                    comparedCount > 1 || streamCandidates(previous).count() == 1,
+                    "P1: an old image was promoted without a comparison",
+                    previous,
+                    shard);
             cluster.getModel(shard.shardId()).abandonHistory();
             cluster.getCoverage().countState(Coverage.State.EVERY_CANDIDATE_LOST);
         }

@@ -296,6 +296,27 @@ enum Mutation {
             "node != null && node.incarnation() == incarnation",
             "node != null && (positionFinal || node.incarnation() == incarnation)",
             "EvidenceScenarioTest#delayedFinalPositionOfAnEarlierRunIsNoEvidence"),
+    PROMOTE_LAST_UNPROVEN_COPY("state/PrimarySelector", "reports.size() + failedReports.size() > 1", "true"),
+    REMOVE_LAST_OTHER_CANDIDATE(
+            "state/ShardController",
+            "otherCopies.size() == 1",
+            "false",
+            "EvidenceScenarioTest#imageIsNotPromotedWhenTheOtherNodesAreDeclaredLost"),
+    IGNORE_SILENT_CONTROLLER(
+            "client/PositionQuery",
+            "failure == null",
+            "true",
+            "SoleCandidateScenarioTest#rebootedCopyIsPromotedOnceEveryControllerHasAnswered"),
+    FORGET_PREVIOUS_POSITION(
+            "server/FailureDetector",
+            "observation.previousLogPosition = previous.highestLogPosition;",
+            "",
+            "SoleCandidateScenarioTest#imageBehindAPositionThatOnlyASilentControllerReceivedNeedsAnOperator"),
+    CONFIRM_START_BY_RESTART(
+            "state/DiskConfirmationPlanner",
+            "inherited.pending() ?",
+            "false ?",
+            "SoleCandidateScenarioTest#restartDoesNotConfirmAnEarlierStart"),
     PROMOTE_AFTER_TIMEOUT(
             "state/PrimarySelector",
             "< trustedCopies.size()",

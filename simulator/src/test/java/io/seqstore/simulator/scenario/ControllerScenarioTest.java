@@ -2,7 +2,6 @@ package io.seqstore.simulator.scenario;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.controller.state.Command;
@@ -128,7 +127,7 @@ class ControllerScenarioTest extends Scenario {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         scheduler.runFor(20_000);
 
-        assertThat(getShard().primaryNode()).isNull();
+        assertImageIsDetected();
     }
 
     @Test
@@ -140,7 +139,7 @@ class ControllerScenarioTest extends Scenario {
 
         assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive())
                 .isTrue();
-        assertThat(getShard().primaryNode()).isNull();
+        assertImageIsDetected();
     }
 
     @Test
@@ -153,10 +152,13 @@ class ControllerScenarioTest extends Scenario {
 
         assertThat(controller.getMetadata().getNode(replicaA.getName()).isLive())
                 .isTrue();
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(getShard().primaryNode()).isNull(),
-                "known bug registration-2 no longer shows");
+        assertThat(getShard().primaryNode()).isNull();
+    }
+
+    private void assertImageIsDetected() {
+        assertThat(getShard().primaryNode()).isNull();
+        assertThat(controller.getMetadata().isDiskTrusted(getShard(), getShard().findAssignedCopy(replicaA.getName())))
+                .isFalse();
     }
 
     /** Leaves an old image of {@code replicaA} as the only copy, and returns the only controller that received a later position. */

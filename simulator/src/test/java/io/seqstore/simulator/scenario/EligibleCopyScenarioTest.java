@@ -93,8 +93,9 @@ class EligibleCopyScenarioTest extends Scenario {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         scheduler.runFor(5_000);
 
-        assertThat(getShard().primaryNode()).isEqualTo(replicaB.getName());
         assertThat(cluster.getModel(shardId).getCommittedOperationCount()).isZero();
+        acceptUnprovenCopy(replicaB);
+        assertThat(getShard().primaryNode()).isEqualTo(replicaB.getName());
     }
 
     @Test
@@ -305,6 +306,7 @@ class EligibleCopyScenarioTest extends Scenario {
 
         primary.eraseDisk();
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+        acceptUnprovenCopy(replicaB);
         assertSeqNoOnAllCopies("a", seqNo);
     }
 

@@ -31,6 +31,39 @@ class EvidenceScenarioTest extends Scenario {
     }
 
     @Test
+    void imageThatIsTheOnlyCandidateLeftIsNotPromoted() {
+        rebootWithImageOnReplicaA();
+        List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+        assertNoPromotion();
+    }
+
+    @Test
+    void imageIsNotPromotedWhenTheOtherNodesAreDeclaredLost() {
+        rebootWithImageOnReplicaA();
+        replicaA.startProcess();
+        waitUntilAbsent(primary, replicaB);
+        scheduler.runFor(1_000);
+        List.of(primary, replicaB).forEach(node -> cluster.removeNode(node.getName()));
+
+        assertNoPromotion();
+    }
+
+    @Test
+    void operatorPromotesTheLastRebootedCopyWithAllItsWrites() {
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+
+        acceptUnprovenCopy(replicaA);
+
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
     void imageFromATimeWithoutAQuorumWaitsForTheOtherCopies() {
         controller.setQuorum(false);
         Runnable restoreImage = replicaA.captureDiskImage();

@@ -10,7 +10,7 @@ import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-/** Every candidate's disk is erased or an undetected old image, so only a copy that is out of sync can reveal the loss. */
+/** Every candidate's disk is an undetected old image, so only a copy that is out of sync can reveal the loss. */
 class HistoryConflictScenarioTest extends Scenario {
     @Test
     void shardStopsAnsweringWhenACopyHasStableOperationsThatThePrimaryVoided() {
@@ -165,8 +165,10 @@ class HistoryConflictScenarioTest extends Scenario {
     }
 
     private void saveUndetectableImage() {
-        replicaA.saveDiskImage();
-        replicaA.setWithholdingLogPositions(true);
+        for (SimulatedNode node : List.of(primary, replicaA)) {
+            node.saveDiskImage();
+            node.setWithholdingLogPositions(true);
+        }
     }
 
     private void loseEveryCandidate() {
@@ -175,7 +177,7 @@ class HistoryConflictScenarioTest extends Scenario {
         cluster.getModel(shardId).abandonHistory();
         cluster.getNodes().forEach(SimulatedNode::cutPower);
         replicaA.restoreDiskImage(false);
-        primary.eraseDisk();
+        primary.restoreDiskImage(false);
         waitUntilAbsent(primary, replicaA);
     }
 
@@ -183,6 +185,12 @@ class HistoryConflictScenarioTest extends Scenario {
         loseEveryCandidate();
         List.of(primary, replicaA).forEach(SimulatedNode::startProcess);
         scheduler.runFor(5_000);
+        if (getStatus(primary).primary()) {
+            // The images are equal, and the scenarios call the promoted one replicaA.
+            SimulatedNode promoted = primary;
+            primary = replicaA;
+            replicaA = promoted;
+        }
         assertThat(getStatus(replicaA).primary()).isTrue();
     }
 

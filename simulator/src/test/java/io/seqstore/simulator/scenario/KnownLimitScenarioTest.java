@@ -13,25 +13,23 @@ import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 
-/** Each main assertion is expected to fail, for a limit that the journal entry of its id explains. */
+/** Stated limits, which the journal explains. */
 class KnownLimitScenarioTest extends Scenario {
+    /** A stated limit: the same bytes would result from a power loss before the write, after which the shard must start. */
     @Test
-    void imageThatIsTheOnlyCandidateLeftIsNotPromoted() {
-        replicaA.setWithholdingLogPositions(true);
-        Runnable restoreImage = replicaA.captureDiskImage();
+    void twoImagesFromTheLastSecondArePromotedIfNoOtherCandidateIsLeft() {
+        List<SimulatedNode> replicas = List.of(replicaA, replicaB);
+        replicas.forEach(node -> node.setWithholdingLogPositions(true));
+        List<Runnable> restorations = replicas.stream().map(SimulatedNode::captureDiskImage).toList();
         indexDocument("a");
         cluster.getNodes().forEach(SimulatedNode::cutPower);
-        restoreImage.run();
-        List.of(primary, replicaB).forEach(SimulatedNode::eraseDisk);
+        restorations.forEach(Runnable::run);
+        primary.eraseDisk();
 
         cluster.getNodes().forEach(SimulatedNode::startProcess);
 
-        scheduler.runFor(20_000);
-
-        expectFailure(
-                "known-1",
-                () -> assertThat(cluster.getCoverage().getEventCount(Coverage.State.EVERY_CANDIDATE_LOST))
-                        .isZero());
+        assertSeqNoOnAllCopies("a", -1);
+        assertThat(cluster.getCoverage().getEventCount(Coverage.State.EVERY_CANDIDATE_LOST)).isOne();
     }
 
     @Test

@@ -10,6 +10,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.CopyStatus;
@@ -134,6 +135,15 @@ abstract class Scenario {
         controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
                 shardId, shard.primaryTerm(), shard.inSyncVersion(), shard.inSyncCopies(), successor.getName())));
         assertThat(getShard().primaryNode()).isEqualTo(successor.getName());
+    }
+
+    /** Acts as the operator of a shard whose only usable candidate has lost power. */
+    void acceptUnprovenCopy(SimulatedNode node) {
+        cluster.runUntil(
+                "the copy awaits an operator",
+                () -> new PromotionAdvisor(controller.getMetadata(), getShard()).isUnprovenLastCopy(node.getName()));
+        controller.commitCommand(
+                new Command.PromoteStaleCopy(shardId, getShard().historyId(), node.getName()));
     }
 
     void stopAndAwaitRemoval(SimulatedNode node) {

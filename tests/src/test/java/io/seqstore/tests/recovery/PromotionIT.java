@@ -111,13 +111,14 @@ class PromotionIT {
     void shardStopsAnsweringWhenAReturningCopyContradictsThePromotedImage() throws Exception {
         cluster.killNodes(controllers);
         Path image = takeImage(replicaA);
+        Path primaryImage = takeImage(primary);
         index.appendDocuments(1_000);
         Polling.sleepMillis(1_500); // The global checkpoint is persisted within a second.
         cluster.killNodes(replicaB);
         Path lastImage = copyDataDirectory(replicaB);
         cluster.killNodes(primary, replicaA);
         restoreImage(replicaA, image);
-        cluster.eraseDisk(primary);
+        restoreImage(primary, primaryImage);
         cluster.eraseDisk(replicaB);
         clearRuntimeDirectories(primary, replicaA, replicaB);
         cluster.startAllNodes();
@@ -131,6 +132,27 @@ class PromotionIT {
                 .isEqualTo(503);
         promoteCopy(replicaB).requireStatus(0);
         recoverCluster();
+    }
+
+    @Test
+    void lastRebootedCopiesWaitForAnOperatorWhoPromotesThemAllAtOnce() throws Exception {
+        TestIndex otherIndex = new TestIndex(cluster, "other", Map.of("number_of_shards", 3));
+        otherIndex.appendDocuments(300);
+        killDataNodesTogether();
+        clearRuntimeDirectories(primary, replicaA, replicaB);
+        cluster.eraseDisk(primary);
+        cluster.startNodes(primary, replicaA);
+        waitForExplanation("waits for the nodes [" + replicaB + "]", "promote-stale --all-shards");
+        assertThat(promoteAllShards().requireStatus(1)).contains("[other][2]", replicaA, "nothing was changed");
+        assertThat(promoteAllShards("--accept-data-loss").requireStatus(1)).contains("--lost-node", "4 of 4 shards");
+
+        cluster.eraseDisk(replicaB);
+        assertNoAnswerFrom(replicaB);
+        waitForExplanation("empty or old disk");
+        promoteAllShards("--accept-data-loss").requireStatus(0);
+
+        recoverCluster();
+        otherIndex.assertAllCopiesComplete();
     }
 
     @Test
@@ -291,6 +313,14 @@ class PromotionIT {
                 "--accept-data-loss"));
         arguments.addAll(List.of(options));
         return runSeqstore(arguments.toArray(String[]::new));
+    }
+
+    private CommandResult promoteAllShards(String... options) throws Exception {
+        return runSeqstore(Stream.concat(
+                        Stream.of(
+                                "promote-stale", "--url=" + cluster.getClient().getBaseUrl(), "--all-shards"),
+                        Stream.of(options))
+                .toArray(String[]::new));
     }
 
     private void recoverCluster() throws Exception {

@@ -1,6 +1,6 @@
 # known-3: A restored controller can roll the metadata back unnoticed
 
-**Found by** the review of the documented limits. It stays open.
+**Found by** the review of the documented limits. It is outside the fault model.
 
 **Why no fix is possible.** Let A and B commit a change while C is cut off. A and every node that saw the change become unreachable, and B is
 restored, with its memory, from before the change. B and C are then in exactly the state of a run in which A failed before the change. Two
@@ -11,4 +11,4 @@ old images on both.
 failover. A history of more than 16,384 versions would let a later witness stop the controllers, but undo nothing: by then the writes of both
 histories exist, and a shard's copies report the conflict themselves.
 
-**Test.** `RaftGroupTest.voterRestoredWithItsMemoryRollsNothingBack`, expected to fail.
+**Test.** `RaftGroupTest.voterRestoredWithItsMemoryCompletesAQuorumWithoutItsLaterEntries` asserts the limit.

@@ -15,4 +15,4 @@ closes that, and a disk that undoes one can undo both.
 
 **Cost.** One rename per Raft fsync. Release 0.2.0 deletes the file.
 
-**Test.** `RaftDirectoryTest#zeroedLastFrameIsCorruptionOnceItsSyncIsRecorded`. `#zeroedLastFrameIsCorruptionAlthoughAPowerLossUndidTheRename` is expected to fail.
+**Test.** `RaftDirectoryTest#zeroedLastFrameIsCorruptionOnceItsSyncIsRecorded`. `#zeroedLastFrameCountsAsTornIfAPowerLossUndidTheRename` asserts the limit.

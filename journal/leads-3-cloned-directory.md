@@ -17,10 +17,12 @@ the original disk as it does after a start on an empty one (operator-10), so tha
 **Cost.** A node that returns at a new address waits until its predecessor is absent, and up to 1 s for the ping. The answer to a ping has two
 new fields; an original on 0.2.0 sends none, and is not detected.
 
-**What cannot be fixed.** A clone that never reaches the original, and holds the last log position that the original reported. In one run the
+**What cannot be detected.** A clone that never reaches the original, and holds the last log position that the original reported. In one run the
 original was cut off and acknowledged more writes; in another it lost power and its disk was moved. The clone and the controllers see the same in both, so a
-rule that distrusts the first refuses the intact disk of the second. As in known-1, writes are lost only if no other candidate is left.
+rule that distrusts the first refuses the intact disk of the second. Since 0.4.0 neither is promoted alone: with other candidates by the rule of known-1, and as a sole
+candidate because the node's address has changed without a final position. The only node of a cluster is exempt, since its copy is a cluster of its own, and a container changes
+its address at each start. A clone at the original's address counts as an image.
 
 **Test.** `PromotionTest.processOnACopiedDirectoryDoesNotReplaceTheRunningNode` and `diskIsTrustedAgainAfterAStartOnAnOldCopyOfIt`;
 `ControllerClusterTest.processOnACopyOfARunningNodeStopsAndItsDirectoryIsNotTrustedLater`, `copyOfAWholeRunningClusterRegisters` and
-`nodeRegistersAtANewAddressAfterARestartOfAllNodes`. `PromotionTest.directoryThatWasCopiedFromACutOffNodeIsNotTrusted` is expected to fail.
+`nodeRegistersAtANewAddressAfterARestartOfAllNodes`. `PromotionTest.soleCandidateAtAnotherAddressNeedsAFinalPosition`.

@@ -15,6 +15,7 @@ earlier term and above the promotion's voids, or in a slot that it holds in anot
 Rolling the operation back would delete what may be the only copy of an acknowledged write.
 
 **Remains.** If a further promotion has voided the slot before the copy reports, its operation looks unacknowledged and is rolled back. The copies then agree.
+Since 0.4.0 a single image is promoted only by an operator, in a new history, so this needs two undetected images or a sole candidate (known-1).
 
 **Tests.** `HistoryConflictScenarioTest.shardStopsAnsweringWhenACopyHoldsAnUnstableOperation*` failed before; each condition has a mutation.
 

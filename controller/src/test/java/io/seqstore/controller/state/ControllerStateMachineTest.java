@@ -111,6 +111,7 @@ class ControllerStateMachineTest {
         assertThat(getShard().primaryNode()).isNull();
         assertThatThrownBy(() -> cluster.applyCommand(new Command.RemoveNode(replicas.getLast())))
                 .hasMessageContaining("last copy");
+        cluster.recordFinalPosition(replicas.getLast(), 0);
         cluster.restartNode(replicas.getLast(), "disk", 0);
         cluster.settleShards();
         assertThat(getShard().primaryNode()).isEqualTo(replicas.getLast());
@@ -169,6 +170,7 @@ class ControllerStateMachineTest {
         reportCopy(replicas.getLast(), false, -1);
         assertThat(getShard().primaryNode()).isNull();
         replicas.forEach(name -> reportCopy(name, false, -1));
+        cluster.recordFinalPosition(primary, 0);
         cluster.restartNode(primary, "disk", 0);
         reportCopy(primary, true, 5);
         assertThat(getShard().primaryNode()).isEqualTo(primary);

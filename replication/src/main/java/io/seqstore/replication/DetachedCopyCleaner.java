@@ -1,5 +1,16 @@
 package io.seqstore.replication;
 
+import org.jspecify.annotations.Nullable;
+import java.util.function.Predicate;
+import java.util.function.BiConsumer;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import io.seqstore.replication.port.HostConfig;
+import io.seqstore.replication.message.ToPrimary;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.ShardId;
+import static java.util.Objects.requireNonNull;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DeletedIndices;
 import io.seqstore.replication.copy.HostContext;
@@ -16,26 +27,26 @@ import org.slf4j.LoggerFactory;
 /**
  * Deletes the detached copies of one host's shards once {@link CopyFilePolicy} allows it. Their age is the running time
  * of this process, so that no wrong clock shortens it.
+ *
+ * <p>Confirmed metadata can list copies that are lost, until the controllers notice. So the shard's primary must then pass a read
+ * barrier, which every in-sync copy answers.
  */
 final class DetachedCopyCleaner {
     private static final Logger LOG = LoggerFactory.getLogger(DetachedCopyCleaner.class);
 
-    /** A confirmation that takes longer shows that the controllers were unavailable. */
-    private static final long MAX_CONFIRMATION_MILLIS = 5_000;
-
-    /** Controllers that return confirm their old metadata until they have detected the nodes that failed meanwhile. */
-    private static final long FAILURE_DETECTION_MILLIS = 60_000;
-
-    private static final long NOT_WAITING = Long.MAX_VALUE;
-
     private final HostContext host;
+    private final BiConsumer<ShardId, Runnable> localBarrier;
     private final Map<DetachedCopy, Long> firstSeenMillis = new HashMap<>();
+    private final Map<DetachedCopy, Barrier> barriers = new LinkedHashMap<>();
     private final Set<DetachedCopy> pendingDeletions = new HashSet<>();
-    private long waitingSinceMillis = NOT_WAITING;
-    private long earliestDeletionMillis = Long.MIN_VALUE;
 
-    DetachedCopyCleaner(HostContext host) {
+    /** It is requested once a copy is due, and again with the same id for as long as the copy and the in-sync set stay so. */
+    private record Barrier(long id, long inSyncVersion) {}
+
+    /** {@code localBarrier} runs its callback once the local copy of a shard has passed a read barrier. */
+    DetachedCopyCleaner(HostContext host, BiConsumer<ShardId, Runnable> localBarrier) {
         this.host = host;
+        this.localBarrier = localBarrier;
     }
 
     void deleteExpiredCopies() {
@@ -47,36 +58,69 @@ final class DetachedCopyCleaner {
                 needsConfirmation = true;
             }
         }
-        waitingSinceMillis = needsConfirmation ? Math.min(waitingSinceMillis, host.getNowMillis()) : NOT_WAITING;
         if (needsConfirmation) {
-            // The local metadata can be from before the loss of the shard's other copies.
             host.getPorts().controller().fetchLatestMetadata(this::onMetadataConfirmed);
         }
     }
 
-    private void onMetadataConfirmed(ClusterMetadata metadata) {
-        if (waitingSinceMillis < host.getNowMillis() - MAX_CONFIRMATION_MILLIS) {
-            earliestDeletionMillis = host.getNowMillis() + FAILURE_DETECTION_MILLIS;
+    /** Returns whether {@code barrierId} is one of this cleaner's. A primary denies a barrier only after it has confirmed its term. */
+    boolean onBarrierDenied(long barrierId) {
+        for (Map.Entry<DetachedCopy, Barrier> entry : barriers.entrySet()) {
+            if (entry.getValue().id() == barrierId) {
+                onBarrierPassed(entry.getKey(), entry.getValue());
+                return true;
+            }
         }
-        waitingSinceMillis = NOT_WAITING;
-        if (host.getNowMillis() >= earliestDeletionMillis) {
-            listDeletableCopies(metadata).forEach(this::deleteCopy);
+        return false;
+    }
+
+    private void onMetadataConfirmed(ClusterMetadata metadata) {
+        for (DetachedCopy copy : listDeletableCopies(metadata)) {
+            ShardMetadata shard = metadata.findShard(copy.shardId());
+            if (shard == null) {
+                deleteCopy(copy);
+            } else {
+                requestBarrier(copy, shard);
+            }
         }
     }
 
+    private void requestBarrier(DetachedCopy copy, ShardMetadata shard) {
+        Barrier barrier = barriers.compute(copy, (_, previous) -> previous != null && previous.inSyncVersion() == shard.inSyncVersion()
+                ? previous
+                : new Barrier(host.allocateId(), shard.inSyncVersion()));
+        HostConfig config = host.getConfig();
+        if (shard.isInSync(config.nodeName(), config.incarnation())) {
+            localBarrier.accept(shard.shardId(), () -> onBarrierPassed(copy, barrier));
+        } else {
+            var request = new ToPrimary.BarrierRequest(barrier.id());
+            host.getPorts().outbox().sendMessage(
+                    requireNonNull(shard.primaryNode()),
+                    new ShardMessage(shard.shardId(), shard.primaryTerm(), config.incarnation(), 0, request));
+        }
+    }
+
+    private void onBarrierPassed(DetachedCopy copy, Barrier barrier) {
+        ShardMetadata shard = host.getMetadata().findShard(copy.shardId());
+        if (barrier.equals(barriers.get(copy)) && shard != null && shard.inSyncVersion() == barrier.inSyncVersion()) {
+            deleteCopy(copy);
+        }
+    }
+
+    /** Also forgets the copies that are gone, and the barriers of those that are no longer due. */
     private List<DetachedCopy> listDeletableCopies(ClusterMetadata metadata) {
         List<DetachedCopy> copies = host.getPorts().storage().listDetachedCopies().stream()
                 .filter(copy -> host.getConfig().ownsShard().test(copy.shardId()))
                 .toList();
         firstSeenMillis.keySet().retainAll(Set.copyOf(copies));
-        return copies.stream()
-                .filter(copy -> CopyFilePolicy.mayDeleteFiles(
-                        metadata,
-                        copy.shardId(),
-                        host.getConfig().nodeName(),
-                        copy.historyId(),
-                        host.getNowMillis() - firstSeenMillis.computeIfAbsent(copy, _ -> host.getNowMillis())))
-                .toList();
+        List<DetachedCopy> dueCopies = copies.stream().filter(copy -> isDue(metadata, copy)).toList();
+        barriers.keySet().retainAll(Set.copyOf(dueCopies));
+        return dueCopies;
+    }
+
+    private boolean isDue(ClusterMetadata metadata, DetachedCopy copy) {
+        long detachedMillis = host.getNowMillis() - firstSeenMillis.computeIfAbsent(copy, _ -> host.getNowMillis());
+        return CopyFilePolicy.mayDeleteFiles(metadata, copy.shardId(), host.getConfig().nodeName(), copy.historyId(), detachedMillis);
     }
 
     private void deleteCopy(DetachedCopy copy) {

@@ -1,5 +1,6 @@
 package io.seqstore.replication;
 
+import io.seqstore.replication.message.ToReplica;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
@@ -60,7 +61,7 @@ public final class ShardHost {
     public ShardHost(HostConfig config, HostPorts ports) {
         this.config = config;
         context = new HostContext(config, ports);
-        detachedCopyCleaner = new DetachedCopyCleaner(context);
+        detachedCopyCleaner = new DetachedCopyCleaner(context, this::confirmLocalCopy);
     }
 
     /** Opens, creates and deletes copies, and changes their roles. Metadata older than the last is ignored. */
@@ -97,6 +98,11 @@ public final class ShardHost {
 
     /** Handles a message from the host of the same shard on {@code senderNode}. */
     public void onMessage(String senderNode, ShardMessage message) {
+        if (message.payload() instanceof ToReplica.BarrierDenied denied
+                && message.replicaIncarnation() == config.incarnation()
+                && detachedCopyCleaner.onBarrierDenied(denied.barrierId())) {
+            return;
+        }
         LocalShard shard = shards.get(message.shardId());
         if (shard != null) {
             shard.onMessage(senderNode, message);
@@ -289,6 +295,13 @@ public final class ShardHost {
         }
         scheduleFlush(shard);
         return copy;
+    }
+
+    private void confirmLocalCopy(ShardId shardId, Runnable onConfirmed) {
+        OpenCopy copy = activateCopy(shardId);
+        if (copy != null) {
+            copy.getContext().getReads().addConfirmation(onConfirmed);
+        }
     }
 
     private void enqueueRead(ShardId shardId, Callback<?> callback, Consumer<ReadQueue> enqueuer) {

@@ -87,6 +87,20 @@ public final class ReadQueue {
         addRead(callback, (read, acknowledgedSeqNo) -> new Selection<>(read, acknowledgedSeqNo, acknowledgedSeqNo));
     }
 
+    /** Runs {@code onPassed} if a barrier passes in time. It waits for no checkpoint, so it ends no copy's eligibility. */
+    public void addConfirmation(Runnable onPassed) {
+        Callback<Long> callback = new Callback<>() {
+            @Override
+            public void onSuccess(Long acknowledgedSeqNo) {
+                onPassed.run();
+            }
+
+            @Override
+            public void onFailure(StoreException failure) {}
+        };
+        addRead(callback, (read, acknowledgedSeqNo) -> new Selection<>(read, -1, acknowledgedSeqNo));
+    }
+
     /** Starts a barrier for the waiting reads unless too many are in flight, and returns whether it did. */
     public boolean startBarrier(Role role) {
         if (awaitingNextBarrier.isEmpty() || barriersInFlight.size() >= MAX_BARRIERS_IN_FLIGHT) {

@@ -129,6 +129,8 @@ enum Mutation {
             "(needsSpace && green)",
             "needsSpace",
             "DetachedCopyScenarioTest#diskThatNeedsSpaceDeletesFilesOnlyOfAGreenShard"),
+    DELETE_FILES_WITHOUT_BARRIER("DetachedCopyCleaner", "requestBarrier(copy, shard);", "deleteCopy(copy);", "DetachedCopyScenarioTest#diskThatFilledDuringAnOutageKeepsTheLastFiles"),
+    DELETE_UNASSIGNED_FILES_FOR_SPACE_AT_ONCE("LocalShard", "(fileOperationFailed || host.getMetadata().findShard(shardId) == null)", "true", "DetachedCopyScenarioTest#fullDiskKeepsUnassignedFilesIfTheOtherCopiesHaveJustFailed"),
     TREAT_ABSENT_INDEX_AS_DELETED(
             "CopyFilePolicy",
             "DeletedIndices.containsIndex(metadata, shardId.indexId())",

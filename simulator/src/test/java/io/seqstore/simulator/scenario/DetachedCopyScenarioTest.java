@@ -1,5 +1,6 @@
 package io.seqstore.simulator.scenario;
 
+import io.seqstore.simulator.cluster.SimulatedController;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.metadata.AssignedCopy;
@@ -54,37 +55,50 @@ class DetachedCopyScenarioTest extends Scenario {
         assertDetachedCountAfter(2 * RETENTION_MILLIS, node, 1);
 
         controller.setQuorum(true);
-        assertDetachedCountAfter(70_000, node, 0);
+        assertDetachedCountAfter(3_000, node, 0);
     }
 
     @Test
-    void returningQuorumHasTimeToNoticeThatTheOtherCopiesAreLost() {
+    void returningQuorumThatHasNotNoticedTheLossOfTheOtherCopiesDeletesNoFiles() {
         SimulatedNode node = unassignReplica();
-        controller.setQuorum(false);
-        scheduler.runFor(2 * RETENTION_MILLIS);
-
-        controller.setQuorum(true);
-        scheduler.runFor(6_000);
-        cluster.getNodes().stream().filter(this::isInSyncSet).toList().forEach(SimulatedNode::cutPower);
+        loseAssignedCopiesDuringOutage(2 * RETENTION_MILLIS);
 
         assertDetachedCountAfter(4 * RETENTION_MILLIS, node, 1);
     }
 
-    /** The power loss stands for the moment at which the returned controllers detect nodes that failed during the outage. */
     @Test
-    void diskThatFilledDuringAnOutageKeepsItsFilesUntilFailuresAreDetected() {
+    void diskThatFilledDuringAnOutageKeepsTheLastFiles() {
         SimulatedNode node = unassignReplica();
-        controller.setQuorum(false);
-        scheduler.runFor(10_000);
-
-        controller.setQuorum(true);
+        loseAssignedCopiesDuringOutage(10_000);
         node.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
-        scheduler.runFor(6_000);
-        cluster.getNodes().stream().filter(this::isInSyncSet).toList().forEach(SimulatedNode::cutPower);
 
-        expectFailure(
-                "resign-3",
-                () -> assertThat(node.getProcess().listDetachedCopies()).hasSize(1));
+        assertDetachedCountAfter(4 * RETENTION_MILLIS, node, 1);
+    }
+
+    @Test
+    void primaryWhoseReplicaIsLostPermitsNoDeletion() {
+        SimulatedNode node = unassignReplica();
+        network.blockLink(primary.getName(), SimulatedController.ADDRESS);
+        (node.equals(replicaA) ? replicaB : replicaA).cutPower();
+        node.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
+
+        assertDetachedCountAfter(4 * RETENTION_MILLIS, node, 1);
+    }
+
+    @Test
+    void fullDiskKeepsUnassignedFilesIfTheOtherCopiesHaveJustFailed() {
+        indexDocument("a");
+        cluster.setReplicaCount(1);
+        cluster.runUntil("a copy is unassigned", () -> getShard().assignedCopies().size() == 2);
+        SimulatedNode node = isInSyncSet(replicaA) ? replicaB : replicaA;
+        node.killProcess();
+        node.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
+        loseAssignedCopiesDuringOutage(10_000);
+        assertThat(node.hasCopyFiles()).isTrue();
+
+        node.startProcess();
+
+        assertDetachedCountAfter(4 * RETENTION_MILLIS, node, 1);
     }
 
     @Test
@@ -186,6 +200,15 @@ class DetachedCopyScenarioTest extends Scenario {
                 List.of(),
                 List.of()));
         node.getProcess().runOnHost(host -> host.applyMetadata(falseMetadata));
+    }
+
+    /** The nodes stop without closing their connections, so the controller lists their copies as started when it returns. */
+    private void loseAssignedCopiesDuringOutage(long outageMillis) {
+        controller.setQuorum(false);
+        scheduler.runFor(outageMillis);
+        cluster.getNodes().stream().filter(this::isInSyncSet).forEach(node -> node.getProcess().setPaused(true));
+        controller.setQuorum(true);
+        assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
     }
 
     private void forcePromoteStaleReplica() {

@@ -90,6 +90,7 @@ final class PromoteStaleCommand implements Callable<Integer> {
                 throw new IllegalArgumentException(DRY_RUN_MESSAGE);
             }
             promoteCopy(client, shard, targetNode);
+            printUnstableRanges(explanation, targetNode);
         }
     }
 
@@ -135,6 +136,19 @@ final class PromoteStaleCommand implements Callable<Integer> {
         } else {
             System.out.println(shard + " would continue from the copy on " + targetNode + ": "
                     + copy.path("explanation").asText());
+        }
+        printUnstableRanges(explanation, targetNode);
+    }
+
+    private static void printUnstableRanges(JsonNode explanation, String targetNode) {
+        List<String> ranges = explanation.path("copies").valueStream()
+                .filter(copy -> copy.path("node").asText().equals(targetNode))
+                .flatMap(copy -> copy.path("unstable_ranges").valueStream())
+                .map(range -> range.path("from_seq_no") + ".." + range.path("to_seq_no"))
+                .toList();
+        if (!ranges.isEmpty()) {
+            System.out.println("  the promotion keeps the unstable operations with _seq_no " + String.join(", ", ranges)
+                    + ", which may be unacknowledged or rolled back in the lost history");
         }
     }
 

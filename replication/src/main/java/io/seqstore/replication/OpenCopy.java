@@ -162,7 +162,7 @@ final class OpenCopy {
                 gapCount,
                 context.getRecovery().getStatus(),
                 failure,
-                log.getVoidedSlots());
+                log.getVoidedSlots(), log.getHeldSlots());
     }
 
     /** A successor would continue the same history, so only a forced promotion ends a conflict. */

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param inSync whether the copy is in the in-sync set in its present incarnation
  * @param gapCount the number of missing ranges between the local checkpoint and the highest durable slot
  * @param voidedSlots the slots above the retention floor that the copy has voided since it was opened
+ * @param heldSlots the operations above the global checkpoint; empty from release 0.3.0
  */
 public record CopyStatus(
         ShardId shardId,
@@ -27,7 +28,8 @@ public record CopyStatus(
         int gapCount,
         @Nullable RecoveryStatus recovery,
         @Nullable String failure,
-        RangeSet voidedSlots) {
+        RangeSet voidedSlots,
+        RangeSet heldSlots) {
     /** Returns the number of slots above {@code seqNo}, without the voids of promotions. */
     public long countOperationsAbove(long seqNo) {
         return seqNo >= maxSeqNo
@@ -56,7 +58,8 @@ public record CopyStatus(
                 reader.readVarInt(),
                 reader.readBoolean() ? RecoveryStatus.readFrom(reader) : null,
                 reader.readOptionalString(),
-                reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
+                reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet(),
+ reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
     }
 
     public void writeTo(WireWriter writer) {
@@ -74,5 +77,6 @@ public record CopyStatus(
         }
         writer.writeOptionalString(failure);
         voidedSlots.writeTo(writer);
+        heldSlots.writeTo(writer);
     }
 }

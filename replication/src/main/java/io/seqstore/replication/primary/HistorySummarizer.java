@@ -16,6 +16,9 @@ final class HistorySummarizer {
     private final WritePipeline writes;
     private final RangeSet voidedSlots;
 
+    /** An aborted term has recorded voids in slots that this primary keeps or will assign. */
+    private final boolean contradictsRecord;
+
     /** Must be created at promotion, after the voids. */
     HistorySummarizer(CopyContext copy, WritePipeline writes) {
         this.copy = copy;
@@ -35,6 +38,9 @@ final class HistorySummarizer {
         if (excessCount > 0) {
             voidedSlots.removeRange(0, voidedSlots.getTo(excessCount - 1));
         }
+        RangeSet revivedSlots = recordedSlots.findOverlap(log.getGlobalCheckpoint() + 1, Long.MAX_VALUE - 1);
+        voidedSlots.forEachRange(revivedSlots::removeRange);
+        contradictsRecord = !revivedSlots.isEmpty();
     }
 
     HistorySummary computeSummary() {
@@ -52,11 +58,12 @@ final class HistorySummarizer {
 
     /** Returns whether the metadata lacks something that the promotion of a stale or restarted copy would need. */
     boolean hasUnrecordedChange() {
-        HistorySummary recorded = copy.getShard().historySummary();
-        if (!hasStaleCopy() || (!copy.hasEligibleCopies() && voidedSlots.equals(recorded.voidedSlots()))) {
-            return false;
-        }
-        return !computeSummary().equals(recorded);
+        return (copy.hasEligibleCopies() || hasUnrecordedVoids()) && !computeSummary().equals(copy.getShard().historySummary());
+    }
+
+    /** Returns whether a forced promotion would keep an operation that this primary has voided, or drop one that it has not. */
+    boolean hasUnrecordedVoids() {
+        return (hasStaleCopy() || contradictsRecord) && !voidedSlots.equals(copy.getShard().historySummary().voidedSlots());
     }
 
     private boolean hasStaleCopy() {

@@ -37,6 +37,7 @@ public final class PrimaryRole implements Role {
     private final InSyncManager inSyncManager;
     private final TermConfirmation confirmation;
     private final WritePipeline writes;
+    private final HistorySummarizer summarizer;
 
     /** The latest barriers of each reading node, this one included, in order of arrival. */
     private final List<PendingBarrier> barriers = new ArrayList<>();
@@ -78,7 +79,8 @@ public final class PrimaryRole implements Role {
         group = new ReplicationGroup(copy, promotionSeqNo);
         confirmation = new TermConfirmation(copy, group);
         writes = new WritePipeline(copy, group, confirmation);
-        inSyncManager = new InSyncManager(copy, group, confirmation, new HistorySummarizer(copy, writes));
+        summarizer = new HistorySummarizer(copy, writes);
+        inSyncManager = new InSyncManager(copy, group, confirmation, summarizer);
         inSyncManager.applyMetadata();
     }
 
@@ -212,7 +214,8 @@ public final class PrimaryRole implements Role {
             stage = Stage.RECONCILING;
             FaultPoints.hit("promotion.term_persisted");
         }
-        if (stage == Stage.RECONCILING && group.areInSyncCopiesReconciled()) {
+        // Once a void is stable, only the controllers can tell a stale copy that its operation was rolled back.
+        if (stage == Stage.RECONCILING && group.areInSyncCopiesReconciled() && !summarizer.hasUnrecordedVoids()) {
             stage = Stage.ACTIVE;
             FaultPoints.hit("promotion.reconciled");
             LOG.info(

@@ -55,7 +55,7 @@ public final class AllocationEndpoints {
                 .handleAsync(request -> {
                     ObjectNode body = request.parseJsonBody();
                     return endpoints.renderLatest(
-                            request, metadata -> ExplanationRenderer.renderExplanation(metadata, body));
+                            request, metadata -> ExplanationRenderer.renderExplanation(admin, metadata, body));
                 });
         router.addRoute(Privilege.CLUSTER_ADMIN, "POST", "/_cluster/reroute")
                 .acceptBody()

@@ -1,5 +1,10 @@
 package io.seqstore.rest.allocation;
 
+import java.util.List;
+import io.seqstore.replication.port.CopyStatus;
+import io.seqstore.node.admin.CopyStatistics;
+import io.seqstore.node.admin.AdminService;
+import io.seqstore.common.RangeSet;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -20,7 +25,8 @@ import java.util.Locale;
 final class ExplanationRenderer {
     private ExplanationRenderer() {}
 
-    static ObjectNode renderExplanation(ClusterMetadata metadata, ObjectNode request) {
+    /** Blocks. */
+    static ObjectNode renderExplanation(AdminService admin, ClusterMetadata metadata, ObjectNode request) {
         JsonFields fields = JsonFields.ofSupportedKeys("explain", request, "index", "shard", "primary");
         ShardMetadata shard =
                 request.isEmpty() ? findLeastHealthyShard(metadata) : RerouteParser.parseShard(metadata, fields);
@@ -44,10 +50,13 @@ final class ExplanationRenderer {
                 .put("primary_term", shard.primaryTerm())
                 .put("history_id", shard.historyId());
         PromotionAdvisor advisor = new PromotionAdvisor(metadata, shard);
+        List<CopyStatistics> statistics = hasPrimary
+                ? List.of()
+                : admin.getCopyStatistics(List.of(metadata.getIndex(shard.shardId().indexId()))).join();
         ArrayNode copies = body.putArray("copies");
         for (AssignedCopy copy : shard.assignedCopies()) {
             boolean eligible = shard.findEligibleCopy(copy.nodeName()) != null;
-            copies.addObject()
+            ObjectNode copyBody = copies.addObject()
                     .put("node", copy.nodeName())
                     .put("primary", copy.nodeName().equals(shard.primaryNode()))
                     .put("in_sync", !eligible && metadata.isCopyPromotable(shard, copy))
@@ -55,6 +64,9 @@ final class ExplanationRenderer {
                     .put("may_lack_acknowledged_writes", advisor.mayLackAcknowledgedWrites(copy))
                     .put("unproven", advisor.isUnprovenLastCopy(copy.nodeName()))
                     .put("explanation", AllocationExplainer.explainCopy(metadata, shard, copy));
+            statistics.stream()
+                    .filter(report -> report.nodeName().equals(copy.nodeName()) && report.status().shardId().equals(shard.shardId()))
+                    .forEach(report -> renderUnstableRanges(copyBody.putArray("unstable_ranges"), shard, report.status()));
         }
         ArrayNode decisions = body.putArray("node_allocation_decisions");
         for (NodeMetadata node : metadata.getNodes()) {
@@ -67,6 +79,15 @@ final class ExplanationRenderer {
                     .put("explanation", obstacle);
         }
         return body;
+    }
+
+    /** Lists the operations above the copy's global checkpoint that a forced promotion keeps, because no rollback of them is recorded. */
+    private static void renderUnstableRanges(ArrayNode ranges, ShardMetadata shard, CopyStatus status) {
+        RangeSet keptSlots = RangeSet.copyOf(status.heldSlots());
+        if (shard.historySummary().historyId() == status.historyId()) {
+            shard.historySummary().voidedSlots().forEachRange(keptSlots::removeRange);
+        }
+        keptSlots.forEachRange((from, to) -> ranges.addObject().put("from_seq_no", from).put("to_seq_no", to));
     }
 
     private static ShardMetadata findLeastHealthyShard(ClusterMetadata metadata) {

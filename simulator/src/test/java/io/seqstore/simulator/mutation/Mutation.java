@@ -244,6 +244,8 @@ enum Mutation {
             "&& writes.getHighestAcknowledgedSeqNo() <= log.getGlobalCheckpoint()",
             "",
             "EligibleCopyScenarioTest#restartedLastCopyReturnsAnAcknowledgedVersionAboveTheCheckpoint"),
+    STABILIZE_UNRECORDED_VOIDS("primary/PrimaryRole", "&& !summarizer.hasUnrecordedVoids()", "", "HistoryConflictScenarioTest#rollbackIsNotStableUntilTheControllersHaveRecordedIt"),
+    KEEP_VOIDS_OF_ABORTED_TERM("primary/HistorySummarizer", "|| contradictsRecord", "", "HistoryConflictScenarioTest#voidsThatAnAbortedTermRecordedDropNoAcknowledgedWrite"),
     KEEP_ORIGINAL_WITH_RETRY(
             "primary/PrimaryRole",
             "log.findRetriedSlots().forEachRange(heldSlots::removeRange);",

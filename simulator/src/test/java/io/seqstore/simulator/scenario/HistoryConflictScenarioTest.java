@@ -1,5 +1,10 @@
 package io.seqstore.simulator.scenario;
 
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.HistorySummary;
+import io.seqstore.common.RangeSet;
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
@@ -127,29 +132,51 @@ class HistoryConflictScenarioTest extends Scenario {
     }
 
     @Test
-    void forcedPromotionRevivesNoWriteThatWasRolledBackWithoutAQuorum() {
+    void rollbackIsNotStableUntilTheControllersHaveRecordedIt() {
         network.holdMessages(matchSlot(replicaA, 0));
         startWrite(WriteAction.INDEX, "a");
         blockClients();
         stopAndAwaitRemoval(replicaB);
-        for (SimulatedNode node : List.of(primary, replicaA)) {
-            network.blockLink(node.getName(), SimulatedController.ADDRESS);
-        }
+        List<Runnable> repairs = Stream.of(primary, replicaA)
+                .map(node -> network.blockLink(node.getName(), SimulatedController.ADDRESS))
+                .toList();
         promoteCopy(replicaA);
+        scheduler.runFor(1_000);
+        assertThat(getStatus(replicaA).localCheckpoint()).as("the voids are durable").isPositive();
+        assertThat(getStatus(replicaA).globalCheckpoint()).isEqualTo(-1);
+
+        repairs.forEach(Runnable::run);
         cluster.runUntil("the void is stable", () -> getStatus(replicaA).globalCheckpoint() > 0);
-        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
         List.of(primary, replicaA).forEach(SimulatedNode::eraseDisk);
         scheduler.runFor(70_000);
         network.unblockAllLinks();
         replicaB.startProcess();
         scheduler.runFor(10_000);
+        assertThat(getStatus(replicaB).heldSlots().containsRange(0, 0)).isTrue();
 
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaB.getName()));
         cluster.getNodes().forEach(SimulatedNode::startProcess);
-        cluster.runUntilConverged();
 
-        long seqNo = readSeqNo(replicaB, "a");
-        expectFailure("known-23", () -> assertThat(seqNo).isEqualTo(-1));
+        assertSeqNoOnAllCopies("a", -1);
+    }
+
+    @Test
+    void voidsThatAnAbortedTermRecordedDropNoAcknowledgedWrite() {
+        ShardMetadata shard = getShard();
+        long window = getSpec().limits().window();
+        // The resignation of a primary whose voids reached no other copy.
+        controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
+                shardId, shard.primaryTerm(), shard.inSyncVersion(), shard.inSyncCopies(), List.of(), replicaA.getName(), null, List.of(),
+                new HistorySummary(1, RangeSet.of(0, 2 * window), HistorySummary.UNKNOWN_CHECKPOINT))));
+        cluster.runUntilConverged();
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        List.of(primary, replicaA).forEach(SimulatedNode::eraseDisk);
+        cluster.getNodes().forEach(SimulatedNode::startProcess);
+
+        acceptUnprovenCopy(replicaB);
+
+        assertSeqNoOnAllCopies("a", seqNo);
     }
 
     /** Returns the sequence number of an acknowledged write that only {@code replicaB} holds, above its global checkpoint. */

@@ -20,4 +20,17 @@ that is served then leaves no record outside the copies that are lost.
 
 **Cost.** About 10 bytes of metadata per shard, and one more commit when a copy is out of sync after a handoff that removed none.
 
-**Test.** `HistoryConflictScenarioTest#forcedPromotionRevivesNoRolledBackWrite`. `#forcedPromotionRevivesNoWriteThatWasRolledBackWithoutAQuorum` is expected to fail.
+**Test.** `HistoryConflictScenarioTest#forcedPromotionRevivesNoRolledBackWrite`.
+
+## Release 0.4.0: the commit comes first
+
+The failed attempt is now the rule, because safety precedes serving without a quorum: a new primary with a stale copy stays in reconciliation until the controllers have its voids. The promotion
+itself needed the quorum a round trip earlier, so only an outage that begins in between stalls the shard, as in leads-8. The simulator's liveness rules needed no change, since they apply after the controllers are repaired.
+A failover can take one more commit, when the removal of the old primary was sent before the voids were durable.
+
+**A second case,** found by reading. A record from an aborted term can cover slots that the next primary keeps or assigns, and that primary replaced it only if it had a stale copy. Once an in-sync copy
+can be force-promoted (known-1), that dropped an acknowledged write above the copy's persisted checkpoint. Such a primary now also waits for its own record.
+
+Where the record is gone, `promote-stale` lists the unstable ranges that it keeps.
+
+**Test.** `HistoryConflictScenarioTest#rollbackIsNotStableUntilTheControllersHaveRecordedIt` and `#voidsThatAnAbortedTermRecordedDropNoAcknowledgedWrite`, each with a mutation.

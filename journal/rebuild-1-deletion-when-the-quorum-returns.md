@@ -4,8 +4,8 @@
 
 **Cause.** A new leader confirms the metadata from before the outage until it has detected the dead nodes. The cleaner asked every second, so it always met that interval.
 
-**Fix.** After waiting over 5 s for a confirmation, the cleaner deletes nothing for a minute.
+**First fix,** replaced by the barrier of [resign-3](resign-3-watermark-passed-during-an-outage.md). After waiting over 5 s for a confirmation, the cleaner deletes nothing for a minute.
 
-**Limit.** A retention period that ends within seconds of the loss of the other copies, or of the controllers' return, still precedes the detection. A minute covers a `cluster.node_timeout` below 15 s.
+**Its limit.** A retention period that ends within seconds of the loss of the other copies, or of the controllers' return, still precedes the detection. A minute covers a `cluster.node_timeout` below 15 s.
 
-**Test.** `DetachedCopyScenarioTest#returningQuorumHasTimeToNoticeThatTheOtherCopiesAreLost`.
+**Test.** `DetachedCopyScenarioTest#returningQuorumThatHasNotNoticedTheLossOfTheOtherCopiesDeletesNoFiles`.

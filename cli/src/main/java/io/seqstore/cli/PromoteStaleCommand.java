@@ -141,7 +141,9 @@ final class PromoteStaleCommand implements Callable<Integer> {
     }
 
     private static void printUnstableRanges(JsonNode explanation, String targetNode) {
-        List<String> ranges = explanation.path("copies").valueStream()
+        List<String> ranges = explanation
+                .path("copies")
+                .valueStream()
                 .filter(copy -> copy.path("node").asText().equals(targetNode))
                 .flatMap(copy -> copy.path("unstable_ranges").valueStream())
                 .map(range -> range.path("from_seq_no") + ".." + range.path("to_seq_no"))

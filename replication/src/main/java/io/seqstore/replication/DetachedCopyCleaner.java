@@ -1,26 +1,24 @@
 package io.seqstore.replication;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import java.util.function.BiConsumer;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import io.seqstore.replication.port.HostConfig;
-import io.seqstore.replication.message.ToPrimary;
-import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.common.ShardId;
 import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DeletedIndices;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.HostContext;
+import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.DetachedCopy;
+import io.seqstore.replication.port.HostConfig;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -86,17 +84,21 @@ final class DetachedCopyCleaner {
     }
 
     private void requestBarrier(DetachedCopy copy, ShardMetadata shard) {
-        Barrier barrier = barriers.compute(copy, (_, previous) -> previous != null && previous.inSyncVersion() == shard.inSyncVersion()
-                ? previous
-                : new Barrier(host.allocateId(), shard.inSyncVersion()));
+        Barrier barrier = barriers.compute(
+                copy,
+                (_, previous) -> previous != null && previous.inSyncVersion() == shard.inSyncVersion()
+                        ? previous
+                        : new Barrier(host.allocateId(), shard.inSyncVersion()));
         HostConfig config = host.getConfig();
         if (shard.isInSync(config.nodeName(), config.incarnation())) {
             localBarrier.accept(shard.shardId(), () -> onBarrierPassed(copy, barrier));
         } else {
             var request = new ToPrimary.BarrierRequest(barrier.id());
-            host.getPorts().outbox().sendMessage(
-                    requireNonNull(shard.primaryNode()),
-                    new ShardMessage(shard.shardId(), shard.primaryTerm(), config.incarnation(), 0, request));
+            host.getPorts()
+                    .outbox()
+                    .sendMessage(
+                            requireNonNull(shard.primaryNode()),
+                            new ShardMessage(shard.shardId(), shard.primaryTerm(), config.incarnation(), 0, request));
         }
     }
 
@@ -113,14 +115,16 @@ final class DetachedCopyCleaner {
                 .filter(copy -> host.getConfig().ownsShard().test(copy.shardId()))
                 .toList();
         firstSeenMillis.keySet().retainAll(Set.copyOf(copies));
-        List<DetachedCopy> dueCopies = copies.stream().filter(copy -> isDue(metadata, copy)).toList();
+        List<DetachedCopy> dueCopies =
+                copies.stream().filter(copy -> isDue(metadata, copy)).toList();
         barriers.keySet().retainAll(Set.copyOf(dueCopies));
         return dueCopies;
     }
 
     private boolean isDue(ClusterMetadata metadata, DetachedCopy copy) {
         long detachedMillis = host.getNowMillis() - firstSeenMillis.computeIfAbsent(copy, _ -> host.getNowMillis());
-        return CopyFilePolicy.mayDeleteFiles(metadata, copy.shardId(), host.getConfig().nodeName(), copy.historyId(), detachedMillis);
+        return CopyFilePolicy.mayDeleteFiles(
+                metadata, copy.shardId(), host.getConfig().nodeName(), copy.historyId(), detachedMillis);
     }
 
     private void deleteCopy(DetachedCopy copy) {

@@ -327,7 +327,8 @@ final class LocalShard implements CopyExecutor {
 
     private Callable<State> createReleaseOperation() {
         CopyStorage storage = host.getPorts().storage();
-        // The metadata can list lost copies as started, so the DetachedCopyCleaner decides unless the disk is too full to detach.
+        // The metadata can list lost copies as started, so the DetachedCopyCleaner decides unless the disk is too full
+        // to detach.
         boolean mayDelete = (fileOperationFailed || host.getMetadata().findShard(shardId) == null)
                 && mayDeleteFiles(state instanceof Obsolete(long historyId) ? historyId : 0);
         return () -> {

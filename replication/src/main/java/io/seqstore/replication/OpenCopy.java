@@ -162,7 +162,8 @@ final class OpenCopy {
                 gapCount,
                 context.getRecovery().getStatus(),
                 failure,
-                log.getVoidedSlots(), log.getHeldSlots());
+                log.getVoidedSlots(),
+                log.getHeldSlots());
     }
 
     /** A successor would continue the same history, so only a forced promotion ends a conflict. */

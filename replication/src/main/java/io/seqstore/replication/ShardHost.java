@@ -1,6 +1,5 @@
 package io.seqstore.replication;
 
-import io.seqstore.replication.message.ToReplica;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
@@ -12,6 +11,7 @@ import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ReadQueue;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.CopyStore;

@@ -59,7 +59,7 @@ public record CopyStatus(
                 reader.readBoolean() ? RecoveryStatus.readFrom(reader) : null,
                 reader.readOptionalString(),
                 reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet(),
- reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
+                reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
     }
 
     public void writeTo(WireWriter writer) {

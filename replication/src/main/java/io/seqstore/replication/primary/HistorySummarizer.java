@@ -58,12 +58,14 @@ final class HistorySummarizer {
 
     /** Returns whether the metadata lacks something that the promotion of a stale or restarted copy would need. */
     boolean hasUnrecordedChange() {
-        return (copy.hasEligibleCopies() || hasUnrecordedVoids()) && !computeSummary().equals(copy.getShard().historySummary());
+        return (copy.hasEligibleCopies() || hasUnrecordedVoids())
+                && !computeSummary().equals(copy.getShard().historySummary());
     }
 
     /** Returns whether a forced promotion would keep an operation that this primary has voided, or drop one that it has not. */
     boolean hasUnrecordedVoids() {
-        return (hasStaleCopy() || contradictsRecord) && !voidedSlots.equals(copy.getShard().historySummary().voidedSlots());
+        return (hasStaleCopy() || contradictsRecord)
+                && !voidedSlots.equals(copy.getShard().historySummary().voidedSlots());
     }
 
     private boolean hasStaleCopy() {

@@ -1,13 +1,9 @@
 package io.seqstore.rest.allocation;
 
-import java.util.List;
-import io.seqstore.replication.port.CopyStatus;
-import io.seqstore.node.admin.CopyStatistics;
-import io.seqstore.node.admin.AdminService;
-import io.seqstore.common.RangeSet;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
@@ -17,8 +13,12 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.allocation.PromotionAdvisor;
+import io.seqstore.node.admin.AdminService;
+import io.seqstore.node.admin.CopyStatistics;
+import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.search.query.JsonFields;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Locale;
 
 /** Renders the response of {@code _cluster/allocation/explain}, which describes all copies of one shard. */
@@ -52,7 +52,9 @@ final class ExplanationRenderer {
         PromotionAdvisor advisor = new PromotionAdvisor(metadata, shard);
         List<CopyStatistics> statistics = hasPrimary
                 ? List.of()
-                : admin.getCopyStatistics(List.of(metadata.getIndex(shard.shardId().indexId()))).join();
+                : admin.getCopyStatistics(
+                                List.of(metadata.getIndex(shard.shardId().indexId())))
+                        .join();
         ArrayNode copies = body.putArray("copies");
         for (AssignedCopy copy : shard.assignedCopies()) {
             boolean eligible = shard.findEligibleCopy(copy.nodeName()) != null;
@@ -65,8 +67,10 @@ final class ExplanationRenderer {
                     .put("unproven", advisor.isUnprovenLastCopy(copy.nodeName()))
                     .put("explanation", AllocationExplainer.explainCopy(metadata, shard, copy));
             statistics.stream()
-                    .filter(report -> report.nodeName().equals(copy.nodeName()) && report.status().shardId().equals(shard.shardId()))
-                    .forEach(report -> renderUnstableRanges(copyBody.putArray("unstable_ranges"), shard, report.status()));
+                    .filter(report -> report.nodeName().equals(copy.nodeName())
+                            && report.status().shardId().equals(shard.shardId()))
+                    .forEach(report ->
+                            renderUnstableRanges(copyBody.putArray("unstable_ranges"), shard, report.status()));
         }
         ArrayNode decisions = body.putArray("node_allocation_decisions");
         for (NodeMetadata node : metadata.getNodes()) {
@@ -87,7 +91,8 @@ final class ExplanationRenderer {
         if (shard.historySummary().historyId() == status.historyId()) {
             shard.historySummary().voidedSlots().forEachRange(keptSlots::removeRange);
         }
-        keptSlots.forEachRange((from, to) -> ranges.addObject().put("from_seq_no", from).put("to_seq_no", to));
+        keptSlots.forEachRange(
+                (from, to) -> ranges.addObject().put("from_seq_no", from).put("to_seq_no", to));
     }
 
     private static ShardMetadata findLeastHealthyShard(ClusterMetadata metadata) {

@@ -129,8 +129,16 @@ enum Mutation {
             "(needsSpace && green)",
             "needsSpace",
             "DetachedCopyScenarioTest#diskThatNeedsSpaceDeletesFilesOnlyOfAGreenShard"),
-    DELETE_FILES_WITHOUT_BARRIER("DetachedCopyCleaner", "requestBarrier(copy, shard);", "deleteCopy(copy);", "DetachedCopyScenarioTest#diskThatFilledDuringAnOutageKeepsTheLastFiles"),
-    DELETE_UNASSIGNED_FILES_FOR_SPACE_AT_ONCE("LocalShard", "(fileOperationFailed || host.getMetadata().findShard(shardId) == null)", "true", "DetachedCopyScenarioTest#fullDiskKeepsUnassignedFilesIfTheOtherCopiesHaveJustFailed"),
+    DELETE_FILES_WITHOUT_BARRIER(
+            "DetachedCopyCleaner",
+            "requestBarrier(copy, shard);",
+            "deleteCopy(copy);",
+            "DetachedCopyScenarioTest#diskThatFilledDuringAnOutageKeepsTheLastFiles"),
+    DELETE_UNASSIGNED_FILES_FOR_SPACE_AT_ONCE(
+            "LocalShard",
+            "(fileOperationFailed || host.getMetadata().findShard(shardId) == null)",
+            "true",
+            "DetachedCopyScenarioTest#fullDiskKeepsUnassignedFilesIfTheOtherCopiesHaveJustFailed"),
     TREAT_ABSENT_INDEX_AS_DELETED(
             "CopyFilePolicy",
             "DeletedIndices.containsIndex(metadata, shardId.indexId())",
@@ -244,8 +252,16 @@ enum Mutation {
             "&& writes.getHighestAcknowledgedSeqNo() <= log.getGlobalCheckpoint()",
             "",
             "EligibleCopyScenarioTest#restartedLastCopyReturnsAnAcknowledgedVersionAboveTheCheckpoint"),
-    STABILIZE_UNRECORDED_VOIDS("primary/PrimaryRole", "&& !summarizer.hasUnrecordedVoids()", "", "HistoryConflictScenarioTest#rollbackIsNotStableUntilTheControllersHaveRecordedIt"),
-    KEEP_VOIDS_OF_ABORTED_TERM("primary/HistorySummarizer", "|| contradictsRecord", "", "HistoryConflictScenarioTest#voidsThatAnAbortedTermRecordedDropNoAcknowledgedWrite"),
+    STABILIZE_UNRECORDED_VOIDS(
+            "primary/PrimaryRole",
+            "&& !summarizer.hasUnrecordedVoids()",
+            "",
+            "HistoryConflictScenarioTest#rollbackIsNotStableUntilTheControllersHaveRecordedIt"),
+    KEEP_VOIDS_OF_ABORTED_TERM(
+            "primary/HistorySummarizer",
+            "|| contradictsRecord",
+            "",
+            "HistoryConflictScenarioTest#voidsThatAnAbortedTermRecordedDropNoAcknowledgedWrite"),
     KEEP_ORIGINAL_WITH_RETRY(
             "primary/PrimaryRole",
             "log.findRetriedSlots().forEachRange(heldSlots::removeRange);",

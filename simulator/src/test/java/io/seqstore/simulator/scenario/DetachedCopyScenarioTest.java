@@ -1,6 +1,5 @@
 package io.seqstore.simulator.scenario;
 
-import io.seqstore.simulator.cluster.SimulatedController;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.metadata.AssignedCopy;
@@ -13,6 +12,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.simulator.cluster.ClusterSpec;
+import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -89,7 +89,8 @@ class DetachedCopyScenarioTest extends Scenario {
     void fullDiskKeepsUnassignedFilesIfTheOtherCopiesHaveJustFailed() {
         indexDocument("a");
         cluster.setReplicaCount(1);
-        cluster.runUntil("a copy is unassigned", () -> getShard().assignedCopies().size() == 2);
+        cluster.runUntil(
+                "a copy is unassigned", () -> getShard().assignedCopies().size() == 2);
         SimulatedNode node = isInSyncSet(replicaA) ? replicaB : replicaA;
         node.killProcess();
         node.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
@@ -206,7 +207,9 @@ class DetachedCopyScenarioTest extends Scenario {
     private void loseAssignedCopiesDuringOutage(long outageMillis) {
         controller.setQuorum(false);
         scheduler.runFor(outageMillis);
-        cluster.getNodes().stream().filter(this::isInSyncSet).forEach(node -> node.getProcess().setPaused(true));
+        cluster.getNodes().stream()
+                .filter(this::isInSyncSet)
+                .forEach(node -> node.getProcess().setPaused(true));
         controller.setQuorum(true);
         assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
     }

@@ -1,18 +1,18 @@
 package io.seqstore.simulator.scenario;
 
-import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.common.metadata.InSyncRequest;
-import io.seqstore.common.metadata.HistorySummary;
-import io.seqstore.common.RangeSet;
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.metadata.HistorySummary;
+import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Every candidate's disk is an undetected old image, so only a copy that is out of sync can reveal the loss. */
@@ -142,7 +142,9 @@ class HistoryConflictScenarioTest extends Scenario {
                 .toList();
         promoteCopy(replicaA);
         scheduler.runFor(1_000);
-        assertThat(getStatus(replicaA).localCheckpoint()).as("the voids are durable").isPositive();
+        assertThat(getStatus(replicaA).localCheckpoint())
+                .as("the voids are durable")
+                .isPositive();
         assertThat(getStatus(replicaA).globalCheckpoint()).isEqualTo(-1);
 
         repairs.forEach(Runnable::run);
@@ -166,7 +168,14 @@ class HistoryConflictScenarioTest extends Scenario {
         long window = getSpec().limits().window();
         // The resignation of a primary whose voids reached no other copy.
         controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
-                shardId, shard.primaryTerm(), shard.inSyncVersion(), shard.inSyncCopies(), List.of(), replicaA.getName(), null, List.of(),
+                shardId,
+                shard.primaryTerm(),
+                shard.inSyncVersion(),
+                shard.inSyncCopies(),
+                List.of(),
+                replicaA.getName(),
+                null,
+                List.of(),
                 new HistorySummary(1, RangeSet.of(0, 2 * window), HistorySummary.UNKNOWN_CHECKPOINT))));
         cluster.runUntilConverged();
         long seqNo = indexDocument("a").getSeqNo(0);

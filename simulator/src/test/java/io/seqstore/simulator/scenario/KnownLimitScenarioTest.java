@@ -20,7 +20,8 @@ class KnownLimitScenarioTest extends Scenario {
     void twoImagesFromTheLastSecondArePromotedIfNoOtherCandidateIsLeft() {
         List<SimulatedNode> replicas = List.of(replicaA, replicaB);
         replicas.forEach(node -> node.setWithholdingLogPositions(true));
-        List<Runnable> restorations = replicas.stream().map(SimulatedNode::captureDiskImage).toList();
+        List<Runnable> restorations =
+                replicas.stream().map(SimulatedNode::captureDiskImage).toList();
         indexDocument("a");
         cluster.getNodes().forEach(SimulatedNode::cutPower);
         restorations.forEach(Runnable::run);
@@ -29,7 +30,8 @@ class KnownLimitScenarioTest extends Scenario {
         cluster.getNodes().forEach(SimulatedNode::startProcess);
 
         assertSeqNoOnAllCopies("a", -1);
-        assertThat(cluster.getCoverage().getEventCount(Coverage.State.EVERY_CANDIDATE_LOST)).isOne();
+        assertThat(cluster.getCoverage().getEventCount(Coverage.State.EVERY_CANDIDATE_LOST))
+                .isOne();
     }
 
     @Test

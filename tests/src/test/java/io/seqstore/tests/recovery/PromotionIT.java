@@ -216,15 +216,21 @@ class PromotionIT {
     void forcedPromotionListsTheUnstableOperationsThatItKeeps() throws Exception {
         cluster.killNodes(controllers);
         cluster.pauseNode(replicaB);
-        assertThat(cluster.getClient(primary).post("/" + INDEX + "/_doc?timeout=3s", Map.of()).status()).isEqualTo(503);
+        assertThat(cluster.getClient(primary)
+                        .post("/" + INDEX + "/_doc?timeout=3s", Map.of())
+                        .status())
+                .isEqualTo(503);
         cluster.killNodes(primary, replicaA, replicaB);
         clearRuntimeDirectories(replicaA);
         cluster.startNodes(controllers);
         cluster.startNodes(replicaA);
-        waitUntil("the copy is open", () -> !explainShard().findPath("unstable_ranges").isEmpty());
+        waitUntil(
+                "the copy is open",
+                () -> !explainShard().findPath("unstable_ranges").isEmpty());
         waitForExplanation("only usable candidate");
 
-        String output = promoteCopy(replicaA, "--lost-node=" + primary, "--lost-node=" + replicaB).requireStatus(0);
+        String output = promoteCopy(replicaA, "--lost-node=" + primary, "--lost-node=" + replicaB)
+                .requireStatus(0);
 
         assertThat(output).contains("unstable operations", "..1000,");
         waitForDocumentCount(1_001);

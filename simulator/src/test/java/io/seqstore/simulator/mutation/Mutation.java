@@ -123,7 +123,7 @@ enum Mutation {
             "CopyFilePolicy",
             "!metadata.hasStartedPrimary(shard) || startedCount < settings.getMinInSyncCopies()",
             "false",
-            "DetachedCopyScenarioTest#filesOfAnUnavailableShardOutliveTheRetentionWindow"),
+            "DetachedCopyScenarioTest#filesOfAShardWithTooFewCopiesOutliveTheRetentionWindow"),
     DELETE_FILES_OF_YELLOW_SHARD_FOR_SPACE(
             "CopyFilePolicy",
             "(needsSpace && green)",
@@ -341,7 +341,7 @@ enum Mutation {
             "state/PrimarySelector",
             "< trustedCopies.size()",
             "< trustedCopies.size() && !pending.hasWaited(5_000, nowMillis)",
-            "EvidenceScenarioTest#recentImageWaitsForTheOtherCopies"),
+            "EvidenceScenarioTest#twoImagesWaitForTheThirdCandidateAlsoIfItIsUnreadable"),
     PROMOTE_AFTER_METADATA_LOSS_WITHOUT_ALL_COPIES(
             "state/PrimarySelector",
             "|| countConclusiveReports(shard.assignedCopies(), pending) < shard.assignedCopies().size()",
@@ -351,7 +351,7 @@ enum Mutation {
             "state/PrimarySelector",
             "metadata.isDiskTrusted(shard, copy)",
             "metadata.isDiskTrusted(shard, copy) && shard.findInSyncCopy(copy.nodeName()) != null",
-            "EvidenceScenarioTest#recentImageWaitsForAnEligibleCopy"),
+            "EvidenceScenarioTest#twoImagesWaitForAnEligibleCopy"),
     COUNT_FAILED_DISK_AS_REPORTED(
             "state/PrimarySelector",
             "report.content().covers(failed.content())",
@@ -361,7 +361,7 @@ enum Mutation {
             "state/PrimarySelector",
             "report.condition() != CopyReport.Condition.FAILED",
             "!report.isFailedWithKnownContent()",
-            "EvidenceScenarioTest#recentImageWaitsForACopyWhoseDiskFailed"),
+            "EvidenceScenarioTest#twoImagesWaitForTheThirdCandidateAlsoIfItIsUnreadable"),
     PROMOTE_WITHOUT_MERGE(
             "state/PrimarySelector",
             "report.content().covers(other.content())",

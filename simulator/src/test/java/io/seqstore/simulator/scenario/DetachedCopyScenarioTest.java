@@ -48,6 +48,16 @@ class DetachedCopyScenarioTest extends Scenario {
     }
 
     @Test
+    void filesOfAShardWithTooFewCopiesOutliveTheRetentionWindow() {
+        indexDocument("a");
+        replicaA.getProcess().reportCorruption(shardId);
+        assertDetachedCountAfter(3_000, replicaA, 1);
+        List.of(replicaB, primary).forEach(this::stopAndAwaitRemoval);
+
+        assertDetachedCountAfter(2 * RETENTION_MILLIS, replicaA, 1);
+    }
+
+    @Test
     void unconfirmedMetadataDeletesNoDetachedFiles() {
         SimulatedNode node = unassignReplica();
         controller.setQuorum(false);
@@ -92,13 +102,17 @@ class DetachedCopyScenarioTest extends Scenario {
         cluster.runUntil(
                 "a copy is unassigned", () -> getShard().assignedCopies().size() == 2);
         SimulatedNode node = isInSyncSet(replicaA) ? replicaB : replicaA;
-        node.killProcess();
         node.setDiskState(DiskState.ABOVE_LOW_WATERMARK);
+        node.killProcess();
         loseAssignedCopiesDuringOutage(10_000);
         assertThat(node.hasCopyFiles()).isTrue();
 
         node.startProcess();
+        cluster.runUntil("the files are released", () -> !node.hasCopyFiles());
 
+        assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isTrue();
+        assertThat(controller.getMetadata().getNode(node.getName()).diskState())
+                .isEqualTo(DiskState.ABOVE_LOW_WATERMARK);
         assertDetachedCountAfter(4 * RETENTION_MILLIS, node, 1);
     }
 

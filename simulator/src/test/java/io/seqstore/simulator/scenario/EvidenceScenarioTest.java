@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.metadata.CopyContent;
 import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -14,6 +15,7 @@ import io.seqstore.simulator.cluster.NodeProcess;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.io.IOException;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +29,46 @@ class EvidenceScenarioTest extends Scenario {
         assertNoPromotion();
 
         cluster.getNodes().forEach(SimulatedNode::startProcess);
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void twoImagesWaitForTheThirdCandidateAlsoIfItIsUnreadable() {
+        Runnable restoreImages = captureRecentImages(replicaA, replicaB);
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        restoreImages.run();
+        List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+        reportUnreadableCopy(primary);
+        assertNoPromotion();
+
+        primary.startProcess();
+        assertSeqNoOnAllCopies("a", seqNo);
+    }
+
+    @Test
+    void twoImagesWaitForAnEligibleCopy() {
+        Runnable restoreImages = captureRecentImages(primary, replicaA);
+        long seqNo = indexDocument("a").getSeqNo(0);
+        cluster.getNodes().forEach(SimulatedNode::cutPower);
+        ShardMetadata shard = getShard();
+        List<InSyncCopy> replicas = Stream.of(replicaA, replicaB)
+                .map(node -> shard.findInSyncCopy(node.getName()))
+                .toList();
+        controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
+                shardId,
+                shard.primaryTerm(),
+                shard.inSyncVersion(),
+                List.of(shard.findPrimary()),
+                replicas,
+                null,
+                null)));
+        restoreImages.run();
+        List.of(replicaA, primary).forEach(SimulatedNode::startProcess);
+        assertNoPromotion();
+
+        replicaB.startProcess();
         assertSeqNoOnAllCopies("a", seqNo);
     }
 
@@ -192,16 +234,7 @@ class EvidenceScenarioTest extends Scenario {
         primary.eraseDisk();
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         assertNoPromotion();
-        // A copy that cannot be opened reports no content, which is no evidence either.
-        controller.commitCommand(new Command.ReportCopy(new CopyReport(
-                shardId,
-                replicaB.getName(),
-                controller.getIncarnation(replicaB.getName()),
-                getShard().inSyncVersion(),
-                1_000_000,
-                CopyReport.Condition.FAILED,
-                0,
-                CopyContent.EMPTY)));
+        reportUnreadableCopy(replicaB);
         assertNoPromotion();
         network.unblockAllLinks();
 
@@ -338,8 +371,20 @@ class EvidenceScenarioTest extends Scenario {
         return seqNo;
     }
 
-    private void assertNoPromotion() {
+    /** A copy that cannot be opened reports no content, which is no evidence. */
+    private void reportUnreadableCopy(SimulatedNode node) {
+        controller.commitCommand(new Command.ReportCopy(new CopyReport(
+                shardId,
+                node.getName(),
+                controller.getIncarnation(node.getName()),
+                getShard().inSyncVersion(),
+                1_000_000,
+                CopyReport.Condition.FAILED,
+                0,
+                CopyContent.EMPTY)));
+    }
 
+    private void assertNoPromotion() {
         scheduler.runFor(20_000);
         assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isFalse();
     }

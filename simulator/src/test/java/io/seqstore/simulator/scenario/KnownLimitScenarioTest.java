@@ -18,13 +18,10 @@ class KnownLimitScenarioTest extends Scenario {
     /** A stated limit: the same bytes would result from a power loss before the write, after which the shard must start. */
     @Test
     void twoImagesFromTheLastSecondArePromotedIfNoOtherCandidateIsLeft() {
-        List<SimulatedNode> replicas = List.of(replicaA, replicaB);
-        replicas.forEach(node -> node.setWithholdingLogPositions(true));
-        List<Runnable> restorations =
-                replicas.stream().map(SimulatedNode::captureDiskImage).toList();
+        Runnable restoreImages = captureRecentImages(replicaA, replicaB);
         indexDocument("a");
         cluster.getNodes().forEach(SimulatedNode::cutPower);
-        restorations.forEach(Runnable::run);
+        restoreImages.run();
         primary.eraseDisk();
 
         cluster.getNodes().forEach(SimulatedNode::startProcess);

@@ -146,6 +146,14 @@ abstract class Scenario {
                 new Command.PromoteStaleCopy(shardId, getShard().historyId(), node.getName()));
     }
 
+    /** Returns the action that restores the images, whose age no heartbeat reveals. */
+    static Runnable captureRecentImages(SimulatedNode... nodes) {
+        Stream.of(nodes).forEach(node -> node.setWithholdingLogPositions(true));
+        List<Runnable> restorations =
+                Stream.of(nodes).map(SimulatedNode::captureDiskImage).toList();
+        return () -> restorations.forEach(Runnable::run);
+    }
+
     void stopAndAwaitRemoval(SimulatedNode node) {
         node.killProcess();
         cluster.runUntil("the copy is removed", () -> !isInSyncSet(node));

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A regular expression in the Oniguruma syntax of grok, whose matching fails with status 400 after a timeout. Thread-safe. */
 final class BoundedRegex {
+    /** A repetition such as {@code .*} keeps a backtracking entry on the heap for each character. */
+    static final long SCRATCH_BYTES_PER_CHARACTER = 48;
+
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
     /** A named group that took part in a match. */
@@ -36,6 +39,8 @@ final class BoundedRegex {
             regex = new Regex(bytes, 0, bytes.length, Option.DEFAULT, UTF8Encoding.INSTANCE, WarnCallback.NONE);
         } catch (JOniException | JCodingsException e) {
             throw StoreException.ofIllegalArgument("invalid regular expression: " + e.getMessage());
+        } catch (StackOverflowError _) {
+            throw StoreException.ofIllegalArgument("invalid regular expression: its groups are nested too deeply");
         }
         regex.namedBackrefIterator().forEachRemaining(entry -> {
             String name = new String(entry.name, entry.nameP, entry.nameEnd - entry.nameP, UTF_8);

@@ -45,6 +45,7 @@ final class Grok {
 
     /** Sets a field for each capture. Of several for one field, the first counts. */
     void extractFields(String text, IngestDocument document) {
+        document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
         List<BoundedRegex.Capture> captures = regex.findCaptures(text);
         if (captures == null) {
             throw StoreException.ofIllegalArgument("the grok patterns do not match the field's value");

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** A document in a pipeline. A number that no processor changes keeps its text. Not thread-safe. */
@@ -26,17 +27,23 @@ public final class IngestDocument {
     private final ObjectNode metadata = Json.MAPPER.createObjectNode();
     private final Instant ingestTime;
     private final long maxAddedBytes;
+    private final LongConsumer scratchReserver;
     private long addedBytes;
     private boolean isDropped;
 
-    /** @param maxAddedBytes bounds what processors add, because each copy of a field can double the document */
+    /**
+     * @param maxAddedBytes bounds what processors add, because each copy of a field can double the document
+     * @param scratchReserver receives the bytes that one processor needs while it runs. Its status 429 ends the pipeline.
+     */
     public IngestDocument(
             ObjectNode source,
             String indexName,
             @Nullable String id,
             @Nullable String routing,
             Instant ingestTime,
-            long maxAddedBytes) {
+            long maxAddedBytes,
+            LongConsumer scratchReserver) {
+        this.scratchReserver = scratchReserver;
         this.source = source;
         this.ingestTime = ingestTime;
         this.maxAddedBytes = maxAddedBytes;
@@ -166,6 +173,10 @@ public final class IngestDocument {
         } else if (parent instanceof ArrayNode array && !getChild(array, name).isMissingNode()) {
             array.remove(Integer.parseInt(name));
         }
+    }
+
+    void reserveScratchMemory(long byteCount) {
+        scratchReserver.accept(byteCount);
     }
 
     /** Throws once the processors have added too much. */

@@ -31,6 +31,7 @@ final class KeyValueSplitter {
     }
 
     void extractFields(String text, IngestDocument document) {
+        document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
         List<String> pairs = pairSeparator.splitText(text, Integer.MAX_VALUE);
         while (pairs.size() > 1 && pairs.getLast().isEmpty()) {
             pairs.removeLast();

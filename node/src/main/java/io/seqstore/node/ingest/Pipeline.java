@@ -59,7 +59,7 @@ public final class Pipeline {
         return StoreException.ofIllegalArgument("pipeline with id [" + name + "] does not exist");
     }
 
-    /** Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes. */
+    /** Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes, or 429 for a lack of memory. */
     public void processDocument(IngestDocument document) {
         Failure failure = handleFailure(runSteps(steps, document), handlers, document);
         if (failure != null) {
@@ -77,6 +77,9 @@ public final class Pipeline {
                     step.processor.accept(document);
                 }
             } catch (StoreException | IllegalArgumentException | DateTimeException e) {
+                if (e instanceof StoreException overload && overload.getStatus() == 429) {
+                    throw overload;
+                }
                 Failure failure =
                         new Failure(step, e instanceof StoreException known ? known.getReason() : e.toString());
                 Failure unhandled = step.ignoresFailure ? null : handleFailure(failure, step.handlers, document);

@@ -16,7 +16,7 @@ class DateParserTest {
             """)
     void completesAMissingYear(Instant ingestTime, String text, String expectedTimestamp) throws Exception {
         var document = new IngestDocument(
-                Json.MAPPER.createObjectNode().put("time", text), "logs", null, null, ingestTime, 1000);
+                Json.MAPPER.createObjectNode().put("time", text), "logs", null, null, ingestTime, 1000, _ -> {});
 
         new Pipeline(Json.MAPPER.readTree(
                         "{\"processors\":[{\"date\":{\"field\":\"time\",\"formats\":[\"MMM d HH:mm:ss\"]}}]}"))

@@ -19,7 +19,7 @@ class TemplatePathTest {
             """)
     void keyFromADocumentDoesNotChangeMetadata(String field, String key, String expectedPointer) throws IOException {
         IngestDocument document = new IngestDocument(
-                Json.MAPPER.createObjectNode().put("key", key), "logs", "1", null, Instant.EPOCH, 1 << 20);
+                Json.MAPPER.createObjectNode().put("key", key), "logs", "1", null, Instant.EPOCH, 1 << 20, _ -> {});
 
         new Pipeline(Json.MAPPER.readTree("""
                 {"processors":[{"set":{"field":"%s","value":"other"}}]}""".formatted(field))).processDocument(document);

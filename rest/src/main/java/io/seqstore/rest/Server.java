@@ -18,6 +18,7 @@ import io.seqstore.rest.cluster.HealthEndpoint;
 import io.seqstore.rest.cluster.InfoEndpoints;
 import io.seqstore.rest.cluster.NodeStatistics;
 import io.seqstore.rest.cluster.StatisticsEndpoints;
+import io.seqstore.rest.cluster.TaskEndpoints;
 import io.seqstore.rest.document.GetEndpoints;
 import io.seqstore.rest.document.HeldBulkFilter;
 import io.seqstore.rest.document.WriteEndpoints;
@@ -153,7 +154,9 @@ public final class Server implements AutoCloseable {
         new DataStreamEndpoints(catalog, rollover).register(router);
         new ReplicationEndpoints(catalog, node.getAdminService()).register(router);
         new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
-        new StatisticsEndpoints(node, catalog, nodeStatistics).register(router);
+        StatisticsEndpoints statistics = new StatisticsEndpoints(node, catalog, nodeStatistics);
+        statistics.register(router);
+        new TaskEndpoints(node, statistics, router.getRunningTasks()).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
         MonitoringHandlers.register(router, node, metadataAccess, services.statistics(), certificates);
     }

@@ -30,5 +30,7 @@ public final class MessageTypes {
     public static final int VERIFY_REPOSITORY = 142;
     public static final int RELAY = 175;
 
+    public static final int TASKS = 170;
+
     private MessageTypes() {}
 }

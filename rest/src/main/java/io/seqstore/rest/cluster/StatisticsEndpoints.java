@@ -115,7 +115,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
         return sections.stream().filter(section -> !requested.contains(section)).toList();
     }
 
-    private List<NodeMetadata> selectNodes(RestRequest request) {
+    List<NodeMetadata> selectNodes(RestRequest request) {
         List<String> patterns = Arrays.stream(request.getParameter("nodes", "*").split(","))
                 .map(selector -> switch (selector) {
                     case "_all" -> "*";
@@ -156,18 +156,21 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
         for (NodeMetadata member : nodes) {
             ObjectNode detail = details.get(member.name());
             if (detail != null) {
-                descriptions
-                        .putObject(member.name())
-                        .put("name", member.name())
-                        .put("transport_address", member.transportEndpoint().toString())
-                        .put("host", member.transportEndpoint().host())
-                        .put("ip", member.transportEndpoint().host())
-                        .putPOJO("roles", listRoles(member))
-                        .putPOJO("attributes", Map.of("rack", member.rack()))
-                        .setAll(detail.remove(omittedSections));
+                addNode(descriptions, member).setAll(detail.remove(omittedSections));
             }
         }
         return RestResponse.ofJson(response);
+    }
+
+    /** Adds the description of {@code member} to {@code nodes}, and returns it. */
+    static ObjectNode addNode(ObjectNode nodes, NodeMetadata member) {
+        return nodes.putObject(member.name())
+                .put("name", member.name())
+                .put("transport_address", member.transportEndpoint().toString())
+                .put("host", member.transportEndpoint().host())
+                .put("ip", member.transportEndpoint().host())
+                .putPOJO("roles", listRoles(member))
+                .putPOJO("attributes", Map.of("rack", member.rack()));
     }
 
     /** Returns Elasticsearch's names for the roles, in which a controller is a master. */

@@ -10,6 +10,7 @@ import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -39,6 +40,7 @@ public final class WriteEndpoints {
         addWriteRoute(router, "POST,PUT", "/_bulk", "/{index}/_bulk")
                 .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream", "_source")
                 .acceptParameters("write_index", "resend_index")
+                .markAsTask(TaskAction.BULK)
                 .handleAsync(this::writeBulk);
         // rsyslog posts to the path of a mapping type, which defaults to "events".
         addWriteRoute(router, "POST", "/{index}/_doc", "/{index}/events")

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
 /** Takes one request through routing, authentication, decompression and its handler, and encodes its response. */
 final class HttpExchange {
     private static final AsciiString PRODUCT_HEADER = AsciiString.cached("X-Elastic-Product");
+    private static final AsciiString TIMING_HEADER = AsciiString.cached("Server-Timing");
     private static final AsciiString PRODUCT = AsciiString.cached("Elasticsearch");
     /** An HTML form cannot send any of these, so a web page cannot submit a body without a CORS preflight. */
     private static final Set<String> MEDIA_TYPES = Set.of(
@@ -105,6 +106,7 @@ final class HttpExchange {
 
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
     CompletableFuture<RestResponse> executeRequest() {
+        request.getTrace().recordSpan("receive", request.getTrace().getElapsedNanos());
         // The liveness probe never waits, and is answered under any load.
         int kibibytes = request.getPath().equals("/_health/live") ? 0 : estimateHandlerKibibytes();
         if (!resources.handlerKibibytes().tryAcquire(kibibytes)) {
@@ -212,6 +214,10 @@ final class HttpExchange {
                         HttpHeaderNames.CONTENT_LENGTH,
                         Long.toString(response.length() + (remainder == null ? 0 : remainder.getLengthBytes())));
         response.headers().forEach(headers::add);
+        // The time of a refusal could tell whether a user exists.
+        if (route != null && route.isTraced() && response.status() != 401) {
+            headers.add(TIMING_HEADER, request.getTrace().formatSpans());
+        }
         HttpResponseStatus status = HttpResponseStatus.valueOf(
                 response.status() == 429 && request.isJavaScriptBulkHelper() ? 503 : response.status());
         HttpUtil.setKeepAlive(headers, isKeepAlive ? head.protocolVersion() : HttpVersion.HTTP_1_1, isKeepAlive);

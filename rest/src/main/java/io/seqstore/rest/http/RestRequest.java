@@ -15,6 +15,7 @@ import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
 import java.io.IOException;
@@ -44,6 +45,8 @@ public final class RestRequest {
     private final String path;
     private final Map<String, String> parameters = new HashMap<>();
     private final CompletableFuture<Boolean> disconnect = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
+    private final RequestTrace trace = new RequestTrace();
     private Supplier<CompletableFuture<?>> responseLossListener = () -> CompletableFuture.completedFuture(true);
     private Privilege privilege = Privilege.ADMIN;
     private volatile Duration waitTime = Duration.ZERO;
@@ -288,6 +291,24 @@ public final class RestRequest {
             remaining = timeout.minusNanos(System.nanoTime() - startNanos);
         } while (remaining.isPositive() && !isDisconnected());
         return false;
+    }
+
+    /** Runs {@code listener}, which must not block, if an operator cancels the request. */
+    public void addCancellationListener(Runnable listener) {
+        cancellation.thenRun(listener);
+    }
+
+    public void cancel() {
+        cancellation.complete(true);
+    }
+
+    public boolean isCancelled() {
+        return cancellation.isDone();
+    }
+
+    /** Returns the trace, which began when the headers arrived. */
+    public RequestTrace getTrace() {
+        return trace;
     }
 
     void notifyDisconnect() {

@@ -8,4 +8,5 @@ record Route(
         Set<String> parameters,
         boolean acceptsBody,
         boolean isDocumentWrite,
+        boolean isTraced,
         RestHandler handler) {}

@@ -29,6 +29,11 @@ public final class Router {
     private static final Set<String> COMMON_PARAMETERS = Set.of("pretty", "human", "error_trace", "filter_path");
 
     private final PathNode root = new PathNode();
+    private final RunningTasks runningTasks = new RunningTasks();
+
+    public RunningTasks getRunningTasks() {
+        return runningTasks;
+    }
 
     /** Begins a route for each of the comma-separated {@code methods} on each of {@code paths}. */
     public RouteBuilder addRoute(Privilege privilege, String methods, String... paths) {
@@ -43,6 +48,7 @@ public final class Router {
         private final Set<String> parameters = new HashSet<>(COMMON_PARAMETERS);
         private boolean acceptsBody;
         private boolean isDocumentWrite;
+        private @Nullable TaskAction taskAction;
 
         private RouteBuilder(Privilege privilege, String methods, String[] paths) {
             this.privilege = privilege;
@@ -76,8 +82,21 @@ public final class Router {
             return this;
         }
 
+        /** Lists the route's requests in {@code _tasks}, and returns their traces in the header {@code Server-Timing}. */
+        public RouteBuilder markAsTask(TaskAction action) {
+            taskAction = action;
+            return this;
+        }
+
         public void handleAsync(RestHandler handler) {
-            Route route = new Route(privilege, Set.copyOf(parameters), acceptsBody, isDocumentWrite, handler);
+            TaskAction action = taskAction;
+            Route route = new Route(
+                    privilege,
+                    Set.copyOf(parameters),
+                    acceptsBody,
+                    isDocumentWrite,
+                    action != null,
+                    action != null ? request -> runningTasks.runTask(action, request, handler) : handler);
             for (String path : paths) {
                 for (String method : methods.split(",")) {
                     insertRoute(method, path, route);

@@ -27,6 +27,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
@@ -41,6 +42,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** {@code _delete_by_query}: scrolls over the matches and deletes each on the condition that it has not changed since. */
 record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteService writeService) {
@@ -59,6 +61,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                         "wait_for_completion",
                         "slices",
                         "request_cache")
+                .markAsTask(TaskAction.DELETE_BY_QUERY)
                 .handleBlocking(this::deleteByQuery);
     }
 
@@ -99,6 +102,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                     index.name(),
                     String.valueOf(request.getParameter("index")));
         }
+        request.addCancellationListener(deletion::cancel);
         try {
             deletion.deleteMatches(searchRequest);
             if (refreshes) {
@@ -126,11 +130,22 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
         private long deletedCount;
         private long conflictCount;
         private int batchCount;
+        private volatile boolean isCancelled;
+        private volatile @Nullable SearchTask pageTask;
 
         Deletion(long maxDeletedCount, boolean abortsOnConflict, Duration writeTimeout) {
             this.maxDeletedCount = maxDeletedCount == Integer.MAX_VALUE ? Long.MAX_VALUE : maxDeletedCount;
             this.abortsOnConflict = abortsOnConflict;
             this.writeTimeout = writeTimeout;
+        }
+
+        /** Stops before the next batch. Any thread may call this. */
+        void cancel() {
+            isCancelled = true;
+            SearchTask task = pageTask;
+            if (task != null) {
+                task.cancel();
+            }
         }
 
         void deleteMatches(SearchRequest request) throws IOException, InterruptedException {
@@ -140,7 +155,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                 List<JsonNode> hits = List.of();
                 while (failures.isEmpty() && deletedCount < maxDeletedCount) {
                     hits = hits.isEmpty() ? readNextPage(search) : hits;
-                    if (hits.isEmpty()) {
+                    if (hits.isEmpty() || isCancelled) {
                         break;
                     }
                     // The rest of the page replaces the hits that turn out to conflict.
@@ -154,6 +169,10 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
 
         private List<JsonNode> readNextPage(DistributedSearch search) throws IOException, InterruptedException {
             try (SearchTask task = service.createTask()) {
+                pageTask = task;
+                if (isCancelled) {
+                    return List.of();
+                }
                 SearchResult page = search.executePage(task);
                 totalCount = Math.min(maxDeletedCount, page.getTotalHits());
                 List<JsonNode> hits = new ArrayList<>();
@@ -162,6 +181,9 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                 }
                 return hits;
             } catch (StoreException failure) {
+                if (isCancelled) {
+                    return List.of();
+                }
                 if (failure.getType().equals("search_context_missing_exception")) {
                     throw StoreException.ofUnavailableShard(
                             "a node lost the search after deleted=" + deletedCount + " documents; repeat the request");
@@ -227,6 +249,9 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                     .put("throttled_millis", 0)
                     .put("requests_per_second", -1.0)
                     .put("throttled_until_millis", 0);
+            if (isCancelled) {
+                response.put("canceled", "by user request");
+            }
             response.putObject("retries").put("bulk", 0).put("search", 0);
             return RestResponse.ofJson(
                     failures.valueStream()

@@ -10,6 +10,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
@@ -33,6 +34,7 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters(SearchParameters.EXECUTION)
                 .acceptParameters("max_concurrent_searches")
+                .markAsTask(TaskAction.MULTI_SEARCH)
                 .handleBlocking(this::executeSearches);
     }
 
@@ -50,9 +52,11 @@ record MultiSearchEndpoint(SearchService service, Catalog catalog) {
                 .mapToObj(index -> parseHeader(request, lines.get(2 * index)))
                 .toList();
         try (SearchTask responseTask = service.createTask()) {
-            List<SearchTask> tasks =
-                    Stream.generate(service::createTask).limit(searchCount).toList();
+            List<SearchTask> tasks = Stream.<SearchTask>generate(service::createTask)
+                    .limit(searchCount)
+                    .toList();
             request.addDisconnectListener(() -> tasks.forEach(SearchTask::cancel));
+            request.addCancellationListener(() -> tasks.forEach(SearchTask::cancelPermanently));
             int concurrency =
                     Math.clamp(request.getIntParameter("max_concurrent_searches", MAX_CONCURRENCY), 1, MAX_CONCURRENCY);
             List<byte[]> responses = IntStream.range(0, searchCount)

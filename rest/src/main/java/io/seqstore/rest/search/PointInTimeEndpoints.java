@@ -11,6 +11,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
 import java.time.Duration;
@@ -22,6 +23,7 @@ record PointInTimeEndpoints(SearchService service, Catalog catalog) {
                 .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters("keep_alive", "max_concurrent_shard_requests")
+                .markAsTask(TaskAction.OPEN_POINT_IN_TIME)
                 .handleBlocking(this::openPointInTime);
         router.addRoute(Privilege.READ, "DELETE", "/_pit").acceptBody().handleBlocking(this::closePointInTime);
         router.addRoute(Privilege.ADMIN, "DELETE", "/_pit/_all").handleBlocking(this::closeAllPointsInTime);
@@ -43,8 +45,7 @@ record PointInTimeEndpoints(SearchService service, Catalog catalog) {
         // The filter only lets Elasticsearch skip indices; each search still has to apply it.
         JsonFields.ofSupportedKeys("open point in time", body, "index_filter");
         SearchTargets targets = new SearchTargets(catalog, request);
-        try (SearchTask task = service.createTask()) {
-            request.addDisconnectListener(task::cancel);
+        try (SearchTask task = SearchEndpoints.createTask(service, request)) {
             PointInTime pointInTime = service.getPointsInTime()
                     .openPointInTime(
                             targets.createRequest(targets.resolveIndices(), body, null),

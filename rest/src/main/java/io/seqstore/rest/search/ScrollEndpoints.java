@@ -10,6 +10,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.query.JsonFields;
 import java.time.Duration;
 import java.util.List;
@@ -21,6 +22,7 @@ record ScrollEndpoints(SearchService service, Scrolls scrolls) {
         router.addRoute(Privilege.READ, "GET,POST", "/_search/scroll", "/_search/scroll/{scroll_id}")
                 .acceptBody()
                 .acceptParameters("scroll", "scroll_id", "rest_total_hits_as_int")
+                .markAsTask(TaskAction.SCROLL)
                 .handleBlocking(this::continueScroll);
         router.addRoute(Privilege.READ, "DELETE", "/_search/scroll", "/_search/scroll/{scroll_id}")
                 .acceptBody()

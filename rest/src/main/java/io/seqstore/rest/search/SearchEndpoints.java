@@ -13,6 +13,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
@@ -39,12 +40,14 @@ public final class SearchEndpoints {
                 .acceptParameters(SearchParameters.BODY_SCALARS)
                 .acceptParameters(SearchParameters.BODY_LISTS)
                 .acceptParameters(SearchParameters.HITS)
+                .markAsTask(TaskAction.SEARCH)
                 .handleBlocking(endpoints::searchDocuments);
         router.addRoute(Privilege.READ, "GET,POST", "/_count", "/{index}/_count")
                 .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters(SearchParameters.QUERY)
                 .acceptParameters("allow_partial_search_results")
+                .markAsTask(TaskAction.SEARCH)
                 .handleBlocking(endpoints::countDocuments);
         router.addRoute(Privilege.WRITE, "GET,POST", "/_refresh", "/{index}/_refresh")
                 .acceptParameters(IndexOptions.PARAMETERS)
@@ -60,8 +63,7 @@ public final class SearchEndpoints {
     private RestResponse searchDocuments(RestRequest request) throws IOException, InterruptedException {
         ObjectNode body = request.parseJsonBody();
         SearchParameters.mergeAll(request, body);
-        try (SearchTask task = service.createTask()) {
-            request.addDisconnectListener(task::cancel);
+        try (SearchTask task = createTask(service, request)) {
             SearchResult result = new SearchTargets(catalog, request)
                     .executeSearch(service, body, ScrollEndpoints.getKeepAlive(request), task);
             return createResponse(
@@ -69,6 +71,14 @@ public final class SearchEndpoints {
                     request,
                     RawJson.renderObject(task, generator -> renderResult(result, request, generator)));
         }
+    }
+
+    /** Returns a task that has the trace of {@code request}, and ends if that is abandoned or cancelled. */
+    static SearchTask createTask(SearchService service, RestRequest request) {
+        SearchTask task = service.createTask(request.getTrace());
+        request.addDisconnectListener(task::cancel);
+        request.addCancellationListener(task::cancelPermanently);
+        return task;
     }
 
     /** Keeps {@code body} charged to the budget of searches until the client has read it. */
@@ -92,8 +102,7 @@ public final class SearchEndpoints {
         fields.ignoreKeys("query");
         fields.rejectUnreadKeys();
         SearchParameters.mergeQuery(request, body.put("size", 0).put("track_total_hits", true));
-        try (SearchTask task = service.createTask()) {
-            request.addDisconnectListener(task::cancel);
+        try (SearchTask task = createTask(service, request)) {
             SearchResult result = new SearchTargets(catalog, request).executeSearch(service, body, null, task);
             return createResponse(service, request, RawJson.renderObject(task, generator -> {
                 generator.writeNumberField("count", result.getTotalHits());

@@ -119,7 +119,12 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
             Selection assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
             SearchResult result = service.attemptSearch(
                     createFilteredRequest(assumed, body, null, memoryReserver),
-                    () -> confirmed.join().equals(assumed),
+                    () -> {
+                        long startNanos = System.nanoTime();
+                        boolean isConfirmed = confirmed.join().equals(assumed);
+                        task.getTrace().recordSpan("controller", System.nanoTime() - startNanos);
+                        return isConfirmed;
+                    },
                     task);
             if (result != null) {
                 return result.markUnconfirmed(assumed.isUnconfirmed);
@@ -138,8 +143,7 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
 
     /** Runs a search on behalf of another kind of request, and returns its response. Blocks. */
     JsonNode fetchResponse(SearchService service, ObjectNode body) throws IOException, InterruptedException {
-        try (SearchTask task = service.createTask()) {
-            request.addDisconnectListener(task::cancel);
+        try (SearchTask task = SearchEndpoints.createTask(service, request)) {
             SearchResult result = executeSearch(service, body, null, task);
             return Json.MAPPER.readTree(
                     RawJson.renderObject(task, generator -> result.renderFields(generator, false, false)));

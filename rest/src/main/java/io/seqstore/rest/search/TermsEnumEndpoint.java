@@ -13,6 +13,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.util.Comparator;
@@ -28,6 +29,7 @@ record TermsEnumEndpoint(SearchService service, Catalog catalog) {
         router.addRoute(Privilege.READ, "GET,POST", "/{index}/_terms_enum")
                 .acceptBody()
                 .acceptParameters(IndexOptions.PARAMETERS)
+                .markAsTask(TaskAction.TERMS_ENUM)
                 .handleBlocking(this::listTerms);
     }
 

@@ -93,6 +93,8 @@ class JavaClientEndpointsIT {
                 () -> client.nodes().info(),
                 () -> client.nodes().info(request -> request.metric("http")),
                 () -> client.nodes().stats(),
+                () -> client.tasks().list(),
+                () -> client.tasks().cancel(request -> request.actions("*byquery")),
                 () -> client.cat().health(),
                 () -> client.cat().nodes(),
                 () -> client.cat().master(),

@@ -33,6 +33,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -436,6 +437,28 @@ class SecuredClusterIT {
                         .requireSuccess()
                         .path("indices"))
                 .hasSize(1);
+    }
+
+    @Test
+    void tasksShowQueriesOnlyToAReaderOfAllIndices() {
+        String documents = "{\"create\": {}}\n{}\n".repeat(20_000);
+        admin.post("/purged/_bulk?refresh=true", documents).requireSuccess();
+        JsonClient monitor = createApiKey("monitor", "1d", "{\"cluster\": [\"monitor\"]}");
+        CompletableFuture<JsonResponse> deletion = CompletableFuture.supplyAsync(
+                () -> admin.post("/purged/_delete_by_query?scroll_size=1&q=-name:classified", "{}"),
+                Thread::startVirtualThread);
+        String path = "/_tasks?actions=*byquery&detailed";
+        Polling.waitUntil("the task is listed", () -> admin.get(path).text().contains("classified"));
+
+        assertThat(monitor.get(path).text()).contains("_delete_by_query").doesNotContain("classified");
+        assertThat(createIndexKey("*", "all").get(path).status()).isEqualTo(403);
+        assertThat(monitor.post("/_tasks/_cancel?actions=*byquery").status()).isEqualTo(403);
+        assertThat(createApiKey("manager", "1d", "{\"cluster\": [\"manage\"]}")
+                        .post("/_tasks/_cancel?actions=*byquery")
+                        .text())
+                .contains("byquery")
+                .doesNotContain("classified");
+        assertThat(deletion.join().requireSuccess().has("canceled")).isTrue();
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.seqstore.node.write;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.GeneratedIds;
@@ -48,6 +49,28 @@ public final class BulkResults {
             }
         }
         return shardIds;
+    }
+
+    /** Adds the slowest shard request to {@code trace}. */
+    public void recordSpans(RequestTrace trace) {
+        ShardResponse slowest = null;
+        for (ItemGroup first : bulk.getFirstGroups()) {
+            for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
+                ShardResponse response = group.getResponse();
+                if (slowest == null
+                        || response.timing().totalNanos() > slowest.timing().totalNanos()) {
+                    slowest = response;
+                }
+            }
+        }
+        if (slowest != null) {
+            ShardTiming timing = slowest.timing();
+            trace.recordSpan(
+                    "shard",
+                    timing.totalNanos(),
+                    "number=" + slowest.shardId().shardNumber() + " attempts=" + timing.attemptCount());
+            trace.recordSpan("primary", timing.lastAttemptNanos(), timing.nodeName());
+        }
     }
 
     public WriteOutcome getOutcome(int itemIndex) {

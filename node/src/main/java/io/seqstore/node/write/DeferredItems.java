@@ -47,7 +47,12 @@ final class DeferredItems {
     /** Returns the original response with the results of {@link #buildRequest} instead of the refusals. */
     ShardResponse mergeResponse(ShardResponse resent) {
         setResults(resent.results());
-        return new ShardResponse(response.shardId(), response.requestId(), results, resent.unansweredFailure());
+        return new ShardResponse(
+                response.shardId(),
+                response.requestId(),
+                results,
+                resent.unansweredFailure(),
+                response.timing().addResend(resent.timing()));
     }
 
     private void setResults(WriteResults resent) {

@@ -71,6 +71,9 @@ final class ShardRequestRunner {
         private final AtomicReference<@Nullable PendingRequest> resultReceiver = new AtomicReference<>(this);
 
         private Runnable attemptWithdrawal = () -> {};
+        private int attemptCount;
+        private String lastNodeName = "";
+        private long lastAttemptStartNanos;
 
         PendingRequest(
                 ShardId shardId,
@@ -101,6 +104,9 @@ final class ShardRequestRunner {
 
         @Override
         public void sendAttempt(String nodeName, WriteAttempt attempt) {
+            attemptCount++;
+            lastNodeName = nodeName;
+            lastAttemptStartNanos = System.nanoTime();
             if (attempt.number() > 0) {
                 metrics.recordRetry();
             }
@@ -130,8 +136,13 @@ final class ShardRequestRunner {
             resultReceiver.set(null);
             attemptWithdrawal.run();
             load.recordResponse(response.results(), ShardLoop.getMonotonicMillis());
-            metrics.recordLatency(System.nanoTime() - startNanos);
-            onResponse.accept(response);
+            long endNanos = System.nanoTime();
+            metrics.recordLatency(endNanos - startNanos);
+            onResponse.accept(response.withTiming(new ShardTiming(
+                    endNanos - startNanos,
+                    attemptCount,
+                    lastNodeName,
+                    attemptCount == 0 ? 0 : endNanos - lastAttemptStartNanos)));
         }
     }
 }

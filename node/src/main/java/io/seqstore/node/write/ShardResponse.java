@@ -17,13 +17,23 @@ record ShardResponse(
         ShardId shardId,
         RequestId requestId,
         WriteResults results,
-        @Nullable StoreException unansweredFailure) {
+        @Nullable StoreException unansweredFailure,
+        ShardTiming timing) {
+    ShardResponse(
+            ShardId shardId, RequestId requestId, WriteResults results, @Nullable StoreException unansweredFailure) {
+        this(shardId, requestId, results, unansweredFailure, ShardTiming.NONE);
+    }
+
     static ShardResponse ofFailure(ShardId shardId, RequestId requestId, int itemCount, StoreException failure) {
         WriteResults results = new WriteResults(itemCount);
         for (int itemIndex = 0; itemIndex < itemCount; itemIndex++) {
             results.setFailure(itemIndex, failure);
         }
         return new ShardResponse(shardId, requestId, results, failure);
+    }
+
+    ShardResponse withTiming(ShardTiming newTiming) {
+        return new ShardResponse(shardId, requestId, results, unansweredFailure, newTiming);
     }
 
     boolean isRequestFailure() {

@@ -1,8 +1,11 @@
 package io.seqstore.rest.document;
 
+import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
@@ -257,12 +260,36 @@ final class RequestWriter {
     private CompletableFuture<BulkResults> executeBulk(WriteItems items, Duration shardTimeout) {
         // A held shard request that is certainly not applied returns early, to be resent.
         boolean isHeld = !holdTimeout.isZero();
+        RequestTrace trace = request.getTrace();
+        long startNanos = trace.getElapsedNanos();
+        if (trace.getSpanNanos("prepare") == 0) {
+            trace.recordSpan("prepare", startNanos - trace.getSpanNanos("receive"));
+        }
         BulkWrite bulk = items.toBulkWrite(
                 failedShards, mayHaveExecuted -> request.isDisconnected() || (isHeld && !mayHaveExecuted), isBulk);
         CompletableFuture<BulkResults> results =
                 services.writeService.executeBulk(bulk, isHeld ? getHeldShardTimeout() : shardTimeout);
         request.getBody().reserveOverhead(Math.min(0, bulk.getShardRequestBytes() - estimatedBytes));
         estimatedBytes = 0;
-        return results;
+        return results.thenApply(completed -> {
+            recordWrite(items, completed, trace.getElapsedNanos() - startNanos);
+            return completed;
+        });
+    }
+
+    private void recordWrite(WriteItems items, BulkResults results, long durationNanos) {
+        RequestTrace trace = request.getTrace();
+        trace.recordSpan("write", durationNanos);
+        results.recordSpans(trace);
+        for (WriteTarget target : items.getTargets()) {
+            IndexMetadata index = target.findIndex();
+            if (index != null) {
+                SlowLog.INDEXING.logIfSlow(
+                        List.of(index),
+                        durationNanos,
+                        () -> "items=[" + items.getItemCount() + "] caller=["
+                                + request.getAuthorizer().describeCaller() + "] trace=[" + trace.formatSpans() + "]");
+            }
+        }
     }
 }

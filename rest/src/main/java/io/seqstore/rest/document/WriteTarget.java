@@ -224,6 +224,11 @@ final class WriteTarget {
         return failure;
     }
 
+    @Nullable
+    IndexMetadata findIndex() {
+        return index;
+    }
+
     IndexMetadata getIndex() {
         return requireNonNull(index);
     }

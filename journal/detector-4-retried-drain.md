@@ -1,15 +1,21 @@
-# detector-4: A retried drain undid its cancellation
+# detector-4: A retried operator request undid a later one
 
-**Found by** a review of the commands that a node repeats after a lost response. A test of the planner showed it.
+**Found by** a review of the commands that a node repeats after a lost response. Tests of the planner showed it for a drain, a move and a node removal.
 
-**Cause.** `SetDraining` was idempotent only if no other one came between its attempts.
+**Cause.** These commands were idempotent only if no other one came between their attempts. Release 0.3.0 gave only the drain an id.
 
-**Fix.** It has a random id in an appended field, which the leader remembers with the ids of transactions. A leader of 0.2.0 ignores it.
+**Fix.** Every operator command travels in `Command.OperatorRequest`, whose random id the planner records with those of transactions. That table is replicated, so the next leader knows the id too.
+The id is appended to the envelope that already carried the credential's conditions, so it needs no feature level: a leader of 0.3.0 ignores it. A drain repeats the id where 0.3.0 reads it.
 
-**Other commands.** Transactions, forced promotions and accepted losses already identify a retry, and the feature level only rises. A move, a node removal and a
-change of the voters have no id. By the code, their retry within the request's timeout applies again if the reverse change completed meanwhile. No test shows that for the voters.
+**Voters.** Their change is an entry of Raft, which has no room for an id.
+
+| Option | Assessment |
+|---|---|
+| The leader remembers the id in memory | Rejected: removing the leader always changes it. |
+| Record the id after the change | Rejected: a leader that fails in between leaves the bug. |
+| Record it before, and skip a known id | Rejected: the retry of an interrupted change would report a change that never happened. |
+| Record it before as the latest request for that voter, and skip a known id that is no longer the latest | Chosen. It costs one more log entry per change. |
 
 **Failed attempt.** A test on real processes blocked all traffic from the controllers to the sending node, but the drain was then never seen committed.
 
-**Test.** `ControllerStateMachineTest.retriedDrainOrCancellationDoesNotUndoALaterOne`.
-Expected to fail, in the same class: `retriedMoveDoesNotUndoItsReversal` and `retriedRemovalKeepsANodeThatRegisteredAgain`.
+**Tests.** `ControllerClusterTest.retriesAtTheNextLeaderUndoNoLaterRequest`, and in `ControllerStateMachineTest` the three `retried...` tests and `drainKeepsItsRequestIdInTheEncodingOfRelease030`.

@@ -279,7 +279,13 @@ public final class ControllerClient implements AutoCloseable {
         return commitCommand(command, COMMAND_TIMEOUT).thenApply(Committed::metadata);
     }
 
-    /** Adds and removes a voting controller. With two null arguments it only reads the membership. */
+    /** As {@link #executeCommand}, but at most once, and only if {@code conditions} hold. */
+    public CompletableFuture<ClusterMetadata> executeOperatorCommand(EntryConditions conditions, Command command) {
+        return executeCommand(new Command.OperatorRequest(
+                conditions, command, ports.getRandom().nextLong()));
+    }
+
+    /** Adds or removes a voting controller. With two null arguments it only reads the membership. */
     public CompletableFuture<ControllerMembership> changeVoters(
             @Nullable NodeAddress added, @Nullable String removedName) {
         return changeVoters(added, removedName, EntryConditions.NONE);
@@ -290,7 +296,10 @@ public final class ControllerClient implements AutoCloseable {
             @Nullable NodeAddress added, @Nullable String removedName, EntryConditions conditions) {
         WireWriter payload = ControllerMembership.encodeChange(added, removedName);
         return leaderRequests
-                .sendRequest(MessageTypes.CHANGE_VOTERS, conditions.writeTo(payload), COMMAND_TIMEOUT)
+                .sendRequest(
+                        MessageTypes.CHANGE_VOTERS,
+                        conditions.writeTo(payload).writeLong(ports.getRandom().nextLong()),
+                        COMMAND_TIMEOUT)
                 .thenApply(ControllerMembership::readFrom);
     }
 

@@ -51,6 +51,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -673,13 +674,12 @@ class ControllerClusterTest {
         String follower = cluster.findFollowers().getFirst();
         ControllerClient client = cluster.getAnyClient();
         var conditions = EntryConditions.ofVersions(putEntry("user", "1"), List.of(new EntryKey("test", "user")));
-        client.executeCommand(new Command.Conditional(conditions, new Command.SetDraining(follower, true)))
+        client.executeOperatorCommand(conditions, new Command.SetDraining(follower, true))
                 .join();
 
         putEntry("user", "2");
 
-        assertThatThrownBy(client.executeCommand(
-                        new Command.Conditional(conditions, new Command.SetDraining(follower, false)))::join)
+        assertThatThrownBy(client.executeOperatorCommand(conditions, new Command.SetDraining(follower, false))::join)
                 .hasMessageContaining("[user] changed");
         assertThatThrownBy(client.changeVoters(null, follower, conditions)::join)
                 .hasMessageContaining("[user] changed");
@@ -853,6 +853,37 @@ class ControllerClusterTest {
 
         waitUntil(() -> !Files.exists(pendingPath));
         assertThat(putEntry("last", "1").getVersion()).isLessThan(before.getVersion() + 1_000);
+    }
+
+    @Test
+    void retriesAtTheNextLeaderUndoNoLaterRequest() {
+        String leader = cluster.findLeader();
+        String voter = cluster.findFollowers().getFirst();
+        ControllerClient client = cluster.getClient(voter);
+        Command drain = new Command.OperatorRequest(EntryConditions.NONE, new Command.SetDraining(voter, true), 1);
+        Supplier<ControllerMembership> removeVoter = () -> ControllerMembership.readFrom(cluster.getTransport(voter)
+                .request(
+                        cluster.getAddress(cluster.findLeader()),
+                        Lane.CONTROL,
+                        MessageTypes.CHANGE_VOTERS,
+                        EntryConditions.NONE
+                                .writeTo(ControllerMembership.encodeChange(null, voter))
+                                .writeLong(2),
+                        Duration.ofSeconds(60))
+                .join());
+        client.executeCommand(drain).join();
+        client.executeOperatorCommand(EntryConditions.NONE, new Command.SetDraining(voter, false))
+                .join();
+        assertThat(removeVoter.get().voters()).hasSize(2);
+        client.changeVoters(cluster.getAddress(voter), null).join();
+        awaitCaughtUp(voter);
+
+        cluster.killMembers(leader);
+
+        assertThat(client.executeCommand(drain).join().getNode(voter).draining())
+                .isFalse();
+        assertThat(removeVoter.get().voters()).hasSize(3);
+        assertThat(client.changeVoters(null, null).join().voters()).hasSize(3);
     }
 
     /** A voter removal is resent after a change of the leader, when the result may have no live majority. */

@@ -261,6 +261,7 @@ public final class ControllerCore {
         String addedAddress = payload.readOptionalString();
         String removedName = payload.readOptionalString();
         EntryConditions conditions = payload.hasRemaining() ? EntryConditions.readFrom(payload) : EntryConditions.NONE;
+        long requestId = payload.hasRemaining() ? payload.readLong() : 0;
         long deadlineMillis = ports.getMonotonicMillis() + FOLLOWER_TIMEOUT_MILLIS;
         return raft.fetchStatuses()
                 .thenComposeAsync(
@@ -275,7 +276,7 @@ public final class ControllerCore {
                 .thenComposeAsync(
                         inactiveVoters -> {
                             conditions.requireSatisfied(state.metadata());
-                            return changeVoters(addedAddress, removedName, inactiveVoters);
+                            return changeVoters(addedAddress, removedName, requestId, inactiveVoters);
                         },
                         loop);
     }
@@ -299,8 +300,18 @@ public final class ControllerCore {
     }
 
     private CompletableFuture<WireWriter> changeVoters(
-            @Nullable String addedAddress, @Nullable String removedName, List<String> inactiveVoters) {
+            @Nullable String addedAddress, @Nullable String removedName, long requestId, List<String> inactiveVoters) {
         requireLeadership();
+        String voterName = addedAddress == null
+                ? removedName
+                : NodeAddress.parse(addedAddress).name();
+        List<Command.RecordVoterChange> changes = voterName == null || requestId == 0
+                ? List.of()
+                : List.of(new Command.RecordVoterChange(voterName, requestId));
+        if (changes.stream().anyMatch(state.state()::isVoterChangeSuperseded)) {
+            // The retry would undo the later request, so it only reads the voters.
+            return changeVoters(null, null, 0, inactiveVoters);
+        }
         Map<String, NodeAddress> voters = new TreeMap<>();
         Stream.concat(raft.getVoters().stream(), Stream.ofNullable(addedAddress).map(NodeAddress::parse))
                 .filter(voter -> !voter.name().equals(removedName))
@@ -319,7 +330,11 @@ public final class ControllerCore {
                     + voters.keySet() + " are live and voting, which is not a majority");
         }
         // Also without a difference, since the voters may be those of an uncommitted change.
-        voterChange = raft.setVoters(membership.voters());
+        // Raft's entries for the voters carry no id. With the id recorded first, every later leader recognizes a retry.
+        voterChange = commandQueue.submitCommands(List.copyOf(changes)).thenCompose(_ -> {
+            requireLeadership();
+            return raft.setVoters(membership.voters());
+        });
         voterChangeTerm = leaderTerm;
         return voterChange.thenApply(_ -> membership.encode());
     }

@@ -48,9 +48,12 @@ public sealed interface Command {
             case 5 -> new ChangeInSyncSet(InSyncRequest.readFrom(reader));
             case 6 -> new ReportCopy(CopyReport.readFrom(reader));
             case 7 -> new Transaction(reader.readLong(), reader.readList(MetadataChange::readFrom));
-            case 8 ->
-                new SetDraining(
-                        reader.readString(), reader.readBoolean(), reader.hasRemaining() ? reader.readLong() : 0);
+            case 8 -> {
+                Command drain = new SetDraining(reader.readString(), reader.readBoolean());
+                yield reader.hasRemaining()
+                        ? new OperatorRequest(EntryConditions.NONE, drain, reader.readLong())
+                        : drain;
+            }
             case 9 -> new SetDiskState(reader.readString(), reader.readEnum(DiskState.values()));
             case 10 -> new RemoveNode(reader.readString());
             case 11 -> new MoveCopy(reader.readShardId(), reader.readString(), reader.readString());
@@ -62,7 +65,12 @@ public sealed interface Command {
             case 20 ->
                 new RecordFinalPosition(
                         reader.readString(), reader.readVarLong(), reader.readString(), reader.readLong());
-            case 30 -> new Conditional(EntryConditions.readFrom(reader), readFrom(reader));
+            case 30 ->
+                new OperatorRequest(
+                        EntryConditions.readFrom(reader),
+                        readFrom(reader),
+                        reader.hasRemaining() ? reader.readLong() : 0);
+            case 42 -> new RecordVoterChange(reader.readString(), reader.readLong());
             case 31 -> new CompletePositionQuery(reader.readString(), reader.readVarLong(), reader.readBoolean());
             default -> throw new CorruptDataException("unknown controller command tag=" + tag);
         };
@@ -189,11 +197,29 @@ public sealed interface Command {
         }
     }
 
-    /** Applies {@code command} only if {@code conditions} hold. It needs feature level 2. */
-    record Conditional(EntryConditions conditions, Command command) implements Command {
+    /**
+     * Applies {@code command} at most once, and only if {@code conditions} hold, so a retry cannot undo a later command.
+     *
+     * @param requestId random, and identifies a retry; 0 from release 0.3.0
+     */
+    record OperatorRequest(EntryConditions conditions, Command command, long requestId) implements Command {
         @Override
         public void writeFields(WireWriter writer) {
-            command.writeTo(conditions.writeTo(writer.writeByte(30)));
+            conditions.writeTo(writer.writeByte(30)).writeRecord(fields -> {
+                command.writeFields(fields);
+                if (command instanceof SetDraining) {
+                    fields.writeLong(requestId); // Release 0.3.0 sends and reads the id only here.
+                }
+            });
+            writer.writeLong(requestId);
+        }
+    }
+
+    /** Precedes a request's addition or removal of a voter, and supersedes the earlier requests for that voter. */
+    record RecordVoterChange(String voterName, long requestId) implements Command {
+        @Override
+        public void writeFields(WireWriter writer) {
+            writer.writeByte(42).writeString(voterName).writeLong(requestId);
         }
     }
 
@@ -205,15 +231,10 @@ public sealed interface Command {
         }
     }
 
-    /** {@code requestId} is random and identifies a retry, or is 0 if the sender does not retry or runs release 0.2.0. */
-    record SetDraining(String nodeName, boolean draining, long requestId) implements Command {
-        public SetDraining(String nodeName, boolean draining) {
-            this(nodeName, draining, 0);
-        }
-
+    record SetDraining(String nodeName, boolean draining) implements Command {
         @Override
         public void writeFields(WireWriter writer) {
-            writer.writeByte(8).writeString(nodeName).writeBoolean(draining).writeLong(requestId);
+            writer.writeByte(8).writeString(nodeName).writeBoolean(draining);
         }
     }
 

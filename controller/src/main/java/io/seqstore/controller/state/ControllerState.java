@@ -20,6 +20,9 @@ public final class ControllerState {
     public static final ControllerState EMPTY =
             new ControllerState(0, 0, ClusterMetadata.EMPTY, TreePMap.empty(), 0, VersionHistory.EMPTY);
 
+    /** The table of the latest request that added or removed each voter. */
+    static final String VOTER_CHANGE_KIND = "voter_change";
+
     private final long sequence;
     private final long timeMillis;
     private final ClusterMetadata metadata;
@@ -74,6 +77,14 @@ public final class ControllerState {
                 ? 0
                 : NodeRegistry.Registration.readFrom(new WireReader(record.copyBytes()))
                         .logPosition();
+    }
+
+    /** Returns whether {@code change} was recorded, and another request for its voter after it. */
+    public boolean isVoterChangeSuperseded(Command.RecordVoterChange change) {
+        StateRecord latest = records.get(new EntryKey(VOTER_CHANGE_KIND, change.voterName()));
+        return latest != null
+                && new WireReader(latest.copyBytes()).readLong() != change.requestId()
+                && records.containsKey(new EntryKey(TransactionExecutor.TABLE_KIND, Long.toString(change.requestId())));
     }
 
     public VersionHistory getHistory() {

@@ -5,6 +5,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.controller.allocation.PlacementRule;
 import java.util.ArrayList;
 import java.util.List;
@@ -30,6 +31,7 @@ public final class Planner {
     private NodeRegistry nodes;
     private ShardController shards;
     private TransactionExecutor transactions;
+    private StateTable<String, Long> requestIdsByVoter;
 
     /** The checksum of the state that the cache holds. Empty while a plan runs, and after one has thrown. */
     private OptionalLong cachedChecksum;
@@ -104,6 +106,11 @@ public final class Planner {
         nodes = new NodeRegistry(editor);
         shards = new ShardController(editor, placementRule);
         transactions = new TransactionExecutor(editor);
+        requestIdsByVoter = editor.createTable(
+                ControllerState.VOTER_CHANGE_KIND,
+                name -> name,
+                WireReader::readLong,
+                (id, writer) -> writer.writeLong(id));
         for (StateRecord record : state.getRecords()) {
             editor.loadRecord(record.key(), record.copyBytes());
         }
@@ -132,21 +139,23 @@ public final class Planner {
                 }
             }
             case Command.Tick() -> {}
-            case Command.Conditional conditional -> {
-                conditional.conditions().requireSatisfied(getMetadata());
-                return applyCommand(conditional.command(), timeMillis);
+            case Command.OperatorRequest request -> {
+                Runnable change = () -> {
+                    request.conditions().requireSatisfied(getMetadata());
+                    applyCommand(request.command(), timeMillis);
+                };
+                if (request.requestId() == 0) {
+                    change.run();
+                } else {
+                    transactions.executeOnce(request.requestId(), change);
+                }
             }
+            case Command.RecordVoterChange(String voterName, long requestId) ->
+                transactions.executeOnce(requestId, () -> requestIdsByVoter.put(voterName, requestId));
             case Command.SetNodeState set -> nodes.setNodeState(set, timeMillis);
             case Command.RecordLogPosition position ->
                 nodes.recordActivity(position.nodeName(), position.incarnation(), position.logPosition());
-            case Command.SetDraining set -> {
-                Runnable change = () -> nodes.updateNode(set.nodeName(), node -> node.withDraining(set.draining()));
-                if (set.requestId() == 0) {
-                    change.run();
-                } else {
-                    transactions.executeOnce(set.requestId(), change);
-                }
-            }
+            case Command.SetDraining set -> nodes.updateNode(set.nodeName(), node -> node.withDraining(set.draining()));
             case Command.SetDiskState set ->
                 nodes.updateNode(set.nodeName(), node -> node.withDiskState(set.diskState()));
             case Command.SetLinksImpaired set ->

@@ -19,6 +19,8 @@ import java.util.TreeMap;
 
 /** Applies transactions atomically, and at most once among the most recent {@link #REMEMBERED_TRANSACTIONS}. */
 final class TransactionExecutor {
+    static final String TABLE_KIND = "transaction";
+
     private static final int REMEMBERED_TRANSACTIONS = 16_384;
     private static final int EVICTION_BATCH_SIZE = 1_024;
     private static final int MAX_MAPPING_HISTORY_CHARS = 16 << 20;
@@ -28,7 +30,7 @@ final class TransactionExecutor {
 
     TransactionExecutor(MetadataEditor editor) {
         this.editor = editor;
-        commitVersionsByTransactionId = editor.createNumberTable("transaction", Long::valueOf);
+        commitVersionsByTransactionId = editor.createNumberTable(TABLE_KIND, Long::valueOf);
     }
 
     void executeTransaction(Command.Transaction transaction, long nowMillis) {

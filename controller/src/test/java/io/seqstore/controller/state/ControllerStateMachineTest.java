@@ -2,18 +2,19 @@ package io.seqstore.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.CopyContent;
 import io.seqstore.common.metadata.CopyReport;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.server.RebalanceScheduler;
@@ -461,13 +462,14 @@ class ControllerStateMachineTest {
 
     @Test
     void retriedDrainOrCancellationDoesNotUndoALaterOne() {
-        Command drain = new Command.SetDraining(primary, true, -1);
-        Command cancellation = new Command.SetDraining(primary, false, -2);
+        Command drain = createRequest(new Command.SetDraining(primary, true), -1);
+        Command cancellation = createRequest(new Command.SetDraining(primary, false), -2);
 
         List.of(drain, cancellation, drain).forEach(cluster::applyCommand);
         assertThat(cluster.getMetadata().getNode(primary).draining()).isFalse();
 
-        List.of(new Command.SetDraining(primary, true, -3), cancellation).forEach(cluster::applyCommand);
+        List.of(createRequest(new Command.SetDraining(primary, true), -3), cancellation)
+                .forEach(cluster::applyCommand);
         assertThat(cluster.getMetadata().getNode(primary).draining()).isTrue();
     }
 
@@ -475,7 +477,7 @@ class ControllerStateMachineTest {
     void retriedMoveDoesNotUndoItsReversal() {
         String source = replicas.getFirst();
         cluster.applyCommand(cluster.createRegistration("target", "new", "disk", 0));
-        Command move = new Command.MoveCopy(getShard().shardId(), source, "target");
+        Command move = createRequest(new Command.MoveCopy(getShard().shardId(), source, "target"), -1);
         for (Command command : List.of(move, new Command.MoveCopy(getShard().shardId(), "target", source))) {
             cluster.applyCommand(command);
             cluster.settleShards();
@@ -485,15 +487,12 @@ class ControllerStateMachineTest {
         cluster.applyCommand(move);
         cluster.settleShards();
 
-        assertThrows(
-                AssertionError.class,
-                () -> assertThat(getAssignedNodes()).hasSameElementsAs(holders),
-                "known bug detector-4 no longer shows");
+        assertThat(getAssignedNodes()).hasSameElementsAs(holders);
     }
 
     @Test
     void retriedRemovalKeepsANodeThatRegisteredAgain() {
-        Command removal = new Command.RemoveNode(primary);
+        Command removal = createRequest(new Command.RemoveNode(primary), -1);
         cluster.setNodeState(NodeState.ABSENT, List.of(primary));
         cluster.settleShards();
         cluster.applyCommand(removal);
@@ -503,8 +502,33 @@ class ControllerStateMachineTest {
 
         cluster.applyCommand(removal);
 
-        NodeMetadata node = cluster.getMetadata().findNode(primary);
-        assertThrows(AssertionError.class, () -> assertThat(node).isNotNull(), "known bug detector-4 no longer shows");
+        assertThat(cluster.getMetadata().findNode(primary)).isNotNull();
+    }
+
+    @Test
+    void drainKeepsItsRequestIdInTheEncodingOfRelease030() {
+        WireWriter releaseDrain = new WireWriter()
+                .writeRecord(envelope -> EntryConditions.NONE
+                        .writeTo(envelope.writeByte(30))
+                        .writeRecord(fields -> fields.writeByte(8)
+                                .writeString(primary)
+                                .writeBoolean(true)
+                                .writeLong(-1)));
+        Command drain = Command.readFrom(releaseDrain.toReader());
+        List.of(drain, createRequest(new Command.SetDraining(primary, false), -2), drain)
+                .forEach(cluster::applyCommand);
+        assertThat(cluster.getMetadata().getNode(primary).draining()).isFalse();
+
+        WireWriter expectedPrefix = EntryConditions.NONE
+                .writeTo(new WireWriter().writeByte(30))
+                .writeRecord(fields -> fields.writeByte(8)
+                        .writeString(primary)
+                        .writeBoolean(true)
+                        .writeLong(-1));
+        WireWriter encoded = new WireWriter();
+        new Command.OperatorRequest(EntryConditions.NONE, new Command.SetDraining(primary, true), -1)
+                .writeFields(encoded);
+        assertThat(encoded.toByteArray()).startsWith(expectedPrefix.toByteArray());
     }
 
     @Test
@@ -721,5 +745,12 @@ class ControllerStateMachineTest {
         cluster.applyCommands(scheduler.planRound(cluster.getMetadata(), 0));
         cluster.applyCommand(cluster.createReport(getShard(), nodeName, false, -1));
         cluster.settleShards();
+    }
+
+    /** Returns the request as the leader decodes it. */
+    private static Command createRequest(Command command, long requestId) {
+        WireWriter writer = new WireWriter();
+        new Command.OperatorRequest(EntryConditions.NONE, command, requestId).writeTo(writer);
+        return Command.readFrom(writer.toReader());
     }
 }

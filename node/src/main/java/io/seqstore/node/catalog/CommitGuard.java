@@ -20,11 +20,10 @@ public interface CommitGuard {
         return EntryConditions.NONE;
     }
 
-    /** Commits {@code command} unless the credential has changed since the request was authorized. */
+    /** Commits {@code command} at most once, unless the credential has changed since the request was authorized. */
     default CompletableFuture<ClusterMetadata> executeCommand(ControllerClient controller, Command command) {
         return controller
                 .fetchLatestMetadata()
-                .thenCompose(metadata ->
-                        controller.executeCommand(new Command.Conditional(createConditions(metadata), command)));
+                .thenCompose(metadata -> controller.executeOperatorCommand(createConditions(metadata), command));
     }
 }

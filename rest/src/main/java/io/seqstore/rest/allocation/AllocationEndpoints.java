@@ -27,7 +27,6 @@ import io.seqstore.rest.security.CertificateMonitor;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -75,8 +74,7 @@ public final class AllocationEndpoints {
                                 controller,
                                 new Command.SetDraining(
                                         getNodeName(request),
-                                        request.getMethod().equals("PUT"),
-                                        UUID.randomUUID().getLeastSignificantBits()))
+                                        request.getMethod().equals("PUT")))
                         .thenApply(metadata -> RestResponse.ofJson(renderDrainStatus(metadata, request))));
         router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", "/_cluster/nodes/{node}")
                 .handleAsync(endpoints::removeNode);

@@ -9,6 +9,7 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.document.ValueEncoder;
+import io.seqstore.search.index.document.ValueEncoder.Coercion;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
@@ -39,6 +40,7 @@ final class HitFields {
             boolean untyped,
             boolean includesObjects,
             Predicate<JsonNode> validator,
+            Predicate<JsonNode> losslessValidator,
             SourceValues values,
             ValueFormat inputFormat,
             ValueFormat outputFormat) {}
@@ -109,9 +111,8 @@ final class HitFields {
                         field.getMapping(),
                         field.isUntyped(),
                         field.getMapping().isFlattened() && name.equals(request.pattern()),
-                        ValueEncoder.createValidator(
-                                field.getMapping(),
-                                view.getCatalog().getMapping().isDefined(field.getName())),
+                        createValidator(field, Coercion.DYNAMIC),
+                        createValidator(field, Coercion.LOSSLESS),
                         new SourceValues(field, view.getFields()),
                         ValueFormat.ofField(
                                 field,
@@ -121,6 +122,11 @@ final class HitFields {
                                 ZoneOffset.UTC),
                         ValueFormat.ofField(field, field.getKind().isDate() ? request.format() : null, ZoneOffset.UTC)))
                 .toList();
+    }
+
+    private Predicate<JsonNode> createValidator(SearchField field, Coercion dynamicCoercion) {
+        boolean isExplicit = context.getView().getCatalog().getMapping().isDefined(field.getName());
+        return ValueEncoder.createValidator(field.getMapping(), isExplicit ? Coercion.EXPLICIT : dynamicCoercion);
     }
 
     /** Adds the requested flattened keys and untyped paths of {@code source}. */
@@ -259,11 +265,12 @@ final class HitFields {
     }
 
     /** Uses the first variant that holds the value. A value that fits none was not indexed, and is omitted. */
-    private void appendSourceValue(List<SourceField> variants, JsonNode value, ArrayNode output) {
+    private void appendSourceValue(List<SourceField> allVariants, JsonNode value, ArrayNode output) {
+        List<SourceField> variants = selectLosslessVariant(allVariants, value);
         for (SourceField variant : variants) {
             FieldKind kind = variant.mapping.kind();
             if (value.asText().length() > variant.mapping.getIgnoreAbove()
-                    || ((kind.isInteger() || kind.isFloatingPoint()) && !variant.validator.test(value))
+                    || (kind.isNumber() && !variant.validator.test(value))
                     || (variant.untyped && variant.values.isMultiField && !value.isTextual())
                     || (!variant.equals(variants.getFirst()) && !isOwnType(variant, value, variants))) {
                 continue;
@@ -288,6 +295,18 @@ final class HitFields {
                 // The value does not fit this variant.
             }
         }
+    }
+
+    /** Returns only the variant that holds {@code value} exactly, if the field is a number and has one. */
+    private static List<SourceField> selectLosslessVariant(List<SourceField> variants, JsonNode value) {
+        if (variants.size() == 1 || !variants.getFirst().mapping.kind().isNumber()) {
+            return variants;
+        }
+        return variants.stream()
+                .filter(variant -> variant.mapping.kind().isNumber() && variant.losslessValidator.test(value))
+                .findFirst()
+                .map(List::of)
+                .orElse(variants);
     }
 
     /** A value that does not fit the type of its field is indexed under its own, whichever variant is older. */

@@ -21,6 +21,13 @@ public record DynamicField(List<FieldMapping> variants) {
         return variants.getFirst();
     }
 
+    /** Returns the fields that hold the values in the search index. */
+    public List<FieldMapping> listIndexedVariants() {
+        return variants.stream()
+                .map(variant -> variant.asVariantOf(getType()).asDynamic())
+                .toList();
+    }
+
     public String getPath() {
         return getType().name();
     }

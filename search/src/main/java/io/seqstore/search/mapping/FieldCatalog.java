@@ -197,8 +197,10 @@ public final class FieldCatalog {
         if (explicitField != null) {
             addMatches(explicitField, name, variants);
         }
-        List<FieldMapping> dynamicVariants = dynamicFields.getVariants(path);
-        dynamicVariants.forEach(field -> addMatches(field.asVariantOf(dynamicVariants.getFirst()), name, variants));
+        DynamicField dynamicField = dynamicFields.findField(path);
+        if (dynamicField != null) {
+            dynamicField.listIndexedVariants().forEach(field -> addMatches(field, name, variants));
+        }
     }
 
     private static void addMatches(FieldMapping field, String name, List<FieldMapping> variants) {

@@ -33,6 +33,10 @@ public enum FieldKind {
         return this == LONG || this == UNSIGNED_LONG;
     }
 
+    public boolean isNumber() {
+        return isInteger() || isFloatingPoint();
+    }
+
     /** Returns the bit of this kind in a set that nodes exchange, so new kinds must be added last. */
     public int toFlag() {
         return 1 << ordinal();

@@ -176,6 +176,16 @@ public record FieldMapping(
                 : new FieldMapping(name, typeName, kind, dateFormat, multiFields, definition, type.kind);
     }
 
+    /**
+     * Returns this field as it is indexed at a dynamic path. Nobody chose its precision, so a {@code float} holds doubles.
+     * The definition in the cluster metadata is the same in every release.
+     */
+    public FieldMapping asDynamic() {
+        return typeName.equals("float")
+                ? new FieldMapping(name, typeName, FieldKind.DOUBLE, dateFormat, multiFields, definition, pathKind)
+                : this;
+    }
+
     /** Returns the name in the search index, where one path can hold values of several kinds. */
     public String getIndexedName() {
         return name + "#" + (pathKind == null ? kind.name() : kind + "/" + pathKind).toLowerCase(Locale.ROOT);
@@ -265,7 +275,8 @@ public record FieldMapping(
     /** Rounds a value of a floating-point field to the precision that is indexed. */
     public double roundValue(double value) {
         return switch (typeName) {
-            case "float" -> (float) value;
+            // A dynamic field has one zero, as it would if its type were an integer.
+            case "float" -> kind == FieldKind.DOUBLE ? value + 0.0 : (float) value;
             case "half_float" -> Float.float16ToFloat(Float.floatToFloat16((float) value));
             case "scaled_float" -> {
                 double scalingFactor = definition.get("scaling_factor").asDouble();

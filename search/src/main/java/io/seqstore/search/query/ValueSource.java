@@ -113,8 +113,7 @@ public final class ValueSource {
     }
 
     private static boolean isNumber(SearchField field) {
-        return field.getMapping().isAggregatable()
-                && (field.getKind().isInteger() || field.getKind().isFloatingPoint());
+        return field.getMapping().isAggregatable() && field.getKind().isNumber();
     }
 
     private static StoreException createTypeError(SearchField field, String reason) {

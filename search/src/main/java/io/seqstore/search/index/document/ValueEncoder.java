@@ -29,6 +29,21 @@ public final class ValueEncoder {
 
     private static final Pattern DECIMAL_CHARACTERS = Pattern.compile("[\\x00- ]*+[-+]?\\.?\\d[-+.eE\\d]*+[\\x00- ]*+");
 
+    private static final Pattern INTEGER = Pattern.compile("[-+]?\\d+");
+
+    /** A double holds every integer of a smaller magnitude. */
+    private static final double EXACT_INTEGER_LIMIT = 0x1p53;
+
+    /** How a value may differ from the type of its field. */
+    public enum Coercion {
+        /** As in Elasticsearch. */
+        EXPLICIT,
+        /** A string such as "7d" is no number. */
+        DYNAMIC,
+        /** As {@link #DYNAMIC}, and an integer type refuses a fraction, and a double a large integer. */
+        LOSSLESS
+    }
+
     final FieldMapping field;
     final ValueEncoder[] multiFields;
 
@@ -37,6 +52,7 @@ public final class ValueEncoder {
     private final BytesConsumer strings;
     private final @Nullable Consumer<String> variantMarkers;
     private final boolean coercing;
+    private final boolean lossless;
     private final boolean acceptsJavaLiterals;
     private final boolean lowercased;
     private final boolean isoTimestamps;
@@ -48,16 +64,14 @@ public final class ValueEncoder {
     private final IsoTimestampParser timestampParser = new IsoTimestampParser();
 
     ValueEncoder(FieldMapping field, DocumentSink sink) {
-        this(field, sink, true);
+        this(field, sink, Coercion.EXPLICIT);
     }
 
-    /**
-     * @param sink null to validate values without indexing them
-     * @param explicit false for a dynamic field, in which a string such as "7d" stays text
-     */
-    ValueEncoder(FieldMapping field, @Nullable DocumentSink sink, boolean explicit) {
+    /** @param sink null to validate values without indexing them */
+    ValueEncoder(FieldMapping field, @Nullable DocumentSink sink, Coercion coercion) {
         this.field = field;
-        acceptsJavaLiterals = explicit && !field.typeName().endsWith("long");
+        lossless = coercion == Coercion.LOSSLESS;
+        acceptsJavaLiterals = coercion == Coercion.EXPLICIT && !field.typeName().endsWith("long");
         kind = field.isSearchable() ? field.kind() : FieldKind.UNINDEXED;
         longs = sink != null && kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
         strings = sink == null || kind.isNumeric() || kind == FieldKind.UNINDEXED
@@ -81,13 +95,13 @@ public final class ValueEncoder {
         };
         minimum = -maximum - 1;
         multiFields = field.multiFields().stream()
-                .map(multiField -> new ValueEncoder(multiField, sink, explicit))
+                .map(multiField -> new ValueEncoder(multiField, sink, lossless ? Coercion.DYNAMIC : coercion))
                 .toArray(ValueEncoder[]::new);
     }
 
     /** Returns a test of whether {@code field} can hold a scalar. It is not thread-safe. */
-    public static Predicate<JsonNode> createValidator(FieldMapping field, boolean explicit) {
-        ValueEncoder encoder = new ValueEncoder(field, null, explicit);
+    public static Predicate<JsonNode> createValidator(FieldMapping field, Coercion coercion) {
+        ValueEncoder encoder = new ValueEncoder(field, null, coercion);
         return value -> {
             JsonScalar scalar = JsonScalar.ofString(value.asText());
             scalar.type = value.isNumber() ? ScalarType.DECIMAL : ScalarType.STRING;
@@ -169,7 +183,7 @@ public final class ValueEncoder {
         }
         double parsed = Digits.parseDouble(value);
         double number = field.roundValue(Double.isNaN(parsed) ? parseUnusualNumber(value) : parsed);
-        if (!Double.isFinite(number)) {
+        if (!Double.isFinite(number) || (lossless && !isHeldExactly(value, number))) {
             return false;
         }
         if (kind.isFloatingPoint()) {
@@ -180,7 +194,7 @@ public final class ValueEncoder {
             return false;
         }
         // Rounding to a double can carry a fraction of many digits into the integer part.
-        boolean isExact = Math.abs(number) < 1
+        boolean isExact = Math.abs(number) < (lossless ? EXACT_INTEGER_LIMIT : 1)
                 || (Math.abs(number) < 0x1p52 && (value.length <= MAX_EXACT_LENGTH || number != Math.rint(number)));
         if (kind == FieldKind.LONG && isExact) {
             return encodeInteger((long) number);
@@ -193,6 +207,13 @@ public final class ValueEncoder {
                 : parseLargeInteger(value.getText().trim(), number);
         BigInteger encoded = kind == FieldKind.LONG ? exact : exact.add(BigInteger.valueOf(Long.MIN_VALUE));
         return encoded.bitLength() < Long.SIZE && encodeInteger(encoded.longValue());
+    }
+
+    /** Whichever type accepts it, an integer is indexed exactly, and any other number as the nearest double. */
+    private boolean isHeldExactly(JsonScalar value, double number) {
+        return Math.abs(number) < EXACT_INTEGER_LIMIT
+                ? kind.isFloatingPoint() || number == Math.rint(number)
+                : kind.isInteger() == INTEGER.matcher(value.getText().trim()).matches();
     }
 
     /** Returns the digits that {@code roundedValue} has lost, if {@code text} is a plain decimal. */

@@ -2,6 +2,7 @@ package io.seqstore.search.index.document;
 
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
 import io.seqstore.search.index.document.PathNode.Role;
+import io.seqstore.search.index.document.ValueEncoder.Coercion;
 import io.seqstore.search.mapping.DynamicRules;
 import io.seqstore.search.mapping.DynamicRules.ValueType;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -9,6 +10,7 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.mapping.NumericStrings;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -68,7 +70,13 @@ final class ValueIndexer {
     }
 
     void assignField(PathNode node, FieldMapping field) {
-        node.encoder = createEncoder(node, field, node.role == Role.FLATTENED_KEY ? keyedSink : sink);
+        node.encoder = node.role == Role.DYNAMIC
+                ? createEncoder(node, field.asDynamic(), sink, Coercion.LOSSLESS)
+                : createEncoder(
+                        node,
+                        field,
+                        node.role == Role.FLATTENED_KEY ? keyedSink : sink,
+                        node.role == Role.EXPLICIT ? Coercion.EXPLICIT : Coercion.DYNAMIC);
         node.copyTargets = field.getCopyTargets().toArray(String[]::new);
     }
 
@@ -173,10 +181,21 @@ final class ValueIndexer {
 
     /** A value that its own type cannot hold either, such as 1e999, is indexed as a string. */
     private boolean indexUnderOwnType(PathNode node, JsonScalar value) {
-        ValueType ownType = detectType(node, value);
+        ValueType ownType = isNumericString(node, value)
+                ? types.detectNumberType(value.getText().trim().replaceFirst("^\\+", ""))
+                : detectType(node, value);
         return ownType != null
                 && (indexAsType(node, ownType, value)
                         || (value.type != ScalarType.NULL && indexAsType(node, ValueType.STRING, value)));
+    }
+
+    /** Returns whether {@code value} is a string that the type of its path reads as a number. */
+    private static boolean isNumericString(PathNode node, JsonScalar value) {
+        return value.type == ScalarType.STRING
+                && node.encoder != null
+                && node.encoder.field.kind().isNumber()
+                && node.encoder.field.isCoercing()
+                && NumericStrings.isDecimal(value.getText());
     }
 
     private boolean indexAsType(PathNode node, ValueType valueType, JsonScalar value) {
@@ -192,11 +211,10 @@ final class ValueIndexer {
         }
         if (!encodeWithMultiFields(fallback.encoder, value)) {
             // The number becomes a string, which queries compare as a number only if the path has a numeric kind.
-            FieldKind kind = fallback.encoder.field.kind();
             if (fallback.untyped
                     && !node.hiddenByNesting
                     && (valueType.equals(ValueType.LONG) || valueType.equals(ValueType.DOUBLE))
-                    && (kind.isInteger() || kind.isFloatingPoint())) {
+                    && fallback.encoder.field.kind().isNumber()) {
                 keyedSink.recordKind(fallback.encoder.field);
             }
             return false;
@@ -224,17 +242,19 @@ final class ValueIndexer {
         if (variant != null
                 || (node.encoder != null && types.proposeField(field.kind() == widened.kind() ? field : widened))) {
             FieldMapping target = variant != null ? rules.widenField(variant, valueType) : widened;
-            return new Fallback(
-                    createEncoder(node, target.asVariantOf(Objects.requireNonNull(types.findType(node.path))), sink),
-                    false);
+            FieldMapping indexed = target.asVariantOf(Objects.requireNonNull(types.findType(node.path)))
+                    .asDynamic();
+            // If a dynamic template gives fractions an integer type, this encoder truncates them.
+            return new Fallback(createEncoder(node, indexed, sink, Coercion.DYNAMIC), false);
         }
         return types.selectUntyped(node.path)
-                ? new Fallback(createEncoder(node, widened, keyedSink), true)
+                ? new Fallback(createEncoder(node, widened.asDynamic(), keyedSink, Coercion.DYNAMIC), true)
                 : new Fallback(null, false);
     }
 
-    private static ValueEncoder createEncoder(PathNode node, FieldMapping field, DocumentSink target) {
-        return new ValueEncoder(field, node.hiddenByNesting ? null : target, node.role == Role.EXPLICIT);
+    private static ValueEncoder createEncoder(
+            PathNode node, FieldMapping field, DocumentSink target, Coercion coercion) {
+        return new ValueEncoder(field, node.hiddenByNesting ? null : target, coercion);
     }
 
     /** The values of an array are consecutive, so a long path is counted once. */

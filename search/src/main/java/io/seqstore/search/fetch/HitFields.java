@@ -114,12 +114,7 @@ final class HitFields {
                         createValidator(field, Coercion.DYNAMIC),
                         createValidator(field, Coercion.LOSSLESS),
                         new SourceValues(field, view.getFields()),
-                        ValueFormat.ofField(
-                                field,
-                                field.getKind().isDate()
-                                        ? view.getCatalog().getInputDatePattern(field.getMapping())
-                                        : null,
-                                ZoneOffset.UTC),
+                        ValueFormat.ofInput(field, view.getCatalog(), ZoneOffset.UTC),
                         ValueFormat.ofField(field, field.getKind().isDate() ? request.format() : null, ZoneOffset.UTC)))
                 .toList();
     }

@@ -38,12 +38,20 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
 
     /** Returns whether a live document has a term with {@code prefix}. */
     boolean hasLiveDocument(BytesRef prefix) {
+        return hasLiveDocument(prefix, term -> StringHelper.startsWith(term, prefix));
+    }
+
+    boolean hasLivePath(String path) {
+        BytesRef term = new BytesRef(path);
+        return hasLiveDocument(term, term::equals);
+    }
+
+    /** Visits the consecutive terms from {@code start} that {@code filter} accepts. */
+    private boolean hasLiveDocument(BytesRef start, Predicate<BytesRef> filter) {
         return segments.stream()
-                .anyMatch(segment -> new PathDictionary(List.of(segment), field).searchTerms(prefix, terms -> {
+                .anyMatch(segment -> new PathDictionary(List.of(segment), field).searchTerms(start, terms -> {
                     Bits liveDocuments = segment.getLiveDocs();
-                    for (BytesRef term = terms.term();
-                            term != null && StringHelper.startsWith(term, prefix);
-                            term = terms.next()) {
+                    for (BytesRef term = terms.term(); term != null && filter.test(term); term = terms.next()) {
                         PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
                         while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
                             if (liveDocuments == null || liveDocuments.get(postings.docID())) {

@@ -143,6 +143,11 @@ public record ViewFields(
         }
     }
 
+    /** Returns whether {@code _ignored} names {@code path} in a live document. */
+    public boolean hasIgnoredValues(String path) {
+        return new PathDictionary(segments, FieldCatalog.IGNORED).hasLivePath(path);
+    }
+
     /** Returns whether the catalog may lack paths that have values. */
     public boolean hasKeyedValues() {
         return !listPathFields().isEmpty();

@@ -24,6 +24,7 @@ public record DynamicField(List<FieldMapping> variants) {
     /** Returns the fields that hold the values in the search index. */
     public List<FieldMapping> listIndexedVariants() {
         return variants.stream()
+                .limit(getType().isTimestamp() ? 1 : variants.size())
                 .map(variant -> variant.asVariantOf(getType()).asDynamic())
                 .toList();
     }

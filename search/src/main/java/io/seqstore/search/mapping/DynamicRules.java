@@ -28,6 +28,7 @@ public final class DynamicRules {
                     .split(" "));
     private static final List<DateFormat> DEFAULT_DATE_FORMATS =
             List.of(DateFormat.DEFAULT, DateFormat.forPattern("yyyy/MM/dd HH:mm:ss||yyyy/MM/dd||epoch_millis"));
+    private static final ValueType DEFAULT_DATE = new ValueType("date", DateFormat.DEFAULT);
     private static final Pattern INTEGER = Pattern.compile("-?\\d+");
     private static final Pattern NUMBER = Pattern.compile("-?\\d+(\\.\\d*)?([eE][-+]?\\d+)?");
     private static final int MAX_DETECTED_LENGTH = 64;
@@ -139,7 +140,12 @@ public final class DynamicRules {
 
     /** Returns the mapping for a value of {@code valueType} at the unmapped {@code path}. */
     public FieldMapping createField(String path, ValueType valueType) {
-        return createField(path, valueType, findDefinition(path, valueType));
+        FieldMapping field = createField(path, valueType, findDefinition(path, valueType));
+        if (!field.isTimestamp() || field.kind().isDate()) {
+            return field;
+        }
+        FieldMapping dateField = createField(path, DEFAULT_DATE, findDefinition(path, DEFAULT_DATE));
+        return dateField.kind().isDate() ? dateField : createField(path, DEFAULT_DATE, null);
     }
 
     /**
@@ -147,6 +153,9 @@ public final class DynamicRules {
      * depend on more than the templates that match {@code path}.
      */
     public @Nullable BitSet classifyPath(String path) {
+        if (path.equals(FieldMapping.TIMESTAMP_NAME)) {
+            return null;
+        }
         for (String multiFieldName : multiFieldNames) {
             if (multiFieldName.contains(NAME_PLACEHOLDER) || path.endsWith("." + multiFieldName)) {
                 return null;

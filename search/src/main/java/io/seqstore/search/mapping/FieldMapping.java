@@ -29,6 +29,9 @@ public record FieldMapping(
         List<FieldMapping> multiFields,
         JsonNode definition,
         @Nullable FieldKind pathKind) {
+    /** The time of a log line. Unless it is mapped explicitly, it is a date. */
+    public static final String TIMESTAMP_NAME = "@timestamp";
+
     /** The second group tunes Elasticsearch's storage and does not change which documents match. */
     private static final Set<String> PARAMETERS =
             Set.of(("type index doc_values fields format locale analyzer search_analyzer "
@@ -50,11 +53,17 @@ public record FieldMapping(
         if (kind != FieldKind.UNINDEXED) {
             Mapping.validateParameters(definition, PARAMETERS, "field [" + name + "]");
         }
-        DateFormat dateFormat = kind == FieldKind.DATE_NANOS ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT;
+        DateFormat defaultFormat = kind == FieldKind.DATE_NANOS ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT;
+        DateFormat dateFormat = defaultFormat;
         if (definition.has("format") || definition.has("locale")) {
             dateFormat = DateFormat.forPattern(
                     definition.path("format").asText(dateFormat.getPattern()),
                     DateFormat.parseLocale(definition.path("locale").asText("")));
+        }
+        if (kind.isDate() && name.equals(TIMESTAMP_NAME)) {
+            dateFormat = dateFormat.withLeniency(DateFormat.Leniency.TIMESTAMP);
+        } else if (kind.isDate() && dateFormat.getPattern().equals(defaultFormat.getPattern())) {
+            dateFormat = dateFormat.withLeniency(DateFormat.Leniency.LOG_TEXTS);
         }
         List<FieldMapping> multiFields = new ArrayList<>();
         definition.path("fields").forEachEntry((key, value) -> multiFields.add(parse(name + "." + key, value)));
@@ -178,12 +187,25 @@ public record FieldMapping(
 
     /**
      * Returns this field as it is indexed at a dynamic path. Nobody chose its precision, so a {@code float} holds doubles.
-     * The definition in the cluster metadata is the same in every release.
+     * The timestamp is a date, even if an earlier release gave it another type. Neither changes the cluster metadata.
      */
     public FieldMapping asDynamic() {
+        if (isTimestamp() && !kind.isDate()) {
+            return parse(
+                    name,
+                    definition
+                            .<ObjectNode>deepCopy()
+                            .retain("fields", "copy_to")
+                            .put("type", "date"));
+        }
         return typeName.equals("float")
                 ? new FieldMapping(name, typeName, FieldKind.DOUBLE, dateFormat, multiFields, definition, pathKind)
                 : this;
+    }
+
+    /** Returns whether this field takes the scalars of {@link #TIMESTAMP_NAME}. */
+    public boolean isTimestamp() {
+        return name.equals(TIMESTAMP_NAME) && !isContainer();
     }
 
     /** Returns the name in the search index, where one path can hold values of several kinds. */

@@ -30,6 +30,9 @@ public final class FieldTypes {
     /** An assumption and the format that is recorded with it, apart from the name. */
     private static final int ASSUMPTION_BYTES = 384;
 
+    /** Starts the recorded name of a date field with other values. A coordinator of release 0.3.0 ignores such a name. */
+    private static final String UNREADABLE_DATES_PREFIX = "_ignored#";
+
     /** @param format null if only the {@link #findSortType sort type} was assumed */
     private record Assumption(
             String field, ValueType type, @Nullable FieldFormat format) {}
@@ -60,6 +63,11 @@ public final class FieldTypes {
     /** Records that {@code field} has values of a further type, which sorts and aggregations cannot read. */
     void recordIncompleteField(String field) {
         incompleteFields.add(field);
+    }
+
+    /** Records that the date field {@code field} has values that could not be read as dates. */
+    void recordUnreadableDates(String field) {
+        recordPresence(UNREADABLE_DATES_PREFIX + field);
     }
 
     /** Records that a result is valid only if {@link #findFormat} finally returns {@code format}, or null. */
@@ -161,11 +169,16 @@ public final class FieldTypes {
     }
 
     public List<String> listWarnings() {
-        return incompleteFields.stream()
+        Stream<String> variantWarnings = incompleteFields.stream()
                 .map(
                         field -> "field [" + field
-                                + "] also has values that do not fit its type; queries find them, but sorts and aggregations omit them")
-                .toList();
+                                + "] also has values that do not fit its type; queries find them, but sorts and aggregations omit them");
+        Stream<String> dateWarnings = listNames(UNREADABLE_DATES_PREFIX).stream()
+                .sorted()
+                .map(
+                        name -> "field [" + name.substring(UNREADABLE_DATES_PREFIX.length())
+                                + "] has values that cannot be read as dates, so time ranges, sorts and aggregations omit them");
+        return Stream.concat(variantWarnings, dateWarnings).toList();
     }
 
     public void writeTo(WireWriter writer) {

@@ -7,7 +7,6 @@ import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.ZoneOffset;
-import java.util.Objects;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.Query;
@@ -19,12 +18,9 @@ record NumericRange(long lower, long upper) {
 
     static NumericRange resolve(QueryContext context, SearchField field, RangeBounds bounds) {
         long nowMillis = context.getNowMillis();
-        String datePattern = !field.getKind().isDate()
-                ? null
-                : Objects.requireNonNullElseGet(
-                        bounds.datePattern(),
-                        () -> context.getView().getCatalog().getInputDatePattern(field.getMapping()));
-        ValueFormat format = ValueFormat.ofField(field, datePattern, bounds.zone());
+        ValueFormat format = field.getKind().isDate() && bounds.datePattern() != null
+                ? ValueFormat.ofField(field, bounds.datePattern(), bounds.zone())
+                : ValueFormat.ofInput(field, context.getView().getCatalog(), bounds.zone());
         BigDecimal lower = BigDecimal.valueOf(Long.MIN_VALUE);
         BigDecimal upper = BigDecimal.valueOf(Long.MAX_VALUE);
         if (bounds.lower() != null) {

@@ -3,6 +3,7 @@ package io.seqstore.search.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.FieldKind;
 import java.time.ZoneOffset;
 import java.util.function.Function;
@@ -19,6 +20,9 @@ record RangeQuery(QueryContext context, Function<SearchField, RangeBounds> bound
     @Override
     public Query createQuery(SearchField field) {
         RangeBounds bounds = boundsByField.apply(field);
+        if (field.getKind().isDate() && field.getMapping().pathKind() == null && hasUnreadableDates(field.getName())) {
+            context.getFieldTypes().recordUnreadableDates(field.getName());
+        }
         try {
             return field.getKind().isNumeric()
                     ? NumericRange.resolve(context, field, bounds).toQuery(context, field)
@@ -44,6 +48,13 @@ record RangeQuery(QueryContext context, Function<SearchField, RangeBounds> bound
             return createQuery(field);
         }
         throw StoreException.ofIllegalArgument("the bounds do not fit the type of field [" + field.getName() + "]");
+    }
+
+    private boolean hasUnreadableDates(String name) {
+        ViewFields fields = context.getView().getFields();
+        return fields.hasIgnoredValues(name)
+                || fields.catalog().getVariants(name).stream()
+                        .anyMatch(variant -> !variant.kind().isDate());
     }
 
     private @Nullable BytesRef encodeBound(SearchField field, @Nullable JsonNode bound) {

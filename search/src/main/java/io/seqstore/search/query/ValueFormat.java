@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.mapping.DateFormat;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.IpAddresses;
 import io.seqstore.search.mapping.NumericStrings;
 import io.seqstore.search.mapping.PatternLimits;
@@ -40,12 +41,16 @@ public final class ValueFormat {
 
     /** @param pattern a date or number pattern that replaces the field's own */
     public ValueFormat(FieldFormat field, @Nullable String pattern, ZoneId zone) {
+        this(field, pattern, zone, DateFormat.Leniency.NONE);
+    }
+
+    private ValueFormat(FieldFormat field, @Nullable String pattern, ZoneId zone, DateFormat.Leniency leniency) {
         this.type = field.type();
         this.zone = zone;
         String datePattern = pattern != null ? pattern : field.datePattern();
         if (type.isDate() && datePattern != null) {
             PatternLimits.checkDateFormat(datePattern);
-            this.dateFormat = DateFormat.forPattern(datePattern, field.locale());
+            this.dateFormat = DateFormat.forPattern(datePattern, field.locale()).withLeniency(leniency);
         } else {
             this.dateFormat = DateFormat.DEFAULT;
         }
@@ -55,6 +60,15 @@ public final class ValueFormat {
 
     public static ValueFormat ofField(SearchField field, @Nullable String pattern, ZoneId zone) {
         return new ValueFormat(FieldFormat.ofField(field), pattern, zone);
+    }
+
+    /** Returns a format that reads every date that {@code field} takes in a document. */
+    public static ValueFormat ofInput(SearchField field, FieldCatalog catalog, ZoneId zone) {
+        return new ValueFormat(
+                FieldFormat.ofField(field),
+                field.getKind().isDate() ? catalog.getInputDatePattern(field.getMapping()) : null,
+                zone,
+                field.getDateFormat().getLeniency());
     }
 
     private static DecimalFormat compileNumberPattern(String pattern) {

@@ -75,6 +75,9 @@ public final class ValueSource {
         if (variants.size() < allVariants.size()) {
             types.recordIncompleteField(name);
         }
+        if (first.getKind().isDate() && context.getView().getFields().hasIgnoredValues(first.getName())) {
+            types.recordUnreadableDates(first.getName());
+        }
         return new ValueSource(context, variants, format, null, () -> {});
     }
 

@@ -18,6 +18,13 @@ final class IsoTimestampParser {
     private long cachedSecondWord;
     private long cachedEpochMinute;
 
+    private final boolean acceptsSpace;
+
+    /** @param acceptsSpace whether a space can replace the T */
+    IsoTimestampParser(boolean acceptsSpace) {
+        this.acceptsSpace = acceptsSpace;
+    }
+
     /** Returns whether {@code value} has the supported form, and if so sets the result fields. */
     boolean parseTimestamp(JsonScalar value) {
         byte[] bytes = value.bytes;
@@ -29,7 +36,7 @@ final class IsoTimestampParser {
         int second = parseTwoDigits(bytes, position - 2);
         epochSecond = cachedEpochMinute * 60 + second;
         nanosecond = 0;
-        if (position < end && bytes[position] == '.') {
+        if (position < end && (bytes[position] == '.' || bytes[position] == ',')) {
             int start = ++position;
             int fraction = 0;
             while (position < end && position < start + 9 && Digits.isDigit(bytes[position])) {
@@ -69,7 +76,7 @@ final class IsoTimestampParser {
         int minute = parseTwoDigits(bytes, offset + 14);
         boolean hasSeparators = bytes[offset + 4] == '-'
                 && bytes[offset + 7] == '-'
-                && bytes[offset + 10] == 'T'
+                && (bytes[offset + 10] == 'T' || (acceptsSpace && bytes[offset + 10] == ' '))
                 && bytes[offset + 13] == ':';
         boolean inRange = year <= 9999 && month >= 1 && month <= 12 && day >= 1 && hour < 24 && minute < 60;
         if (!hasSeparators || !inRange || day > Month.of(month).length(Year.isLeap(year))) {

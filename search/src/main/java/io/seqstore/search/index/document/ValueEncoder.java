@@ -3,6 +3,7 @@ package io.seqstore.search.index.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
+import io.seqstore.search.mapping.DateFormat.Leniency;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IpAddresses;
@@ -61,7 +62,7 @@ public final class ValueEncoder {
     private final int ignoreAbove;
     private final long minimum;
     private final long maximum;
-    private final IsoTimestampParser timestampParser = new IsoTimestampParser();
+    private final IsoTimestampParser timestampParser;
 
     ValueEncoder(FieldMapping field, DocumentSink sink) {
         this(field, sink, Coercion.EXPLICIT);
@@ -86,6 +87,9 @@ public final class ValueEncoder {
         coercing = field.isCoercing();
         lowercased = field.isLowercased();
         isoTimestamps = field.dateFormat().prefersIsoTimestamps();
+        // An alternative such as "yyyy-dd-MM HH:mm:ss" has precedence over the texts of logging libraries.
+        timestampParser = new IsoTimestampParser(field.dateFormat().getLeniency() != Leniency.NONE
+                && !field.dateFormat().getPattern().contains("-"));
         ignoreAbove = Math.min(field.getIgnoreAbove(), IndexWriter.MAX_TERM_LENGTH);
         maximum = switch (field.typeName()) {
             case "integer" -> Integer.MAX_VALUE;

@@ -71,7 +71,11 @@ final class ValueIndexer {
 
     void assignField(PathNode node, FieldMapping field) {
         node.encoder = node.role == Role.DYNAMIC
-                ? createEncoder(node, field.asDynamic(), sink, Coercion.LOSSLESS)
+                ? createEncoder(
+                        node,
+                        field.isTimestamp() ? rules.addDateFormats(field.asDynamic()) : field.asDynamic(),
+                        sink,
+                        Coercion.LOSSLESS)
                 : createEncoder(
                         node,
                         field,
@@ -119,9 +123,9 @@ final class ValueIndexer {
             return;
         }
         ValueEncoder encoder = node.encoder;
-        // A keyword refuses only what its mapping excludes.
-        boolean hasFallback =
-                node.role == Role.DYNAMIC && (encoder == null || encoder.field.kind() != FieldKind.KEYWORD);
+        // A keyword refuses only what its mapping excludes, and the timestamp has no variants.
+        boolean hasFallback = node.role == Role.DYNAMIC
+                && (encoder == null || (encoder.field.kind() != FieldKind.KEYWORD && !encoder.field.isTimestamp()));
         if (node.role == Role.SKIPPED
                 || (hasFallback && indexUnderOwnType(node, value))
                 || value.type == ScalarType.NULL) {

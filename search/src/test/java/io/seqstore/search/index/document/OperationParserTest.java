@@ -159,7 +159,7 @@ class OperationParserTest {
     @Test
     void parsesTimestampsAsDateFormatDoes() {
         Random random = new Random(3);
-        IsoTimestampParser parser = new IsoTimestampParser();
+        IsoTimestampParser parser = new IsoTimestampParser(false);
         int acceptedCount = 0;
         for (int remaining = 50_000; remaining > 0; remaining--) {
             Instant instant = Instant.ofEpochSecond(

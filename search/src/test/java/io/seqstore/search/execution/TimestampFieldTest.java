@@ -1,0 +1,117 @@
+package io.seqstore.search.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.mapping.Mapping;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A time filter finds every log line, or the response says that it cannot. */
+class TimestampFieldTest extends LocalSearchTestBase {
+    private static final String DATA_STREAM_MAPPING = "{'properties':{'@timestamp':{'type':'date'}}}";
+    private static final String DAY = "{'range':{'@timestamp':{'gte':'2027-01-05','lt':'2027-01-06'}}}";
+    private static final List<String> SPELLINGS = List.of(
+            "'2027-01-05T10:00:00Z'",
+            "'2027-01-05 10:00:00'",
+            "'2027-01-05 11:00:00,000+01:00'",
+            "'2027/01/05 10:00:00'",
+            "'05/Jan/2027:10:00:00 +0000'",
+            "'Jan  5 2027 10:00:00'",
+            "1799143200",
+            "1799143200.0001",
+            "'1799143200000'",
+            "1799143200000000",
+            "1799143200000000000");
+
+    static IntStream listFirstIndices() {
+        return IntStream.range(0, SPELLINGS.size());
+    }
+
+    @ParameterizedTest
+    @MethodSource("listFirstIndices")
+    void readsEachSpellingAfterAnyOther(int firstIndex) throws IOException {
+        List<String> values = new ArrayList<>(SPELLINGS);
+        Collections.rotate(values, -firstIndex);
+        addValues("{}", "@timestamp", values);
+        addValues(DATA_STREAM_MAPPING, "@timestamp", values);
+        addValues(
+                "{'date_detection':false,'dynamic_templates':[{'all':{'match':'*','mapping':{'type':'keyword'}}}]}",
+                "@timestamp",
+                values);
+
+        assertThat(countBuckets(DAY, "{'date_histogram':{'field':'@timestamp','fixed_interval':'1s'}}"))
+                .isEqualTo(Map.of("1799143200000", 3L * values.size()));
+        addValues("{}", "@timestamp", values).getHistory().setFieldLimit(0);
+        for (String query : List.of(DAY, "{'term':{'@timestamp':" + values.getFirst() + "}}")) {
+            QueryResult result = runSearch("{'query':" + query + "}");
+            assertThat(result.getTotalHits()).as(query).isEqualTo(4L * values.size());
+            assertThat(result.getFieldTypes().listWarnings()).isEmpty();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", DATA_STREAM_MAPPING})
+    void reportsAnUnreadableValueUntilItIsDeleted(String mapping) throws IOException {
+        addValues(mapping, "@timestamp", List.of("'2027-01-05'"));
+        TestIndex shard = addValues(mapping, "@timestamp", List.of("'Jan  5 10:00:00'", "'2020-01-01'"));
+        nodeCount = 2;
+        List<String> requests = List.of(
+                "{'query':" + DAY + "}", "{'sort':'@timestamp'}", "{'aggs':{'last':{'max':{'field':'@timestamp'}}}}");
+
+        assertThat(runSearch("{'query':{'term':{'_ignored':'@timestamp'}}}").getTotalHits())
+                .isOne();
+        for (String request : requests) {
+            assertThat(runSearch(request).getFieldTypes().listWarnings())
+                    .singleElement()
+                    .asString()
+                    .contains("[@timestamp] has values that cannot be read as dates");
+        }
+        shard.delete("id-0");
+        for (String request : requests) {
+            assertThat(runSearch(request).getFieldTypes().listWarnings()).isEmpty();
+        }
+    }
+
+    @Test
+    void readsLogTextsInOtherDatesAndKeepsTheirNumbersMilliseconds() throws IOException {
+        List<String> values = List.of("'2027-01-05T10:00:00Z'", "'2027-01-05 10:00:00,123'", "1799143200", "'never'");
+        addValues("{'properties':{'time':{'type':'date'}}}", "time", values);
+        addValues("{}", "time", values);
+
+        QueryResult result = runSearch("{'query':" + DAY.replace("@timestamp", "time") + "}");
+
+        assertThat(result.getTotalHits()).isEqualTo(4);
+        assertThat(result.getFieldTypes().listWarnings()).hasSize(1);
+    }
+
+    @Test
+    void prefersTheFormatOfTheMappingAndOfTheQuery() throws IOException {
+        addValues(
+                "{'properties':{'@timestamp':{'type':'date','format':'strict_date_optional_time||yyyy-dd-MM HH:mm:ss'}}}",
+                "@timestamp",
+                List.of("'2027-05-01 10:00:00'"));
+
+        assertThat(runSearch("{'query':" + DAY + "}").getTotalHits()).isOne();
+        assertThat(runSearch("{'query':{'range':{'@timestamp':{'lt':9999999999,'format':'epoch_millis'}}}}")
+                        .getTotalHits())
+                .isZero();
+    }
+
+    private TestIndex addValues(String mapping, String field, List<String> values) throws IOException {
+        TestIndex shard = addShard();
+        shard.getHistory().addMapping(Mapping.parse(mapping.replace('\'', '"')));
+        for (int index = 0; index < values.size(); index++) {
+            shard.index("id-" + index, ("{'" + field + "':" + values.get(index) + "}").replace('\'', '"'));
+        }
+        return shard;
+    }
+}

@@ -103,7 +103,9 @@ public final class FieldScanner {
                     .parseRemainingOperations(createParser(
                             version -> version < mappingCount ? source.getMapping(version) : DISABLED_MAPPING,
                             TypeSelector.ofFirstRelease(fields)));
-            recordedFields = fields.getProposals();
+            recordedFields = fields.getProposals().stream()
+                    .filter(FieldProposal::isNewPath)
+                    .toList();
             cachedRecordedFields = new SoftReference<>(recordedFields);
         }
         return recordedFields;

@@ -236,15 +236,19 @@ public record ViewFields(
                 candidates.put(kind, createDefaultField(path, kind));
             }
         }
-        Stream.concat(streamCandidates(Mapping.getParentPath(path)), streamCandidates(path))
+        Stream.concat(
+                        streamCandidates(Mapping.getParentPath(path)),
+                        streamCandidates(path).map(FieldMapping::asDynamic))
                 .filter(field -> field.name().equals(path))
                 .toList()
                 .reversed()
                 .forEach(field -> candidates.replace(field.kind(), field));
         for (FieldMapping field : candidates.values()) {
             ObjectNode definition = field.definition().deepCopy();
-            variants.add(SearchField.ofUntypedPath(
-                    FieldMapping.parse(path, definition.put("index", true).put("doc_values", false))));
+            FieldMapping variant =
+                    FieldMapping.parse(path, definition.put("index", true).put("doc_values", false));
+            // Only a multi-field keeps the precision of a float.
+            variants.add(SearchField.ofUntypedPath(field.kind() == FieldKind.FLOAT ? variant : variant.asDynamic()));
         }
         return variants;
     }

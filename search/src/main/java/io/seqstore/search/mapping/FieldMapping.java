@@ -198,6 +198,11 @@ public record FieldMapping(
                             .retain("fields", "copy_to")
                             .put("type", "date"));
         }
+        if (dateFormat.getLeniency() == DateFormat.Leniency.LOG_TEXTS) {
+            // As past the field limit, a string that date detection rejects is a text.
+            DateFormat strictFormat = dateFormat.withLeniency(DateFormat.Leniency.NONE);
+            return new FieldMapping(name, typeName, kind, strictFormat, multiFields, definition, pathKind);
+        }
         return typeName.equals("float")
                 ? new FieldMapping(name, typeName, FieldKind.DOUBLE, dateFormat, multiFields, definition, pathKind)
                 : this;

@@ -97,9 +97,10 @@ class DynamicNumbersTest extends LocalSearchTestBase {
     void hasOneZero() throws IOException {
         addShard("{'n':-0.0}", "{'n':0}");
         addShard("{'n':0}", "{'n':-0.0}");
+        addShard("{'n':0}", "{'n':-0.0}").getHistory().setFieldLimit(0);
 
-        assertThat(countMatches("{'term':{'n':0}}")).isEqualTo(4);
-        assertThat(countMatches("{'term':{'n':-0.0}}")).isEqualTo(4);
+        assertThat(countMatches("{'term':{'n':0}}")).isEqualTo(6);
+        assertThat(countMatches("{'term':{'n':-0.0}}")).isEqualTo(6);
     }
 
     @Test

@@ -102,7 +102,8 @@ class KeyedFieldsTest extends LocalSearchTestBase {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'match':{'number':'unknown'}} | 1
-            {'term':{'number':2}} | 2
+            {'term':{'number':2}} | 1
+            {'term':{'number':2.5}} | 1
             {'range':{'number':{'gte':0}}} | 2
             {'term':{'day.keyword':'unknown'}} | 1
             {'range':{'day':{'gte':'2027-01-01'}}} | 1
@@ -396,9 +397,9 @@ class KeyedFieldsTest extends LocalSearchTestBase {
 
     @Test
     void matchesTheNumericStringsOfAVariantExactly() throws IOException {
-        addShard("{'flag':true,'size':1}", "{'flag':'.7','size':'-1e30'}");
+        addShard("{'flag':true,'size':1}", "{'flag':'.7','size':'-1e400'}");
         assertThat(countHits("{'term':{'flag':7}}")).isZero();
-        assertThat(countHits("{'match':{'size':'-1e30 hello'}}")).isOne();
+        assertThat(countHits("{'match':{'size':'-1e400 hello'}}")).isOne();
     }
 
     @ParameterizedTest

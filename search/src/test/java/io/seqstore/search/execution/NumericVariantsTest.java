@@ -103,7 +103,7 @@ class NumericVariantsTest extends LocalSearchTestBase {
         addShard("{'n':9007199254740993}", "{'n':9007199254740995}", "{'n':1.2676506E30}", "{'n':7}");
 
         assertThat(countBuckets(ALL, "{'terms':{'field':'n'}}"))
-                .containsOnlyKeys("7.0", "9007199254740993", "9007199254740995", Double.toString(0x1p100));
+                .containsOnlyKeys("7.0", "9007199254740993", "9007199254740995", "1.2676506E30");
     }
 
     @Test

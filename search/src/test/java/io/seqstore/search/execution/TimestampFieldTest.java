@@ -82,14 +82,22 @@ class TimestampFieldTest extends LocalSearchTestBase {
     }
 
     @Test
-    void readsLogTextsInOtherDatesAndKeepsTheirNumbersMilliseconds() throws IOException {
+    void readsLogTextsInOtherExplicitDatesAndKeepsTheirNumbersMilliseconds() throws IOException {
         List<String> values = List.of("'2027-01-05T10:00:00Z'", "'2027-01-05 10:00:00,123'", "1799143200", "'never'");
         addValues("{'properties':{'time':{'type':'date'}}}", "time", values);
-        addValues("{}", "time", values);
 
         QueryResult result = runSearch("{'query':" + DAY.replace("@timestamp", "time") + "}");
 
-        assertThat(result.getTotalHits()).isEqualTo(4);
+        assertThat(result.getTotalHits()).isEqualTo(2);
+        assertThat(result.getFieldTypes().listWarnings()).hasSize(1);
+    }
+
+    @Test
+    void reportsTheTextsOfAnotherDynamicDate() throws IOException {
+        addValues("{}", "time", List.of("'2027-01-05T10:00:00Z'", "'2027-01-05 10:00:00'"));
+
+        QueryResult result = runSearch("{'query':" + DAY.replace("@timestamp", "time") + "}");
+
         assertThat(result.getFieldTypes().listWarnings()).hasSize(1);
     }
 

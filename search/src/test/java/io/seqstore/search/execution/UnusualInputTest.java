@@ -125,7 +125,7 @@ class UnusualInputTest extends LocalSearchTestBase {
 
     @Test
     void truncatesADecimalWithoutRoundingIt() throws IOException {
-        addShard("{'n':1}", "{'n':'720043534429286.96'}", "{'n':'1e-99999999999999999'}");
+        addMappedShard("'n':{'type':'long'}", "{'n':['720043534429286.96','1e-99999999999999999']}");
         assertThat(countHits("{'term':{'n':720043534429286}}")).isOne();
     }
 

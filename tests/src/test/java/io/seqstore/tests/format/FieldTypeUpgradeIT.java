@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -120,8 +119,7 @@ class FieldTypeUpgradeIT {
                     .requireSuccess();
 
             assertThat(countMatches(client, "id:10000000000000000000")).isOne();
-            int matchCount = countMatches(client, "id:10000000000000000001");
-            KnownBug.expectFailure("search-7", () -> assertThat(matchCount).isZero());
+            assertThat(countMatches(client, "id:10000000000000000001")).isZero();
         }
     }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -166,7 +165,7 @@ class FieldTypesIT {
     }
 
     @Test
-    void takesTheTypeFromTheFirstItemOfABulkToSeveralShards() {
+    void takesTheTypeFromAnyItemOfABulkToSeveralShardsAndFindsEveryValue() {
         createIndex("first", "{}");
         // Each pair of items has its own field.  The ids put some second items in the shard that decides first.
         writeDocuments(
@@ -177,10 +176,14 @@ class FieldTypesIT {
         JsonNode fields = client.get("/first/_mapping").requireSuccess().at("/first/mappings/properties");
         assertThat(fields).hasSize(40);
 
-        KnownBug.expectFailure(
-                "known-18",
-                () -> assertThat(fields)
-                        .allMatch(field -> field.path("type").asText().equals("long")));
+        fields.forEachEntry((name, field) -> {
+            assertThat(field.path("type").asText()).isIn("long", "text");
+            for (String value : List.of("1", "'text'")) {
+                assertThat(countHits("first", "{'match':{'" + name + "':" + value + "}}"))
+                        .as("%s in %s", value, field)
+                        .isOne();
+            }
+        });
     }
 
     @Test

@@ -2,11 +2,13 @@ package io.seqstore.tests.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -57,7 +59,13 @@ class OpenSearchDifferentialIT {
             createIndex(index, 3, index.equals("explicit") ? RandomDocuments.EXPLICIT_MAPPING : "{}");
             documents.createBulks(ID_COUNT).forEach(bulk -> sendBulk(index, bulk));
         }
-        fillIndex("coercible", 7, "{}", DocumentShape.COERCIBLE, 0);
+        // Only a mapping makes seqstore truncate the fractions of a field whose first value is an integer.
+        fillIndex(
+                "coercible",
+                7,
+                "{\"dynamic_templates\":[{\"count\":{\"match\":\"count\",\"mapping\":{\"type\":\"long\"}}}]}",
+                DocumentShape.COERCIBLE,
+                0);
         fillIndex("sparse", 7, "{}", DocumentShape.SPARSE, 10_000);
         fillIndex(
                 "mapped",
@@ -83,10 +91,16 @@ class OpenSearchDifferentialIT {
     }
 
     private static void createIndex(String index, int shardCount, String mapping) {
+        // The dynamic floats of seqstore have the precision of doubles.
+        ObjectNode referenceMapping = (ObjectNode) assertDoesNotThrow(() -> Json.MAPPER.readTree(mapping));
+        referenceMapping
+                .withArrayProperty("dynamic_templates")
+                .addPOJO(
+                        Map.of("doubles", Map.of("match_mapping_type", "double", "mapping", Map.of("type", "double"))));
         // Without periodic refreshes, the segments of OpenSearch do not depend on the speed of the machine.
         openSearch
                 .getClient()
-                .put("/" + index, "{\"settings\":{\"refresh_interval\":-1},\"mappings\":" + mapping + "}")
+                .put("/" + index, "{\"settings\":{\"refresh_interval\":-1},\"mappings\":" + referenceMapping + "}")
                 .requireSuccess();
         cluster.getClient()
                 .put(

@@ -3,6 +3,7 @@ package io.seqstore.tests.upgrade;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
@@ -144,7 +145,7 @@ class SearchUpgradeIT {
             assertThat(searchCopy("node-1", "node-1", "{'query':{'term':{'code':500}}}")
                             .at("/hits/hits"))
                     .isEmpty();
-            // The mapping shows the float, and both integers round to the same one.
+            // The mapping shows the float, but the integers stay exact.
             assertThat(cluster.getClient()
                             .get("/logs/_mapping")
                             .requireSuccess()
@@ -152,9 +153,46 @@ class SearchUpgradeIT {
                             .asText())
                     .isEqualTo("float");
             assertThat(searchCopy("node-1", "node-1", "{'query':{'term':{'id':10000000000000000001}}}")
+                            .at("/hits/hits"))
+                    .isEmpty();
+            assertThat(searchCopy("node-1", "node-1", "{'query':{'term':{'id':10000000000000000000}}}")
                             .at("/hits/hits")
                             .findValuesAsText("_id"))
                     .containsExactly("1");
+        }
+    }
+
+    @Test
+    void recoversTheFractionsAndTimestampsThatThePreviousReleaseMisread() throws Exception {
+        try (TestCluster started =
+                TestCluster.builder(1).withClassPath(getPreviousBuild()).start()) {
+            cluster = started;
+            for (String source : List.of(
+                    "{'@timestamp':'2027-01-05 10:00:00','seconds':0,'size':0.5}",
+                    "{'@timestamp':1799143201,'seconds':0.9,'size':16777217}",
+                    "{'@timestamp':'soon'}")) {
+                sendRequest("node-1", "POST", "/logs/_doc?refresh=true", source).requireSuccess();
+            }
+
+            restartNode("node-1", CURRENT_BUILD, false);
+
+            JsonNode response = searchCopy("node-1", "node-1", """
+                    {'query':{'range':{'@timestamp':{'gte':'2027-01-05','lt':'2027-01-06'}}},'sort':'@timestamp',
+                     'fields':['@timestamp*','seconds','size'],
+                     'aggs':{'seconds':{'sum':{'field':'seconds'}},'size':{'sum':{'field':'size'}}}}""");
+            assertThat(response.required("aggregations").findValuesAsText("value"))
+                    .map(Double::valueOf)
+                    .containsExactly(0.9, 16777217.5);
+            assertThat(response.at("/hits/hits/1/fields")).isEqualTo(Json.MAPPER.readTree("""
+                    {"@timestamp":["2027-01-05T10:00:01.000Z"],"@timestamp.keyword":["1799143201"],
+                     "seconds":[0.9],"size":[1.6777217E7]}"""));
+            assertThat(response.at("/warnings/0").asText()).contains("[@timestamp]");
+            assertThat(cluster.getClient()
+                            .get("/logs/_field_caps?fields=@timestamp")
+                            .requireSuccess()
+                            .at("/fields/@timestamp")
+                            .findValuesAsText("type"))
+                    .containsExactly("date");
         }
     }
 

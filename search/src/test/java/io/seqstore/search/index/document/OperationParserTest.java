@@ -77,14 +77,14 @@ class OperationParserTest {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {} | {'a':[1,'2',2.5,'x']} | a#long=1 a#long=2 a#long=2 a#text/long=x a.keyword#keyword=x
+            {} | {'a':[1,'2',2.5,'x']} | a#long=1 a#long=2 a#double/long=2.5 a#text/long=x a.keyword#keyword=x
             {} | {'a':['x',1]} | a#text=x a.keyword#keyword=x a#text=1 a.keyword#keyword=1
             {} | {'a':'1970/01/02','b':'1970'} | a#date=86400000 b#text=1970 b.keyword#keyword=1970
             {} | {'a.b':1,'a':{'b':'2'},'a':true} | a.b#long=1 a.b#long=2 a#boolean=1
             {} | {'_seq_no':5,'a':{},'b':[[],null]} | _ignored=_seq_no
             {} | {'a':['x',1,'7']} | a#text=x a.keyword#keyword=x a#text=1 a.keyword#keyword=1 a#text=7 a.keyword#keyword=7
-            {} | {'a':[1,'2.5']} | a#long=1 a#long=2
-            {} | {'a':[1,true,1e30,1e999]} | a#long=1 a#boolean/long=1 a#float/long=1.0000000150474662E30 a#text/long=1e999 a.keyword#keyword=1e999
+            {} | {'a':[1,'2.5']} | a#long=1 a#double/long=2.5
+            {} | {'a':[1,true,1e30,1e999]} | a#long=1 a#boolean/long=1 a#double/long=1.0E30 a#text/long=1e999 a.keyword#keyword=1e999
             {'dynamic_templates':[{'t':{'match':'a','mapping':{'type':'keyword','null_value':'n'}}}]} | {'a':null,'b':null} | a#keyword=n
             {'dynamic_templates':[{'t':{'match':'a*','mapping':{'enabled':false}}}]} | {'a':{'b':1},'ab.c':1,'ac':1,'b':1} | b#long=1
             {'dynamic_templates':[{'t':{'match_mapping_type':'object','mapping':{'type':'flattened'}}}]} | {'a':{'b':{'c':1}}} | _keyed_values#keyword=a.b.c#keyword:1 _flattened_paths#keyword=a.b.c a#keyword=1

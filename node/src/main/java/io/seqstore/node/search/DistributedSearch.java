@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.SlowLog;
@@ -203,6 +205,10 @@ public final class DistributedSearch implements AutoCloseable {
     }
 
     private void validateSource(SearchSource source) {
+        if (source.aggregations().hasAutoDateHistogram()) {
+            FeatureLevels.requireLevel(
+                    peers.getMetadata(), Release.FEATURE_LEVEL_0_4_0, "aggregation [auto_date_histogram]");
+        }
         for (IndexMetadata index : request.indices()) {
             int limit = index.settings().get(IndexSettings.MAX_RESULT_WINDOW);
             if (source.getWindowSize() > limit) {

@@ -117,7 +117,7 @@ public final class SearchResult {
             queryResult
                     .getAggregations()
                     .renderResponseFields(
-                            new RenderContext(generator, typedKeys, queryResult.getFieldTypes(), positions), task);
+                            new RenderContext(generator, typedKeys, queryResult.getFieldTypes(), positions, task));
             generator.writeEndObject();
         }
     }

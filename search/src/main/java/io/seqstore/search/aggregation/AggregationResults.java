@@ -36,7 +36,8 @@ public final class AggregationResults {
     }
 
     /** Writes one JSON field for each top-level aggregation, after running the pipelines. */
-    public void renderResponseFields(RenderContext context, SearchTask task) throws IOException {
+    public void renderResponseFields(RenderContext context) throws IOException {
+        SearchTask task = context.task;
         if (!aggregations.hasPipelines()) {
             renderFields(context);
             return;
@@ -44,7 +45,7 @@ public final class AggregationResults {
         byte[] json = RawJson.renderObject(
                 task,
                 generator -> renderFields(
-                        new RenderContext(generator, context.typedKeys, context.fieldTypes, context.positions)));
+                        new RenderContext(generator, context.typedKeys, context.fieldTypes, context.positions, task)));
         task.reserveBytes((long) TREE_BYTES_PER_JSON_BYTE * json.length);
         ObjectNode tree = ResultTree.parse(json);
         aggregations.applyPipelines(List.of(tree), context.typedKeys, task);

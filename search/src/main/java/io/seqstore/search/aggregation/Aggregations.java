@@ -99,8 +99,14 @@ public final class Aggregations {
         if (type.equals("filter")) {
             return FiltersAggregation.ofSingleBucket(type, queryParser.parseQuery(body), children);
         }
-        JsonFields fields = new JsonFields(type, body);
         long nowMillis = queryParser.getNowMillis();
+        if (type.equals(AutoDateHistogramAggregation.TYPE)) {
+            if (!parent.type.isEmpty()) {
+                throw JsonFields.createError("[" + type + "] below [" + parent.type + "] is not supported");
+            }
+            return new AutoDateHistogramAggregation(body, children, nowMillis);
+        }
+        JsonFields fields = new JsonFields(type, body);
         Aggregation aggregation = switch (type) {
             case "terms" -> new TermsAggregation(fields, children);
             case "histogram" ->
@@ -138,6 +144,11 @@ public final class Aggregations {
         if (!children.isEmpty() || children.hasPipelines) {
             throw JsonFields.createError("aggregation type [" + type + "] cannot have sub-aggregations");
         }
+    }
+
+    /** Returns whether a node of release 0.3.0 would refuse the request. */
+    public boolean hasAutoDateHistogram() {
+        return entries.stream().anyMatch(entry -> entry.aggregation instanceof AutoDateHistogramAggregation);
     }
 
     boolean hasPipelines() {

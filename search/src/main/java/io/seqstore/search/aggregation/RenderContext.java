@@ -3,6 +3,7 @@ package io.seqstore.search.aggregation;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.FieldTypes;
+import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.sort.DocumentPositions;
@@ -19,6 +20,7 @@ public final class RenderContext {
     final boolean typedKeys;
     final FieldTypes fieldTypes;
     final DocumentPositions positions;
+    final SearchTask task;
 
     /** See {@link KeyListAggregation}. */
     final Map<TermsAggregation, Set<TypedValue>> keysByTerms = new HashMap<>();
@@ -29,11 +31,16 @@ public final class RenderContext {
     private int bucketCount;
 
     public RenderContext(
-            JsonGenerator generator, boolean typedKeys, FieldTypes fieldTypes, DocumentPositions positions) {
+            JsonGenerator generator,
+            boolean typedKeys,
+            FieldTypes fieldTypes,
+            DocumentPositions positions,
+            SearchTask task) {
         this.generator = generator;
         this.typedKeys = typedKeys;
         this.fieldTypes = fieldTypes;
         this.positions = positions;
+        this.task = task;
     }
 
     static void checkBucketCount(long count) {

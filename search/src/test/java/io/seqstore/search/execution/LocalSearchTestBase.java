@@ -116,11 +116,14 @@ abstract class LocalSearchTestBase {
     }
 
     static JsonNode renderAggregations(QueryResult result) throws IOException {
-        return Json.MAPPER.readTree(RawJson.renderObject(
-                new SearchTask(new SearchTask.Budget(BUDGET_BYTES), Duration.ofMinutes(1)),
-                generator -> result.getAggregations()
-                        .renderFields(new RenderContext(
-                                generator, false, result.getFieldTypes(), new DocumentPositions(List.of(), false)))));
+        try (SearchTask task = new SearchTask(new SearchTask.Budget(BUDGET_BYTES), Duration.ofMinutes(1))) {
+            DocumentPositions positions = new DocumentPositions(List.of(), false);
+            return Json.MAPPER.readTree(RawJson.renderObject(
+                    task,
+                    generator -> result.getAggregations()
+                            .renderResponseFields(
+                                    new RenderContext(generator, false, result.getFieldTypes(), positions, task))));
+        }
     }
 
     Map<String, Long> countBuckets(String query, String aggregation) throws IOException {

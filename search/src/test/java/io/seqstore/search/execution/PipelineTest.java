@@ -4,15 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.aggregation.RenderContext;
-import io.seqstore.search.fetch.RawJson;
-import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.sort.DocumentPositions;
 import java.io.IOException;
-import java.time.Duration;
-import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -86,18 +79,6 @@ class PipelineTest extends LocalSearchTestBase {
     }
 
     private JsonNode runPipelines(String aggregations) throws IOException {
-        QueryResult result = runSearch("{'size':0,'aggs':" + aggregations + "}");
-        try (SearchTask task = new SearchTask(budget, Duration.ofMinutes(1))) {
-            return Json.MAPPER.readTree(RawJson.renderObject(
-                    task,
-                    generator -> result.getAggregations()
-                            .renderResponseFields(
-                                    new RenderContext(
-                                            generator,
-                                            false,
-                                            result.getFieldTypes(),
-                                            new DocumentPositions(List.of(), false)),
-                                    task)));
-        }
+        return renderAggregations(runSearch("{'size':0,'aggs':" + aggregations + "}"));
     }
 }

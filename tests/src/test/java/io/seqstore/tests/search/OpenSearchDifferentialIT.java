@@ -140,6 +140,11 @@ class OpenSearchDifferentialIT {
     }
 
     @Test
+    void choosesSameHistogramIntervals() {
+        compareRandomRequests(REQUEST_COUNT / 10, RandomRequests::createAutoHistogramRequest);
+    }
+
+    @Test
     void computesSamePipelines() {
         compareRandomRequests(REQUEST_COUNT / 6, RandomRequests::createPipelineRequest);
     }

@@ -74,6 +74,17 @@ final class RandomRequests {
                 + "}";
     }
 
+    static String createAutoHistogramRequest(RandomQueries queries) {
+        RandomValues values = queries.values();
+        return "{\"size\":0,\"query\":" + queries.createQuery(1)
+                + ",\"aggs\":{\"a\":{\"auto_date_histogram\":{\"field\":\"time\""
+                + values.nextOption("buckets", "1", "7", "40", "300")
+                + values.nextOption("minimum_interval", "\"hour\"", "\"month\"")
+                + values.nextOption("format", "\"yyyy-MM-dd HH\"")
+                + values.nextOption("time_zone", "\"+05:00\"")
+                + "},\"aggs\":{\"max\":{\"max\":{\"field\":\"count\"}}}}}}";
+    }
+
     /** Pipelines below and beside a histogram that has gaps. */
     static String createPipelineRequest(RandomQueries queries) {
         RandomValues values = queries.values();

@@ -38,6 +38,7 @@ class ShardCountIndependenceIT {
             RandomRequests::createBucketDetailsRequest,
             RandomRequests::createSortRequest,
             RandomRequests::createPipelineRequest,
+            RandomRequests::createAutoHistogramRequest,
             RandomRequests::createGroupingRequest,
             ShardCountIndependenceIT::createApproximationRequest);
 

@@ -53,6 +53,14 @@ class MixedReleaseAggregationIT {
                         .as(coordinator)
                         .isEqualTo(expected.required("aggregations"));
             }
+            JsonResponse refusal = sendRequest(
+                    cluster,
+                    upgradedNode,
+                    "POST",
+                    "/logs/_search",
+                    "{'aggs':{'times':{'auto_date_histogram':{'field':'time'}}}}");
+            assertThat(refusal.status()).isEqualTo(400);
+            assertThat(refusal.text()).contains("needs feature level 3");
         }
     }
 

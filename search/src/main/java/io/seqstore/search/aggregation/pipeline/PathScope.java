@@ -41,6 +41,7 @@ public record PathScope(Kind kind, Map<String, PathScope> children) {
                                 "filters",
                                 "histogram",
                                 "date_histogram",
+                                "auto_date_histogram",
                                 "range",
                                 "date_range")
                         .anyMatch(definition::has)

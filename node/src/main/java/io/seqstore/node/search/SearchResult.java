@@ -84,10 +84,6 @@ public final class SearchResult {
             generator.writeBooleanField("terminated_early", queryResult.isTerminatedEarly());
         }
         renderShards(generator);
-        List<String> warnings = queryResult.getFieldTypes().listWarnings();
-        if (!warnings.isEmpty()) {
-            generator.writeObjectField("warnings", warnings);
-        }
         generator.writeObjectFieldStart("hits");
         long total = Math.min(getTotalHits(), source.totalHitsLimit());
         if (totalAsNumber) {
@@ -122,8 +118,12 @@ public final class SearchResult {
         }
     }
 
-    /** Writes the field {@code _shards}. */
+    /** Writes the fields that say what the result omits: {@code warnings} and {@code _shards}. */
     public void renderShards(JsonGenerator generator) throws IOException {
+        List<String> warnings = queryResult.getFieldTypes().listWarnings();
+        if (!warnings.isEmpty()) {
+            generator.writeObjectField("warnings", warnings);
+        }
         int shardCount = positions.shards().size();
         generator.writeObjectFieldStart("_shards");
         int unknownCount = isUnconfirmed ? 1 : 0;

@@ -186,7 +186,11 @@ class SearchUpgradeIT {
             assertThat(response.at("/hits/hits/1/fields")).isEqualTo(Json.MAPPER.readTree("""
                     {"@timestamp":["2027-01-05T10:00:01.000Z"],"@timestamp.keyword":["1799143201"],
                      "seconds":[0.9],"size":[1.6777217E7]}"""));
-            assertThat(response.at("/warnings/0").asText()).contains("[@timestamp]");
+            JsonNode count = sendRequest(
+                            "node-1", "POST", "/logs/_count", "{'query':{'range':{'@timestamp':{'gte':'2027'}}}}")
+                    .requireSuccess();
+            assertThat(List.of(response, count))
+                    .allMatch(json -> json.at("/warnings/0").asText().contains("[@timestamp]"));
             assertThat(cluster.getClient()
                             .get("/logs/_field_caps?fields=@timestamp")
                             .requireSuccess()

@@ -72,3 +72,4 @@ was answered, the first after 3.1 s, and a query on all fields got 503 after the
 ## What it costs
 
 `1` followed by `2.5` now gives 2 on any number of shards, as in Elasticsearch. Release 0.1.0 kept the fraction if the index had several shards.
+Since 0.4.0 it is [kept again](610-dynamic-numbers.md).

@@ -50,3 +50,15 @@ and adds the fourth change. Values are µs per document on the search threads, i
 | 4% | Allocating the batches of collectors and aggregators | Reuse them per thread |
 
 No item is large. A cache of whole results per shard was not built, because the tail changes every second and the range with every search.
+
+## The port to 0.4.0
+
+The figures above are those of commit 3c681986, with its open tail and formats. Of these changes, 0.4.0 has the hash maps of `terms` and the top hits that merge as runs.
+
+| Not ported | Why |
+|---|---|
+| The encoding of hits as differences | It changes every query response, so both encodings would stay until level 2 is dropped, and no gain was measured. Without it the search messages are those of 0.3.0. |
+| Merging field types without encoding them | 2% of one profile. It needs a second merge path, with its own memory accounting. |
+| Shared searchers and cached terms | They belong to the pipeline and the formats of that commit. |
+
+`TypedValue.hashCode` now mixes its bits: the doubles of small integers differ only in bits that `HashMap` mostly discards.

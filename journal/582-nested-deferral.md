@@ -25,3 +25,13 @@ although other aggregations became faster by 50 ms ([581](581-search-kinds-on-th
 
 `terms` ordered by a sub-aggregation needs state for every value. `multi_terms` keeps it too, for its at most 65,536 combinations: it is exact, so no shard knows which buckets
 will be returned. Deferring there needs either approximate counts or a second request to every shard.
+
+## The port to 0.4.0
+
+Reading the code found three defects, of which the first came from merging without a conflict.
+
+- The second pass gave the ordinal of `missing` to `getKey`, which had come to take an index of the batch.
+- `auto_date_histogram` did not forward later passes, so the deferred buckets of a `terms` below it had empty sub-aggregations.
+- A sibling pipeline such as `max_bucket` took `auto_date_histogram` for a metric.
+
+`DeferredSubAggregationTest` and `AutoDateHistogramTest` cover them. `MixedReleaseAggregationIT` requires the answer of 0.3.0 through a coordinator of each release.

@@ -1,6 +1,6 @@
-# known-18: Any item of a bulk to several shards can decide a dynamic type (open)
+# known-18: Any item of a bulk to several shards can decide a dynamic type (not a bug)
 
-A documented limit of 0.2.0. Queries still find every value, through variants. Sorts, aggregations and the coercion of fractions depend on the type.
+A documented limit of 0.2.0. Queries still find every value, through variants. Sorts and aggregations of a path with both numbers and texts depend on the type. Fractions [no longer do](610-dynamic-numbers.md).
 
 **Cause.** A bulk becomes one request per shard, and those are concurrent. An operation records only its request's id and time, so two bulks that
 interleave the same items differently leave identical histories.
@@ -23,4 +23,4 @@ and none with one. Here it decided 13 in each of three runs, and none with one s
 
 Ordering by shard number was rejected: it is repeatable, but no closer to the order of the items.
 
-**Test.** `FieldTypesIT.takesTheTypeFromTheFirstItemOfABulkToSeveralShards` is expected to fail.
+**Test.** `FieldTypesIT.takesTheTypeFromAnyItemOfABulkToSeveralShardsAndFindsEveryValue` accepts either type, and requires that queries find both values.

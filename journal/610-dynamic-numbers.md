@@ -1,0 +1,31 @@
+# Dynamic numbers keep their values
+
+After `{"seconds": 0}`, 0.5 and 0.9 were indexed as 0. The other order was wrong too: after 0.5, the path is a `float`, which rounds 16777217 and drops the fraction of 1799366400.123.
+The indexed value now depends only on the number: an integer of up to 64 bits is exact, and any other number is the nearest double.
+
+## Options
+
+Only the last was built; the other verdicts are reasoning.
+
+| Option | Verdict |
+|---|---|
+| Give every new number the type `double` | It rounds large ids, differs from Elasticsearch in `_mapping`, and leaves existing indices wrong. |
+| Put a fraction into a 32-bit `float` variant | The first plan. It fixes the reported case, but not the other order. Beside a `long`, 0.9 is read as 0.89999998, so a `range` aggregation from 0.9 omits it in one order only. |
+| Keep 32 bits for the values that print alike, and a `double` variant for the others | Most decimal fields would have two columns, and 0.1 would sort after 0.1000000001. |
+| Rewrite the types in the metadata | A node of 0.3.0 would treat them as lost, and no rollback could restore them. |
+| Keep the types, index a dynamic `float` as doubles, and let a type refuse what it cannot hold exactly | Chosen. The refused value goes to a variant, which sorts and aggregations already merge. |
+
+`FieldMapping.asDynamic` applies where a field is indexed or searched, so definitions and proposals are those of 0.3.0. Existing indices are corrected by the rebuild that the new segment format causes.
+That also ends [search-7](search-7-large-integer-became-float.md).
+
+A template that names `long` for a path still truncates, with no special case: the fraction's own type resolves to that same field. A template's `float` cannot be told from the default in the metadata, so it has 64 bits too.
+
+## Costs
+
+- A key or a minimum is 0.9 where Elasticsearch shows 0.8999999761581421. An explicit `float` in one index and a dynamic one in another therefore give two `terms` buckets for 0.9.
+  So do a copy on 0.3.0 and one on 0.4.0 during the upgrade, and the values from before and after a field becomes explicit.
+- The first fraction of an integer field needs a controller quorum, like a new field.
+
+## Tests
+
+`DynamicNumbersTest` failed in 33 of 34 cases before the change; the other pins explicit behavior. `SearchUpgradeIT` covers an index of 0.3.0.

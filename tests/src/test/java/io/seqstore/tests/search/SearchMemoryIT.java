@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -22,9 +23,10 @@ class SearchMemoryIT {
 
     /** A page has 8 MB, more than the socket buffers hold, and rendering it reserves four times as much. */
     @Test
-    void chargesUnreadResponsesAndRepeatsRefusedScrollPage() throws Exception {
+    void releasesUnreadResponsesAndRepeatsRefusedScrollPage() throws Exception {
         try (TestCluster cluster = TestCluster.builder(1)
                 .withSetting("search.memory_limit", "36mb")
+                .withSetting("http.transfer_timeout", "1h")
                 .start()) {
             JsonClient client = cluster.getClient();
             client.put(
@@ -42,12 +44,23 @@ class SearchMemoryIT {
                     Map.of("scroll_id", firstPage.path("_scroll_id").asText());
             Polling.waitUntil("the first page is released", () -> readReservedBytes(client) < 1_000_000);
 
-            try (var _ = requestWithoutReading(URI.create(client.getBaseUrl()), path)) {
-                assertThat(client.post("/_search/scroll", continuation).status())
-                        .isEqualTo(429);
-            }
+            // An open scroll retains 16 times its body.
+            List<String> absentIds = IntStream.range(0, 1000)
+                    .mapToObj(number -> "x".repeat(500) + number)
+                    .toList();
+            Map<String, ?> largeQuery = Map.of(
+                    "size", 1, "query", Map.of("bool", Map.of("must_not", Map.of("ids", Map.of("values", absentIds)))));
+            String largeScrollId = client.post("/large/_search?scroll=5m", largeQuery)
+                    .requireSuccess()
+                    .path("_scroll_id")
+                    .asText();
+            assertThat(client.post("/_search/scroll", continuation).status()).isEqualTo(429);
+            client.delete("/_search/scroll/" + largeScrollId).requireSuccess();
+            Polling.waitUntil("the large scroll is released", () -> readReservedBytes(client) < 1_000_000);
 
-            Polling.waitUntil("the unread response is released", () -> readReservedBytes(client) < 1_000_000);
+            try (var _ = requestWithoutReading(URI.create(client.getBaseUrl()), path)) {
+                Polling.waitUntil("the unread response is released", () -> readReservedBytes(client) < 1_000_000);
+            }
             JsonNode hits = client.post("/_search/scroll", continuation)
                     .requireSuccess()
                     .at("/hits/hits");

@@ -26,6 +26,7 @@ import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardRuntime;
 import io.seqstore.node.shard.SilenceMonitor;
+import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageSettings;
@@ -54,7 +55,8 @@ public final class Node implements AutoCloseable {
                     StorageSettings.ALL,
                     DataNodeSettings.ALL,
                     IndexingSettings.ALL,
-                    SearchSettings.ALL)
+                    SearchSettings.ALL,
+                    BlobStores.S3_SETTINGS)
             .<Setting<?>>flatMap(List::stream)
             .toList();
 

@@ -2,28 +2,14 @@ package io.seqstore.node.snapshot;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
-import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.FileLookups;
-import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.wire.WireReader;
-import io.seqstore.storage.io.DirectoryLock;
-import io.seqstore.storage.io.Disk;
-import io.seqstore.storage.io.FileFormat;
-import io.seqstore.storage.io.LocalDisk;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
+import io.seqstore.node.snapshot.blob.BlobStore;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.FileSystemException;
-import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -40,66 +26,61 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A directory that every node can reach: {@code snapshots/NAME} describes a snapshot, and {@code increments/} holds the data. Blocks. */
+/**
+ * The snapshots in a {@link BlobStore}: {@code snapshots/NAME} describes one, and {@code increments/} holds the data. Blocks.
+ *
+ * <p>A stalled node can lose the lock of an S3 store unknowingly, and still no successful snapshot lacks a file. A snapshot is
+ * marked as in progress before its lock is confirmed, and succeeds only by replacing that mark. A deletion lists its files,
+ * replaces every such mark by a failure, and confirms its lock before it deletes them.
+ */
 public final class Repository {
     private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
     private static final Pattern VALID_NAME = Pattern.compile("[a-z0-9][a-z0-9_.+-]{0,199}");
+    private static final String SNAPSHOT_DIRECTORY = "snapshots";
     private static final String SNAPSHOT_SUFFIX = ".snapshot";
+    private static final String LOCK_SUFFIX = ".lock";
+    private static final String INCREMENT_DIRECTORY = "increments";
+    private static final String INCREMENT_SUFFIX = ".batches";
     private static final String ID_FILE_NAME = "repository.id";
     private static final Duration VERIFICATION_TIMEOUT = Duration.ofSeconds(30);
-    private static final Disk DISK = new LocalDisk();
 
-    private static final Map<Path, Monitors> MONITORS = new ConcurrentHashMap<>();
+    private static final Map<String, Monitors> MONITORS = new ConcurrentHashMap<>();
 
-    /** Per directory, so that a hung mount blocks no other. Its listings together hold one description. */
+    /** Per location, so that a hung mount blocks no other. Its listings together hold one description. */
     private record Monitors(Object listings, Object lockAttempts) {}
 
-    private final Path directory;
+    private final BlobStore store;
     private final Monitors monitors;
 
-    private Repository(Path directory) {
-        this.directory = directory;
-        monitors = MONITORS.computeIfAbsent(directory, _ -> new Monitors(new Object(), new Object()));
-    }
-
-    /** Opens {@code location}, which must lie within one of {@code allowedRoots}. A relative location starts at the first. */
-    static Repository open(List<Path> allowedRoots, String location) {
-        if (location.indexOf('\0') >= 0) {
-            throw new StoreException(400, "repository_exception", "[location] must not contain a NUL character");
-        }
-        for (Path root : allowedRoots) {
-            Path directory = root.resolve(location).normalize();
-            if (directory.startsWith(root)) {
-                return new Repository(directory);
-            }
-        }
-        throw new StoreException(
-                400, "repository_exception", "location [" + location + "] is not within path.repo=" + allowedRoots);
+    Repository(BlobStore store) {
+        this.store = store;
+        monitors = MONITORS.computeIfAbsent(store.getLocation(), _ -> new Monitors(new Object(), new Object()));
     }
 
     /** Creates the directories. Returns false if they exist, in which case the location may be read-only. */
     boolean createDirectories() throws IOException {
         return callBlocking(() -> {
-            boolean isNew = !FileLookups.exists(getSnapshotDirectory());
+            boolean isNew = !store.hasDirectory(SNAPSHOT_DIRECTORY);
             if (isNew) {
-                DISK.createDirectories(getSnapshotDirectory());
+                store.createDirectory(SNAPSHOT_DIRECTORY);
             }
             return isNew;
         });
     }
 
-    /** Returns the random id that tells this directory from another at the same path, and creates it if there is none. */
+    /** Returns the random id that tells this store from another at the same location, and creates it if there is none. */
     String initializeId() throws IOException {
         return callBlocking(() -> {
             if (findId() == null) {
                 try (var _ = acquireLock()) {
-                    String id = Objects.requireNonNullElse(
-                            findId(), UUID.randomUUID().toString());
-                    DISK.writeAtomically(directory.resolve(ID_FILE_NAME), id.getBytes(UTF_8));
+                    store.updateBlob(
+                            ID_FILE_NAME,
+                            id -> id != null ? id : UUID.randomUUID().toString().getBytes(UTF_8));
                 }
             }
             return Objects.requireNonNull(findId());
@@ -109,15 +90,14 @@ public final class Repository {
     /** Fails unless the repository exists and has {@code expectedId}, if that is known: a mount point without its share has neither. */
     void verifyId(@Nullable String expectedId) throws IOException {
         if (!RepositoryThreads.callAction(
-                directory,
+                getLocation(),
                 VERIFICATION_TIMEOUT,
-                () -> FileLookups.exists(getSnapshotDirectory())
-                        && (expectedId == null || expectedId.equals(findId())))) {
+                () -> store.hasDirectory(SNAPSHOT_DIRECTORY) && (expectedId == null || expectedId.equals(findId())))) {
             throw new StoreException(
                     500,
                     "repository_verification_exception",
-                    "location [" + directory
-                            + "] is not the registered repository; mount it on every node, or unregister the repository and register it again");
+                    "location [" + getLocation()
+                            + "] is not the registered repository; mount it or configure its S3 server on every node, or unregister the repository and register it again");
         }
     }
 
@@ -127,16 +107,22 @@ public final class Repository {
 
     @Nullable
     String findId() throws IOException {
-        Path file = directory.resolve(ID_FILE_NAME);
-        return FileLookups.exists(file) ? Files.readString(file) : null;
+        return store.findSize(ID_FILE_NAME) < 0 ? null : new String(store.readBlob(ID_FILE_NAME), UTF_8);
     }
 
     boolean isLockedByThisProcess() throws IOException {
-        return callBlocking(() -> DirectoryLock.isHeldByThisProcess(directory));
+        return callBlocking(store::isLockedByThisProcess);
     }
 
     private <T> T callBlocking(Callable<T> action) throws IOException {
-        return RepositoryThreads.callAction(directory, ShardTasks.TASK_TIMEOUT, action);
+        return RepositoryThreads.callAction(getLocation(), ShardTasks.TASK_TIMEOUT, action);
+    }
+
+    private void runBlocking(IORunnable action) throws IOException {
+        callBlocking(() -> {
+            action.run();
+            return true;
+        });
     }
 
     static String validateName(String name) {
@@ -169,7 +155,7 @@ public final class Repository {
 
     /** Returns the names in alphabetical order. */
     public List<String> listSnapshotNames() throws IOException {
-        return callBlocking(() -> DISK.listNames(getSnapshotDirectory())).stream()
+        return callBlocking(() -> store.listNames(SNAPSHOT_DIRECTORY)).stream()
                 .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
                 .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
                 .toList();
@@ -178,8 +164,8 @@ public final class Repository {
     private Snapshot checkCoordinator(Snapshot inProgress) throws IOException {
 
         synchronized (monitors.lockAttempts) {
-            try (DirectoryLock lock = DirectoryLock.tryAcquire(directory)) {
-                return lock == null ? inProgress : readEndedSnapshot(inProgress.name());
+            try (BlobStore.Lock lock = store.tryLock()) {
+                return lock == null ? inProgress : readEndedSnapshot(inProgress.name(), lock);
             } catch (FileSystemException failure) {
                 // A repository that is mounted read-only can still be listed.
                 LOGGER.debug("cannot check the coordinator of snapshot [{}]", inProgress.name(), failure);
@@ -197,9 +183,9 @@ public final class Repository {
      */
     void deleteSnapshot(String name, Supplier<Set<String>> restoredUuidsSupplier, IOConsumer<Repository> lockVerifier)
             throws IOException {
-        callBlocking(() -> {
-            try (var _ = acquireLock();
-                    var snapshotLock = SnapshotLocks.tryAcquire(resolveSnapshotLock(name), false)) {
+        runBlocking(() -> {
+            try (BlobStore.Lock lock = acquireLock();
+                    var snapshotLock = store.tryLockKey(getLockKey(name), /* isShared= */ false)) {
                 Set<String> restoredUuids = restoredUuidsSupplier.get();
                 List<String> otherNames = new ArrayList<>(listSnapshotNames());
                 if (!otherNames.remove(validateName(name))) {
@@ -213,34 +199,46 @@ public final class Repository {
                             "concurrent_snapshot_execution_exception",
                             "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
                 }
-                lockVerifier.accept(this);
-                recordDeletion(name);
-                deleteUnusedIncrements(otherNames);
-                Files.deleteIfExists(resolveSnapshot(name));
-                Files.deleteIfExists(resolveSnapshotLock(name));
-                DISK.syncDirectory(getSnapshotDirectory());
-                return name;
+                verifyLock(lock, lockVerifier);
+                recordDeletion(name, lock);
+                deleteUnusedIncrements(otherNames, lock);
+                lock.confirmOwnership();
+                store.deleteBlobs(SNAPSHOT_DIRECTORY, List.of(name + SNAPSHOT_SUFFIX, name + LOCK_SUFFIX));
             }
         });
     }
 
+    /** The safety of a lock that can expire does not rest on exclusion. */
+    private void verifyLock(BlobStore.Lock lock, IOConsumer<Repository> lockVerifier) throws IOException {
+        if (!lock.canExpire()) {
+            lockVerifier.accept(this);
+        }
+    }
+
     /** Makes the snapshot unrestorable but keeps it listed, so that an interrupted deletion can be repeated. */
-    private void recordDeletion(String name) throws IOException {
+    private void recordDeletion(String name, BlobStore.Lock lock) throws IOException {
         try {
-            writeSnapshot(describeFailure(name, "its deletion is incomplete; if that was interrupted, repeat it"));
+            Snapshot deleted = readListedSnapshot(name)
+                    .withoutContent()
+                    .withFailure("its deletion is incomplete; if that was interrupted, repeat it");
+            store.updateBlob(getSnapshotKey(name), _ -> {
+                lock.confirmOwnership();
+                return SnapshotFile.encodeSnapshot(deleted);
+            });
         } catch (IOException failure) {
             // A deletion must also work in a full repository.
             LOGGER.warn("cannot record the deletion of snapshot [{}]: {}", name, failure.toString());
-            Files.delete(resolveSnapshot(name));
-            DISK.syncDirectory(getSnapshotDirectory());
+            lock.confirmOwnership();
+            store.deleteBlobs(SNAPSHOT_DIRECTORY, List.of(name + SNAPSHOT_SUFFIX));
         }
     }
 
     /** Keeps {@code snapshot} from being deleted, by any cluster, until the result is closed or the process ends. */
     Closeable acquireRestoreLock(Snapshot snapshot) throws IOException {
         return callBlocking(() -> {
-            createSnapshotLock(snapshot.name());
-            Closeable lock = SnapshotLocks.tryAcquire(resolveSnapshotLock(snapshot.name()), true);
+            // Snapshots of releases before 0.3.0 have no lock yet.
+            store.createSharedLock(getLockKey(snapshot.name()));
+            Closeable lock = store.tryLockKey(getLockKey(snapshot.name()), /* isShared= */ true);
             if (lock == null) {
                 throw new StoreException(
                         503,
@@ -248,7 +246,8 @@ public final class Repository {
                         "snapshot [" + snapshot.name() + "] is being deleted");
             }
             try {
-                if (!readSnapshot(snapshot.name()).uuid().equals(snapshot.uuid())) {
+                Snapshot current = readSnapshot(snapshot.name());
+                if (!current.uuid().equals(snapshot.uuid()) || current.outcome().state() != Snapshot.State.SUCCESS) {
                     throw createMissingError(snapshot.name());
                 }
                 return lock;
@@ -259,99 +258,123 @@ public final class Repository {
         });
     }
 
-    /** Does nothing if the file exists or the repository is read-only. Snapshots of releases before 0.3.0 have none. */
-    private void createSnapshotLock(String name) throws IOException {
-        try {
-            Files.createFile(resolveSnapshotLock(name));
-        } catch (FileSystemException failure) {
-            LOGGER.debug("the lock file of snapshot [{}] was not created", name, failure);
-        }
+    /** Marks {@code snapshot} as in progress. The increments that the caller found under {@code lock} then stay until it ends. */
+    void beginSnapshot(Snapshot snapshot, BlobStore.Lock lock) throws IOException {
+        runBlocking(() -> {
+            store.createSharedLock(getLockKey(snapshot.name()));
+            store.updateBlob(getSnapshotKey(snapshot.name()), content -> {
+                if (content != null) {
+                    throw new StoreException(
+                            400,
+                            "snapshot_name_already_in_use_exception",
+                            "snapshot [" + snapshot.name() + "] already exists");
+                }
+                return SnapshotFile.encodeSnapshot(snapshot);
+            });
+            lock.confirmOwnership();
+        });
     }
 
-    /** Marks {@code snapshot} as failed, after freeing its space: a full repository could not store the description. The caller holds the lock. */
-    void recordFailure(Snapshot snapshot, String reason, IOConsumer<Repository> lockVerifier) throws IOException {
+    /** Replaces the mark of {@link #beginSnapshot}, unless another node has. */
+    void endSnapshot(Snapshot ended, BlobStore.Lock lock) throws IOException {
+        String key = getSnapshotKey(ended.name());
+        runBlocking(() -> store.updateBlob(key, content -> {
+            Snapshot current = content == null ? null : SnapshotFile.decodeSnapshot(content, describeKey(key));
+            if (current == null || !isInProgress(current) || !current.uuid().equals(ended.uuid())) {
+                throw new IOException("another node has ended or deleted snapshot [" + ended.name() + "]");
+            }
+            lock.confirmOwnership();
+            return SnapshotFile.encodeSnapshot(ended);
+        }));
+    }
+
+    /** Marks {@code snapshot} as failed, after freeing its space: a full repository could not store the description. */
+    void recordFailure(Snapshot snapshot, String reason, BlobStore.Lock lock, IOConsumer<Repository> lockVerifier)
+            throws IOException {
         List<String> otherNames = new ArrayList<>(listSnapshotNames());
         if (otherNames.remove(snapshot.name())) {
             try {
-                callBlocking(() -> {
-                    lockVerifier.accept(this);
-                    return deleteUnusedIncrements(otherNames);
+                runBlocking(() -> {
+                    verifyLock(lock, lockVerifier);
+                    deleteUnusedIncrements(otherNames, lock);
                 });
             } finally {
-                writeSnapshot(snapshot.withFailure(reason));
+                endSnapshot(snapshot.withFailure(reason), lock);
             }
         }
     }
 
-    /** Returns false, and deletes nothing, if one of {@code snapshotNames} has a corrupt description. */
-    private boolean deleteUnusedIncrements(List<String> snapshotNames) throws IOException {
-        Set<Path> neededFiles = new HashSet<>();
+    /** Deletes nothing if one of {@code snapshotNames} has a corrupt description. */
+    private void deleteUnusedIncrements(List<String> snapshotNames, BlobStore.Lock lock) throws IOException {
+        Set<String> unusedNames = new HashSet<>(store.listNames(INCREMENT_DIRECTORY));
+        unusedNames.removeIf(name -> !name.endsWith(INCREMENT_SUFFIX));
         try {
             for (String name : snapshotNames) {
-                readSnapshotFile(name)
+                endAbandonedSnapshot(readSnapshotFile(name), lock)
                         .listIncrements()
-                        .forEach(increment -> neededFiles.add(resolveIncrement(increment.fileId())));
+                        .forEach(increment -> unusedNames.remove(increment.fileId() + INCREMENT_SUFFIX));
             }
         } catch (CorruptDataException failure) {
-            LOGGER.warn("no data file of {} is deleted: {}", directory, failure.getReason());
-            return false;
+            LOGGER.warn("no data file of {} is deleted: {}", getLocation(), failure.getReason());
+            return;
         }
-        for (String fileName : DISK.listNames(getIncrementDirectory())) {
-            Path file = getIncrementDirectory().resolve(fileName);
-            if (fileName.endsWith(IncrementFile.SUFFIX) && !neededFiles.contains(file)) {
-                Files.deleteIfExists(file);
-            }
-        }
-        DISK.syncDirectory(getIncrementDirectory());
-        return true;
+        lock.confirmOwnership();
+        store.deleteBlobs(INCREMENT_DIRECTORY, List.copyOf(unusedNames));
     }
 
-    /** Excludes other snapshots and deletions, on any node. The lock ends with its process. */
-    DirectoryLock acquireLock() throws IOException {
+    /** Excludes other snapshots and deletions, on any node. The lock ends with its process, or soon after. */
+    BlobStore.Lock acquireLock() throws IOException {
         return callBlocking(() -> {
             verifyId(null);
-            DISK.createDirectories(getIncrementDirectory());
+            store.createDirectory(INCREMENT_DIRECTORY);
             synchronized (monitors.lockAttempts) {
-                DirectoryLock lock = DirectoryLock.tryAcquire(directory);
+                BlobStore.Lock lock = store.tryLock();
                 if (lock == null) {
                     throw new StoreException(
                             503,
                             "concurrent_snapshot_execution_exception",
-                            "a snapshot or a deletion is running in " + directory);
+                            "a snapshot or a deletion is running in " + getLocation());
                 }
                 return lock;
             }
         });
     }
 
-    /** As {@link #acquireLock}, but returns null if the lock is held or the mount is read-only. */
-    @Nullable
-    DirectoryLock tryAcquireLock() throws IOException {
+    /** As {@link #acquireLock}, but returns null if the lock is held or the store is read-only. */
+    BlobStore.@Nullable Lock tryAcquireLock() throws IOException {
         return callBlocking(() -> {
                     synchronized (monitors.lockAttempts) {
                         try {
-                            return Optional.ofNullable(DirectoryLock.tryAcquire(directory));
+                            return Optional.ofNullable(store.tryLock());
                         } catch (FileSystemException _) {
-                            return Optional.<DirectoryLock>empty();
+                            return Optional.<BlobStore.Lock>empty();
                         }
                     }
                 })
                 .orElse(null);
     }
 
-    /** The caller holds the lock, so a snapshot that is still marked as in progress has failed. */
-    Snapshot readEndedSnapshot(String name) throws IOException {
-        Snapshot snapshot = readListedSnapshot(name);
-        if (isInProgress(snapshot)) {
-            snapshot = snapshot.withFailure("the coordinating node stopped");
-            try {
-                writeSnapshot(snapshot);
-            } catch (IOException failure) {
-                // The next reader draws the same conclusion.
-                LOGGER.warn("cannot mark snapshot [{}] as failed: {}", name, failure.toString());
-            }
+    Snapshot readEndedSnapshot(String name, BlobStore.Lock lock) throws IOException {
+        return endAbandonedSnapshot(readListedSnapshot(name), lock);
+    }
+
+    /** The caller holds {@code lock}, so a snapshot that is still marked as in progress has failed. */
+    private Snapshot endAbandonedSnapshot(Snapshot snapshot, BlobStore.Lock lock) throws IOException {
+        if (!isInProgress(snapshot)) {
+            return snapshot;
         }
-        return snapshot;
+        Snapshot failed = snapshot.withFailure("the coordinating node stopped");
+        try {
+            endSnapshot(failed, lock);
+        } catch (IOException failure) {
+            if (lock.canExpire()) {
+                // Its coordinator may only be stalled, and succeed while the mark is there.
+                throw failure;
+            }
+            // The next reader draws the same conclusion.
+            LOGGER.warn("cannot mark snapshot [{}] as failed: {}", snapshot.name(), failure.toString());
+        }
+        return failed;
     }
 
     /** Reports a corrupt description as a failed snapshot, so that the others stay usable. */
@@ -385,55 +408,15 @@ public final class Repository {
     }
 
     private Snapshot readSnapshotFile(String name) throws IOException {
-        WireReader reader = callBlocking(() -> FileFormat.SNAPSHOT.readFile(DISK, resolveSnapshot(name)));
-        byte[] uncompressedJson = reader.readByteArray();
-        Snapshot snapshot = reader.hasRemaining()
-                ? decompressJson(reader.readByteArray(), Snapshot.class)
-                : Json.MAPPER.readValue(uncompressedJson, Snapshot.class);
-        return reader.hasRemaining()
-                ? snapshot.withEarlierMappings(decompressJson(reader.readByteArray(), Snapshot.EarlierMappings[].class))
-                : snapshot;
-    }
-
-    private static <T> T decompressJson(byte[] compressed, Class<T> type) throws IOException {
-        try (InputStream json = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(compressed))) {
-            return Json.MAPPER.readValue(json, type);
-        }
-    }
-
-    private static byte[] compressJson(Object value) throws IOException {
-        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
-        try (OutputStream json = new ZstdOutputStreamNoFinalizer(compressed)) {
-            Json.MAPPER.writeValue(json, value);
-        }
-        return compressed.toByteArray();
-    }
-
-    /**
-     * The JSON repeats the mapping of every index, so it exists only in compressed form. Version 1 had it in the first field.
-     * The earlier mappings are a third field, because release 0.2.0 skips that but refuses unknown JSON keys.
-     */
-    void writeSnapshot(Snapshot snapshot) throws IOException {
-        byte[] description = compressJson(snapshot.withEarlierMappings());
-        byte[] earlierMappings = compressJson(snapshot.listEarlierMappings());
-        callBlocking(() -> {
-            createSnapshotLock(snapshot.name());
-            FileFormat.SNAPSHOT.writeFile(
-                    DISK,
-                    resolveSnapshot(snapshot.name()),
-                    writer -> writer.writeByteArray(new byte[0])
-                            .writeByteArray(description)
-                            .writeByteArray(earlierMappings));
-            return snapshot;
-        });
+        String key = getSnapshotKey(name);
+        return SnapshotFile.decodeSnapshot(callBlocking(() -> store.readBlob(key)), describeKey(key));
     }
 
     /** Returns whether this node sees every file of {@code shard} at its full size.  */
     boolean containsFiles(Snapshot.Shard shard) throws IOException {
         return callBlocking(() -> {
             for (Snapshot.Increment increment : shard.increments()) {
-                BasicFileAttributes attributes = FileLookups.findAttributes(resolveIncrement(increment.fileId()));
-                if (attributes == null || attributes.size() != increment.sizeBytes()) {
+                if (store.findSize(getIncrementKey(increment.fileId())) != increment.sizeBytes()) {
                     return false;
                 }
             }
@@ -442,11 +425,21 @@ public final class Repository {
     }
 
     String getLocation() {
-        return directory.toString();
+        return store.getLocation();
     }
 
-    Path resolveIncrement(UUID fileId) {
-        return getIncrementDirectory().resolve(fileId + IncrementFile.SUFFIX);
+    /** For the threads of {@link ShardTasks}. */
+    BlobStore getStore() {
+        return store;
+    }
+
+    static String getIncrementKey(UUID fileId) {
+        return INCREMENT_DIRECTORY + "/" + fileId + INCREMENT_SUFFIX;
+    }
+
+    /** Returns the name of a blob for an error message. */
+    Path describeKey(String key) {
+        return Path.of(getLocation(), key);
     }
 
     public static StoreException createMissingError(String name) {
@@ -457,19 +450,11 @@ public final class Repository {
         return snapshot.outcome().state() == Snapshot.State.IN_PROGRESS;
     }
 
-    private Path resolveSnapshot(String name) {
-        return getSnapshotDirectory().resolve(validateName(name) + SNAPSHOT_SUFFIX);
+    private static String getSnapshotKey(String name) {
+        return SNAPSHOT_DIRECTORY + "/" + validateName(name) + SNAPSHOT_SUFFIX;
     }
 
-    private Path resolveSnapshotLock(String name) {
-        return getSnapshotDirectory().resolve(validateName(name) + ".lock");
-    }
-
-    private Path getSnapshotDirectory() {
-        return directory.resolve("snapshots");
-    }
-
-    private Path getIncrementDirectory() {
-        return directory.resolve("increments");
+    private static String getLockKey(String name) {
+        return SNAPSHOT_DIRECTORY + "/" + validateName(name) + LOCK_SUFFIX;
     }
 }

@@ -8,12 +8,11 @@ import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
-import io.seqstore.storage.io.DirectoryLock;
+import io.seqstore.node.snapshot.blob.BlobStore;
+import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -33,7 +32,7 @@ final class RepositoryIdentities {
 
     private final Peers peers;
 
-    RepositoryIdentities(Peers peers, List<Path> allowedRoots) {
+    RepositoryIdentities(Peers peers, BlobStores stores) {
         this.peers = peers;
         peers.registerHandler(MessageTypes.VERIFY_REPOSITORY, request -> {
             String location = request.readString();
@@ -41,9 +40,9 @@ final class RepositoryIdentities {
             boolean isLocked = request.readBoolean();
             return CompletableFuture.supplyAsync(
                     () -> SnapshotService.callRepository(() -> {
-                        Repository repository = Repository.open(allowedRoots, location);
+                        Repository repository = new Repository(stores.openStore(location));
                         repository.verifyId(id);
-                        try (DirectoryLock lock = isLocked ? repository.tryAcquireLock() : null) {
+                        try (BlobStore.Lock lock = isLocked ? repository.tryAcquireLock() : null) {
                             // A lock that this node holds for a snapshot or a deletion should have excluded the sender.
                             if (lock != null || (isLocked && repository.isLockedByThisProcess())) {
                                 throw new StoreException(
@@ -66,7 +65,7 @@ final class RepositoryIdentities {
     /** Returns the identity to store. Fails if a data node sees another directory or other locks. Blocks. */
     Identity createIdentity(Repository repository) throws IOException {
         String id = repository.initializeId();
-        try (DirectoryLock lock = repository.tryAcquireLock()) {
+        try (BlobStore.Lock lock = repository.tryAcquireLock()) {
             // A silent node is checked when it coordinates a snapshot, or writes a file of one.
             verifyPeers(repository, id, lock != null, error -> error.getStatus() < 503);
         }

@@ -2,7 +2,6 @@ package io.seqstore.node.snapshot;
 
 import io.seqstore.common.StoreException;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -21,15 +20,15 @@ import java.util.concurrent.TimeUnit;
  */
 final class RepositoryThreads {
     private static final int THREAD_COUNT = 8;
-    private static final Map<Path, ThreadPoolExecutor> EXECUTORS = new ConcurrentHashMap<>();
+    private static final Map<String, ThreadPoolExecutor> EXECUTORS = new ConcurrentHashMap<>();
 
     private RepositoryThreads() {}
 
     /** A platform thread runs {@code action} itself, without {@code timeout}. An interrupt does not abandon it, because it may take a lock. */
-    static <T> T callAction(Path directory, Duration timeout, Callable<T> action) throws IOException {
+    static <T> T callAction(String location, Duration timeout, Callable<T> action) throws IOException {
         FutureTask<T> task = new FutureTask<>(action);
         Executor executor = Thread.currentThread().isVirtual()
-                ? EXECUTORS.computeIfAbsent(directory, _ -> createExecutor("repository-", THREAD_COUNT))
+                ? EXECUTORS.computeIfAbsent(location, _ -> createExecutor("repository-", THREAD_COUNT))
                 : Runnable::run;
         CompletableFuture.runAsync(task, executor)
                 .completeOnTimeout(null, timeout.toSeconds(), TimeUnit.SECONDS)
@@ -38,7 +37,7 @@ final class RepositoryThreads {
             throw new StoreException(
                     503,
                     "repository_exception",
-                    "location [" + directory + "] did not respond within " + timeout.toSeconds() + " s");
+                    "location [" + location + "] did not respond within " + timeout.toSeconds() + " s");
         }
         if (task.state() == Future.State.SUCCESS) {
             return task.resultNow();

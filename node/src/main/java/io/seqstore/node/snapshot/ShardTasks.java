@@ -14,12 +14,12 @@ import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.History;
 import io.seqstore.storage.StoredOperation;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,19 +63,19 @@ final class ShardTasks {
 
     private final Peers peers;
     private final LocalCopies copies;
-    private final List<Path> allowedRoots;
+    private final BlobStores stores;
 
     /** By location, so that a hung mount delays no other. A queue holds at most one task per local copy and running request. */
     private final Map<String, Executor> executors = new ConcurrentHashMap<>();
 
-    ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, List<Path> allowedRoots) {
+    ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, BlobStores stores) {
         this.peers = peers;
         this.copies = copies;
-        this.allowedRoots = allowedRoots;
+        this.stores = stores;
         registerHandler(MessageTypes.SNAPSHOT_SHARD, task -> () -> writeIncrement(task));
         registerHandler(MessageTypes.RESTORE_SHARD, task -> () -> {
             new ShardRestore(peers, writeService, task.shardId, task.mappingVersions)
-                    .restoreDocuments(Repository.open(allowedRoots, task.location), task.shard);
+                    .restoreDocuments(new Repository(stores.openStore(task.location)), task.shard);
             return task.shard;
         });
     }
@@ -165,7 +165,7 @@ final class ShardTasks {
     private void registerHandler(int messageType, Function<Task, Callable<Snapshot.Shard>> handler) {
         peers.registerHandler(messageType, request -> {
             Task task = decodeJson(request, Task.class);
-            Repository repository = Repository.open(allowedRoots, task.location);
+            Repository repository = new Repository(stores.openStore(task.location));
             Executor executor = executors.computeIfAbsent(
                     task.location, _ -> RepositoryThreads.createExecutor("snapshot-", CONCURRENT_TASK_COUNT));
             // A task does not start once its response has failed.
@@ -180,7 +180,7 @@ final class ShardTasks {
     }
 
     private Snapshot.Shard writeIncrement(Task task) throws IOException {
-        Repository repository = Repository.open(allowedRoots, task.location);
+        Repository repository = new Repository(stores.openStore(task.location));
         LocalCopy copy = copies.getCopy(task.shardId);
         History history = copy.history();
         try (var _ = history.acquireLease(Operation.NO_SEQ_NO)) {

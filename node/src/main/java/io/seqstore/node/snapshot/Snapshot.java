@@ -214,6 +214,11 @@ public record Snapshot(
                 name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries, hasMappingHistory);
     }
 
+    Snapshot withoutContent() {
+        return new Snapshot(
+                name, uuid, clusterUuid, startMillis, outcome, List.of(), Map.of(), Map.of(), hasMappingHistory);
+    }
+
     Snapshot withFailure(String reason) {
         return withOutcome(new Outcome(State.FAILED, FaultPoints.getWallClockMillis(), 0, reason), indices);
     }

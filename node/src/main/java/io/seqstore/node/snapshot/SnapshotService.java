@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.Setting;
@@ -22,8 +24,9 @@ import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.node.snapshot.blob.BlobStore;
+import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.storage.io.DirectoryLock;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -57,7 +60,7 @@ public final class SnapshotService implements AutoCloseable {
             List.of(LifecyclePolicy.ENTRIES, Templates.COMPONENTS, Templates.LEGACY, Templates.COMPOSABLE);
 
     private final MetadataAccess metadataAccess;
-    private final List<Path> allowedRoots;
+    private final BlobStores stores;
     private final ShardTasks tasks;
     private final RepositoryIdentities identities;
     private final SearchService searchService;
@@ -66,11 +69,11 @@ public final class SnapshotService implements AutoCloseable {
 
     public SnapshotService(Node node, Catalog catalog) {
         metadataAccess = catalog.getMetadataAccess();
-        allowedRoots = node.getSettings().get(ALLOWED_ROOTS);
+        stores = new BlobStores(node.getSettings(), node.getSettings().get(ALLOWED_ROOTS));
         searchService = node.getSearchService();
         Peers peers = new Peers(node.getName(), node.getTransport(), node::getMetadata);
-        identities = new RepositoryIdentities(peers, allowedRoots);
-        tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), allowedRoots);
+        identities = new RepositoryIdentities(peers, stores);
+        tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), stores);
         restores = new RestoreCoordinator(node, catalog, tasks, closure, this::openRepository);
     }
 
@@ -88,8 +91,12 @@ public final class SnapshotService implements AutoCloseable {
     /** Repeating a registration only verifies it, because the directory may be absent for lack of a mount. */
     public void registerRepository(String name, String location) throws IOException {
         Repository.validateName(name);
-        Repository repository = Repository.open(allowedRoots, location);
         ClusterMetadata current = metadataAccess.fetchConfirmedMetadata().join();
+        boolean isBucket = location.startsWith(BlobStores.S3_SCHEME);
+        if (isBucket) {
+            FeatureLevels.requireLevel(current, Release.FEATURE_LEVEL_0_4_0, "repository type [s3]");
+        }
+        Repository repository = new Repository(stores.openStore(location));
         String id = RepositoryIdentities.findId(current, name);
         if (id != null && location.equals(LOCATIONS.findValue(current, name))) {
             repository.verifyId(id);
@@ -98,7 +105,9 @@ public final class SnapshotService implements AutoCloseable {
         storeRegistration(
                 name,
                 location,
-                repository.createDirectories() || repository.hasId() ? identities.createIdentity(repository) : null);
+                repository.createDirectories() || isBucket || repository.hasId()
+                        ? identities.createIdentity(repository)
+                        : null);
     }
 
     private void storeRegistration(
@@ -131,7 +140,7 @@ public final class SnapshotService implements AutoCloseable {
     }
 
     public Repository openRepository(String name) throws IOException {
-        Repository repository = Repository.open(allowedRoots, fetchLocation(name));
+        Repository repository = new Repository(stores.openStore(fetchLocation(name)));
         repository.verifyId(RepositoryIdentities.findId(metadataAccess.getMetadata(), name));
         return repository;
     }
@@ -180,19 +189,14 @@ public final class SnapshotService implements AutoCloseable {
         List<IndexMetadata> indices = indexSelector.apply(metadata);
         indices.stream().filter(index -> requiredNames.contains(index.name())).forEach(RestoreBlock::requireRestored);
         Snapshot started = describeSnapshot(Repository.validateName(name), metadata, indices, includeGlobalState);
-        DirectoryLock lock = repository.acquireLock();
+        BlobStore.Lock lock = repository.acquireLock();
         try {
-            List<String> earlierNames = repository.listSnapshotNames();
-            if (earlierNames.contains(name)) {
-                throw new StoreException(
-                        400, "snapshot_name_already_in_use_exception", "snapshot [" + name + "] already exists");
-            }
-            Map<ShardId, Snapshot.Shard> previousShards =
-                    findPreviousShards(repository, earlierNames, started.clusterUuid());
-            repository.writeSnapshot(started);
+            Map<ShardId, Snapshot.Shard> previousShards = findPreviousShards(repository, lock, started.clusterUuid());
+            repository.beginSnapshot(started, lock);
             return runInBackground("snapshot [" + name + "]", () -> {
                 try (lock) {
-                    return completeSnapshot(repository, started, requiredNames, previousShards, verifiesReusedFiles);
+                    return completeSnapshot(
+                            repository, lock, started, requiredNames, previousShards, verifiesReusedFiles);
                 }
             });
         } catch (IOException | RuntimeException e) {
@@ -245,11 +249,11 @@ public final class SnapshotService implements AutoCloseable {
 
     /** Returns what the latest snapshot of each shard holds. */
     private static Map<ShardId, Snapshot.Shard> findPreviousShards(
-            Repository repository, List<String> names, String clusterUuid) throws IOException {
+            Repository repository, BlobStore.Lock lock, String clusterUuid) throws IOException {
         Map<ShardId, Snapshot.Shard> shards = new HashMap<>();
         Map<Long, Long> startMillisByIndexId = new HashMap<>();
-        for (String name : names) {
-            Snapshot snapshot = repository.readEndedSnapshot(name);
+        for (String name : repository.listSnapshotNames()) {
+            Snapshot snapshot = repository.readEndedSnapshot(name, lock);
             for (Snapshot.Index index :
                     snapshot.clusterUuid().equals(clusterUuid) ? snapshot.indices() : List.<Snapshot.Index>of()) {
                 if (!index.shards().isEmpty()
@@ -267,6 +271,7 @@ public final class SnapshotService implements AutoCloseable {
 
     private Snapshot completeSnapshot(
             Repository repository,
+            BlobStore.Lock lock,
             Snapshot started,
             Set<String> requiredNames,
             Map<ShardId, Snapshot.Shard> previousShards,
@@ -284,11 +289,11 @@ public final class SnapshotService implements AutoCloseable {
                         "indices " + omittedNames + " were deleted during the snapshot");
             }
         } catch (RuntimeException e) {
-            repository.recordFailure(started, StoreException.from(e).getReason(), identities::verifyExclusion);
+            repository.recordFailure(started, StoreException.from(e).getReason(), lock, identities::verifyExclusion);
             throw e;
         }
         Snapshot completed = started.withSuccess(indices, previousShards.values());
-        repository.writeSnapshot(completed);
+        repository.endSnapshot(completed, lock);
         return completed;
     }
 
@@ -383,7 +388,7 @@ public final class SnapshotService implements AutoCloseable {
                                         500,
                                         "repository_verification_exception",
                                         "location [" + repository.getLocation()
-                                                + "] is not the same shared directory on every node");
+                                                + "] is not the same directory or bucket on every node");
                             }
 
                             return shard;

@@ -33,6 +33,7 @@ import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -82,16 +83,9 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse registerRepository(RestRequest request) throws IOException {
-        ObjectNode body = request.parseJsonBody();
-        String type = JsonFields.ofSupportedKeys("repository", body, "type", "settings")
-                .requireString("type");
-        if (!type.equals("fs")) {
-            throw StoreException.ofIllegalArgument("repository type [" + type + "] is not supported; use [fs]");
-        }
         service.registerRepository(
                 request.getRequiredParameter("repository"),
-                JsonFields.ofSupportedKeys("settings", body.path("settings"), "location", "compress")
-                        .requireString("location"));
+                RepositoryDefinitions.parseLocation(request.parseJsonBody()));
         return RestResponse.ofAcknowledged();
     }
 
@@ -103,7 +97,7 @@ public final class SnapshotEndpoints {
                 List::of,
                 request.getParameter("repository", ""),
                 SnapshotService::createMissingError)) {
-            response.putObject(name).put("type", "fs").putObject("settings").put("location", locations.get(name));
+            response.set(name, RepositoryDefinitions.renderDefinition(Objects.requireNonNull(locations.get(name))));
         }
         return RestResponse.ofJson(response);
     }

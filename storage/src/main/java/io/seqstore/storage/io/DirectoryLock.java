@@ -14,7 +14,7 @@ public final class DirectoryLock implements Closeable {
     /** Closing any descriptor of a file releases the process's lock, so a second attempt must not open the file. */
     private static final Set<Path> LOCKED_PATHS = ConcurrentHashMap.newKeySet();
 
-    private static final String LOCK_NAME = "node.lock";
+    public static final String LOCK_NAME = "node.lock";
 
     private final Path path;
     private final FileChannel channel;

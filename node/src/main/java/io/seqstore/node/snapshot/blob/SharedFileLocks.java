@@ -1,4 +1,4 @@
-package io.seqstore.node.snapshot;
+package io.seqstore.node.snapshot.blob;
 
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
  * The file locks that the restores of a snapshot share and its deletion holds alone, in any cluster. A process opens each
  * file once, because closing any descriptor releases its lock. Thread-safe; blocks.
  */
-final class SnapshotLocks {
+final class SharedFileLocks {
     /** By device and inode, because links and mounts give one file several paths. */
-    private static final Map<Object, SnapshotLocks> LOCKS = new ConcurrentHashMap<>();
+    private static final Map<Object, SharedFileLocks> LOCKS = new ConcurrentHashMap<>();
 
     private @Nullable FileChannel channel;
     private boolean isShared;
     private int holderCount;
 
-    private SnapshotLocks() {}
+    private SharedFileLocks() {}
 
     /** Returns null if a conflicting lock is held. An absent {@code file} excludes nobody. */
     static @Nullable Closeable tryAcquire(Path file, boolean shared) throws IOException {
@@ -35,7 +35,7 @@ final class SnapshotLocks {
         if (attributes == null) {
             return () -> {};
         }
-        return LOCKS.computeIfAbsent(Objects.requireNonNullElse(attributes.fileKey(), file), _ -> new SnapshotLocks())
+        return LOCKS.computeIfAbsent(Objects.requireNonNullElse(attributes.fileKey(), file), _ -> new SharedFileLocks())
                 .addHolder(file, shared);
     }
 

@@ -1,0 +1,57 @@
+package io.seqstore.node.snapshot;
+
+import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
+import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
+import io.seqstore.common.Json;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.storage.io.FileFormat;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.file.Path;
+
+/**
+ * The encoding of a {@link Snapshot}. Its JSON repeats the mapping of every index, so it exists only in compressed form;
+ * version 1 had it in the first field. Later additions are trailing fields, because an earlier release skips those but
+ * refuses unknown JSON keys.
+ */
+final class SnapshotFile {
+    private SnapshotFile() {}
+
+    static byte[] encodeSnapshot(Snapshot snapshot) throws IOException {
+        byte[] description = compressJson(snapshot.withEarlierMappings());
+        byte[] earlierMappings = compressJson(snapshot.listEarlierMappings());
+        return FileFormat.SNAPSHOT.encodeContent(writer ->
+                writer.writeByteArray(new byte[0]).writeByteArray(description).writeByteArray(earlierMappings));
+    }
+
+    /** @param path names the file in errors */
+    static Snapshot decodeSnapshot(byte[] content, Path path) throws IOException {
+        WireReader reader = FileFormat.SNAPSHOT.decodeContent(content, path);
+        byte[] uncompressedJson = reader.readByteArray();
+        Snapshot snapshot = reader.hasRemaining()
+                ? decompressJson(reader.readByteArray(), Snapshot.class)
+                : Json.MAPPER.readValue(uncompressedJson, Snapshot.class);
+        if (reader.hasRemaining()) {
+            snapshot = snapshot.withEarlierMappings(
+                    decompressJson(reader.readByteArray(), Snapshot.EarlierMappings[].class));
+        }
+        return snapshot;
+    }
+
+    private static <T> T decompressJson(byte[] compressed, Class<T> type) throws IOException {
+        try (InputStream json = new ZstdInputStreamNoFinalizer(new ByteArrayInputStream(compressed))) {
+            return Json.MAPPER.readValue(json, type);
+        }
+    }
+
+    private static byte[] compressJson(Object value) throws IOException {
+        ByteArrayOutputStream compressed = new ByteArrayOutputStream();
+        try (OutputStream json = new ZstdOutputStreamNoFinalizer(compressed)) {
+            Json.MAPPER.writeValue(json, value);
+        }
+        return compressed.toByteArray();
+    }
+}

@@ -98,3 +98,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Over half of the data on {{ $labels.instance }} is superseded history."
+      - alert: SeqstoreSnapshotFailed
+        expr: max by (policy) (seqstore_snapshot_policy_failures) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "The last snapshot of policy {{ $labels.policy }} failed. See GET /_slm/policy."
+      - alert: SeqstoreSnapshotPolicyStuck
+        expr: min by (policy) (seqstore_snapshot_policy_overdue_seconds) > 21600 or max by (policy) (delta(seqstore_snapshot_policy_retention_failures[1d])) > 0
+        for: 0s
+        labels: {severity: warning}
+        annotations:
+          summary: "Snapshot policy {{ $labels.policy }} is six hours overdue, or cannot delete its expired snapshots."

@@ -152,6 +152,11 @@ public final class MetadataAccess {
         return clocks.isConfirmed() ? clocks.earliestMillis() : 0;
     }
 
+    /** Returns the latest of several nodes' wall clocks. Blocks. */
+    public long sampleLatestClockMillis() {
+        return sampleClocks().getCurrentLatestMillis();
+    }
+
     /** Blocks. */
     ClockSample sampleClocks() {
         LongSummaryStatistics clocks = samplePeers(PEER_TIMEOUT).join().stream()

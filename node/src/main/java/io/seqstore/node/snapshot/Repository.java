@@ -396,7 +396,8 @@ public final class Repository {
                 List.of(),
                 Map.of(),
                 Map.of(),
-                /* hasMappingHistory= */ true);
+                /* hasMappingHistory= */ true,
+                null);
     }
 
     public Snapshot readSnapshot(String name) throws IOException {

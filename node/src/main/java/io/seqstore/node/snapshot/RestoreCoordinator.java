@@ -172,10 +172,15 @@ final class RestoreCoordinator implements AutoCloseable {
         if (coordinator != null && coordinator.isReachable() && canResume(metadata, coordinator)) {
             return coordinator.name().equals(node.getName());
         }
+        return isLowestDataNode(metadata, node.getName());
+    }
+
+    /** Returns whether {@code nodeName} does the periodic work on repositories. Only data nodes are known to have the mounts. */
+    static boolean isLowestDataNode(ClusterMetadata metadata, String nodeName) {
         return metadata.getNodes().stream()
                 .filter(other -> other.isLive() && other.descriptor().hasDataRole() && canResume(metadata, other))
                 .limit(1)
-                .anyMatch(lowest -> lowest.name().equals(node.getName()));
+                .anyMatch(lowest -> lowest.name().equals(nodeName));
     }
 
     private static boolean canResume(ClusterMetadata metadata, NodeMetadata node) {

@@ -29,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param groups the aliases and data streams of the cluster
  * @param globalEntries templates and lifecycle policies, as JSON by kind and name
  * @param hasMappingHistory false if a release before 0.3.0 took it
+ * @param policyRun null unless a snapshot policy took it
  */
 public record Snapshot(
         String name,
@@ -39,13 +40,22 @@ public record Snapshot(
         List<Index> indices,
         Map<String, IndexGroup> groups,
         Map<String, Map<String, String>> globalEntries,
-        @JsonIgnore boolean hasMappingHistory) {
+        @JsonIgnore boolean hasMappingHistory,
+        @JsonIgnore @Nullable PolicyRun policyRun) {
 
     /** Release 0.3.0 refuses a description with an unknown key. */
     public Snapshot {
         groups = new TreeMap<>(groups);
         groups.replaceAll((_, group) -> group.withoutOrigins());
     }
+
+    /**
+     * What retention relies on, so that one wrong clock deletes no snapshot.
+     *
+     * @param metadataVersion orders the snapshots of a cluster
+     * @param latestClockMillis the latest of several clocks at the start, from which the age counts
+     */
+    public record PolicyRun(String policyName, long metadataVersion, long latestClockMillis) {}
 
     /** Only a successful snapshot can be restored. */
     public enum State {
@@ -206,17 +216,41 @@ public record Snapshot(
         List<Index> newIndices = indices.stream()
                 .map(index -> index.withEarlierMappings(mappingsByName.getOrDefault(index.name, List.of())))
                 .toList();
-        return new Snapshot(name, uuid, clusterUuid, startMillis, outcome, newIndices, groups, globalEntries, true);
+        return new Snapshot(
+                name, uuid, clusterUuid, startMillis, outcome, newIndices, groups, globalEntries, true, policyRun);
     }
 
     private Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
         return new Snapshot(
-                name, uuid, clusterUuid, startMillis, newOutcome, newIndices, groups, globalEntries, hasMappingHistory);
+                name,
+                uuid,
+                clusterUuid,
+                startMillis,
+                newOutcome,
+                newIndices,
+                groups,
+                globalEntries,
+                hasMappingHistory,
+                policyRun);
+    }
+
+    Snapshot withPolicyRun(@Nullable PolicyRun run) {
+        return new Snapshot(
+                name, uuid, clusterUuid, startMillis, outcome, indices, groups, globalEntries, hasMappingHistory, run);
     }
 
     Snapshot withoutContent() {
         return new Snapshot(
-                name, uuid, clusterUuid, startMillis, outcome, List.of(), Map.of(), Map.of(), hasMappingHistory);
+                name,
+                uuid,
+                clusterUuid,
+                startMillis,
+                outcome,
+                List.of(),
+                Map.of(),
+                Map.of(),
+                hasMappingHistory,
+                policyRun);
     }
 
     Snapshot withFailure(String reason) {

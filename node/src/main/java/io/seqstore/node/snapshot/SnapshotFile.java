@@ -23,8 +23,18 @@ final class SnapshotFile {
     static byte[] encodeSnapshot(Snapshot snapshot) throws IOException {
         byte[] description = compressJson(snapshot.withEarlierMappings());
         byte[] earlierMappings = compressJson(snapshot.listEarlierMappings());
-        return FileFormat.SNAPSHOT.encodeContent(writer ->
-                writer.writeByteArray(new byte[0]).writeByteArray(description).writeByteArray(earlierMappings));
+        Snapshot.PolicyRun run = snapshot.policyRun();
+        return FileFormat.SNAPSHOT.encodeContent(writer -> {
+            writer.writeByteArray(new byte[0])
+                    .writeByteArray(description)
+                    .writeByteArray(earlierMappings)
+                    .writeBoolean(run != null);
+            if (run != null) {
+                writer.writeString(run.policyName())
+                        .writeVarLong(run.metadataVersion())
+                        .writeLong(run.latestClockMillis());
+            }
+        });
     }
 
     /** @param path names the file in errors */
@@ -38,7 +48,10 @@ final class SnapshotFile {
             snapshot = snapshot.withEarlierMappings(
                     decompressJson(reader.readByteArray(), Snapshot.EarlierMappings[].class));
         }
-        return snapshot;
+        return reader.hasRemaining() && reader.readBoolean()
+                ? snapshot.withPolicyRun(
+                        new Snapshot.PolicyRun(reader.readString(), reader.readVarLong(), reader.readLong()))
+                : snapshot;
     }
 
     private static <T> T decompressJson(byte[] compressed, Class<T> type) throws IOException {

@@ -39,6 +39,7 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,6 +67,7 @@ public final class SnapshotService implements AutoCloseable {
     private final SearchService searchService;
     private final NodeClosure closure = new NodeClosure();
     private final RestoreCoordinator restores;
+    private final SnapshotScheduler scheduler;
 
     public SnapshotService(Node node, Catalog catalog) {
         metadataAccess = catalog.getMetadataAccess();
@@ -75,6 +77,12 @@ public final class SnapshotService implements AutoCloseable {
         identities = new RepositoryIdentities(peers, stores);
         tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), stores);
         restores = new RestoreCoordinator(node, catalog, tasks, closure, this::openRepository);
+        scheduler = new SnapshotScheduler(this, metadataAccess, node.getName());
+        scheduler.registerMetrics(node.getMetricsRegistry());
+    }
+
+    public SnapshotScheduler getScheduler() {
+        return scheduler;
     }
 
     /** Runs {@code action}, reporting an I/O failure as a repository error. */
@@ -146,7 +154,7 @@ public final class SnapshotService implements AutoCloseable {
     }
 
     /** As {@link #openRepository}, and gives the repository an identity if it has none. */
-    public Repository openRepositoryForSnapshot(String name) throws IOException {
+    private Repository openRepositoryForSnapshot(String name) throws IOException {
         String location = fetchLocation(name);
         Repository repository = openRepository(name);
         var identity = RepositoryIdentities.findId(metadataAccess.getMetadata(), name) == null
@@ -171,24 +179,23 @@ public final class SnapshotService implements AutoCloseable {
                         identities::verifyExclusion);
     }
 
-    /**
-     * Starts a snapshot of the indices that {@code indexSelector} chooses from current metadata.
-     *
-     * @param requiredNames the indices whose deletion or incomplete restore fails the snapshot, which omits any other
-     * @param verifiesReusedFiles false saves reading the earlier increments, but lets a damaged one spoil this snapshot too
-     */
+    /** @param authorizer throws for an index that the caller may not read, which a wildcard must not omit silently */
     public CompletableFuture<Snapshot> startSnapshot(
-            Repository repository,
+            String repositoryName,
             String name,
-            Function<ClusterMetadata, List<IndexMetadata>> indexSelector,
-            Set<String> requiredNames,
-            boolean includeGlobalState,
-            boolean verifiesReusedFiles)
+            SnapshotOptions options,
+            Snapshot.@Nullable PolicyRun policyRun,
+            Consumer<String> authorizer)
             throws IOException {
+        Repository repository = openRepositoryForSnapshot(repositoryName);
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
-        List<IndexMetadata> indices = indexSelector.apply(metadata);
+        List<IndexMetadata> indices = options.selectIndices(metadata);
+        indices.forEach(index -> authorizer.accept(index.name()));
+        Set<String> requiredNames = options.listRequiredNames();
         indices.stream().filter(index -> requiredNames.contains(index.name())).forEach(RestoreBlock::requireRestored);
-        Snapshot started = describeSnapshot(Repository.validateName(name), metadata, indices, includeGlobalState);
+        Snapshot started = describeSnapshot(
+                        Repository.validateName(name), metadata, indices, options.includesGlobalState())
+                .withPolicyRun(policyRun);
         BlobStore.Lock lock = repository.acquireLock();
         try {
             Map<ShardId, Snapshot.Shard> previousShards = findPreviousShards(repository, lock, started.clusterUuid());
@@ -196,7 +203,7 @@ public final class SnapshotService implements AutoCloseable {
             return runInBackground("snapshot [" + name + "]", () -> {
                 try (lock) {
                     return completeSnapshot(
-                            repository, lock, started, requiredNames, previousShards, verifiesReusedFiles);
+                            repository, lock, started, requiredNames, previousShards, options.verifiesReusedFiles());
                 }
             });
         } catch (IOException | RuntimeException e) {
@@ -214,6 +221,7 @@ public final class SnapshotService implements AutoCloseable {
     /** Fails the running snapshots and restores, which releases their locks. */
     @Override
     public void close() {
+        scheduler.close();
         restores.close();
         closure.endWaits();
     }
@@ -244,7 +252,8 @@ public final class SnapshotService implements AutoCloseable {
                         .toList(),
                 IndexGroup.ENTRIES.getValues(metadata),
                 globalEntries,
-                /* hasMappingHistory= */ true);
+                /* hasMappingHistory= */ true,
+                null);
     }
 
     /** Returns what the latest snapshot of each shard holds. */

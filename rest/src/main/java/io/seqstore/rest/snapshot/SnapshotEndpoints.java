@@ -7,10 +7,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
-import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexNames;
-import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.snapshot.IndexRenaming;
@@ -18,6 +15,7 @@ import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
 import io.seqstore.node.snapshot.RestoreRequest;
 import io.seqstore.node.snapshot.Snapshot;
+import io.seqstore.node.snapshot.SnapshotOptions;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
@@ -48,7 +46,6 @@ public final class SnapshotEndpoints {
     private static final String SNAPSHOT_PATH = REPOSITORY_PATH + "/{snapshot}";
     private static final String WAIT_PARAMETER = "wait_for_completion";
     private static final String GLOBAL_STATE_FIELD = "include_global_state";
-    private static final String VERIFY_FIELD = "verify_reused_files";
 
     private final SnapshotService service;
 
@@ -61,6 +58,7 @@ public final class SnapshotEndpoints {
     }
 
     public void register(Router router) {
+        new SnapshotPolicyEndpoints(service.getScheduler()).register(router);
         addRoute(router, "PUT,POST", this::registerRepository, REPOSITORY_PATH);
         addRoute(router, "GET", this::listRepositories, REPOSITORY_PATH);
         addRoute(router, "GET", this::listRepositories, "/_snapshot");
@@ -108,18 +106,12 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse createSnapshot(RestRequest request) throws IOException {
-        JsonFields fields = JsonFields.ofSupportedKeys(
-                "snapshot", request.parseJsonBody(), "indices", GLOBAL_STATE_FIELD, VERIFY_FIELD);
         CompletableFuture<Snapshot> completion = service.startSnapshot(
-                service.openRepositoryForSnapshot(getRepositoryName(request)),
+                getRepositoryName(request),
                 IndexNames.resolveDateMath(request.getRequiredParameter("snapshot")),
-                metadata -> selectSources(metadata, fields, request),
-                fields.getStrings("indices").stream()
-                        .flatMap(expression -> Arrays.stream(expression.split(",")))
-                        .map(name -> IndexNames.resolveDateMath(name.strip()))
-                        .collect(Collectors.toSet()),
-                fields.getBoolean(GLOBAL_STATE_FIELD, true),
-                fields.getBoolean(VERIFY_FIELD, true));
+                SnapshotOptions.parse(request.parseJsonBody()),
+                null,
+                indexName -> authorizeIndex(request, Privilege.READ, indexName));
         return RestResponse.ofJson(renderStart(request, () -> renderSnapshot(completion.join())));
     }
 
@@ -246,24 +238,10 @@ public final class SnapshotEndpoints {
         return new IndexRenaming(fields.requireString("rename_pattern"), fields.requireString("rename_replacement"));
     }
 
-    /** A wildcard includes hidden indices, and fails on one that the caller may not read, instead of omitting it. */
-    private static List<IndexMetadata> selectSources(ClusterMetadata metadata, JsonFields fields, RestRequest request) {
-        List<IndexMetadata> indices = new IndexResolver(metadata, new IndexOptions(false, true, true, true), _ -> true)
-                .resolveIndices(completeExpression(String.join(",", fields.getStrings("indices"))));
-        indices.forEach(index -> authorizeIndex(request, Privilege.READ, index.name()));
-        return indices;
-    }
-
-    /** A list that is empty or starts with an exclusion starts from everything. */
-    private static String completeExpression(String list) {
-        String expression = Arrays.stream(list.split(",", -1)).map(String::trim).collect(Collectors.joining(","));
-        return expression.isEmpty() || expression.startsWith("-") ? "*," + expression : expression;
-    }
-
     /** A backing index is selected by its own name or by that of its data stream. */
     private static List<String> selectIndices(List<String> indexNames, JsonFields fields, RestRequest request) {
         String expression = String.join(",", fields.getStrings("indices"));
-        Arrays.stream(completeExpression(expression).split(","))
+        Arrays.stream(SnapshotOptions.completeExpression(expression).split(","))
                 .map(part -> part.startsWith("-") ? part.substring(1) : part)
                 .forEach(IndexNames::resolveExpressionPart);
         List<String> selected = selectByName(
@@ -276,13 +254,13 @@ public final class SnapshotEndpoints {
     }
 
     /** Applies a comma-separated list of names, patterns and {@code -exclusions}.  */
-    private static <T> List<T> selectByName(
+    static <T> List<T> selectByName(
             Collection<T> candidates,
             Function<T, List<String>> namesFunction,
             String expression,
             Function<String, StoreException> missingError) {
         Set<T> selected = new LinkedHashSet<>();
-        for (String element : completeExpression(expression).split(",")) {
+        for (String element : SnapshotOptions.completeExpression(expression).split(",")) {
             boolean exclusion = element.startsWith("-");
             String pattern =
                     element.equals("_all") ? "*" : IndexNames.resolveDateMath(element.substring(exclusion ? 1 : 0));
@@ -301,7 +279,7 @@ public final class SnapshotEndpoints {
         return List.copyOf(selected);
     }
 
-    private static void authorizeIndex(RestRequest request, Privilege privilege, String indexName) {
+    static void authorizeIndex(RestRequest request, Privilege privilege, String indexName) {
         IndexResolver.checkAuthorization(name -> request.getAuthorizer().isAllowed(privilege, name), indexName);
     }
 
@@ -337,6 +315,10 @@ public final class SnapshotEndpoints {
                 .distinct()
                 .forEach(rendered.putArray("data_streams")::add);
         rendered.putArray("failures");
+        Snapshot.PolicyRun run = snapshot.policyRun();
+        if (run != null) {
+            rendered.putObject("metadata").put("policy", run.policyName());
+        }
         return outcome.reason() == null ? rendered : rendered.put("reason", outcome.reason());
     }
 

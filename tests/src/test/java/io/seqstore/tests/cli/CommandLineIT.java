@@ -237,6 +237,8 @@ class CommandLineIT {
                 .map(match -> "\n" + match.group())
                 // It has a series only while a node is absent, which HealthReportingIT covers.
                 .filter(name -> !name.endsWith("_absent_node"))
+                // These have a series per policy, which SnapshotPolicyIT covers.
+                .filter(name -> !name.contains("_snapshot_policy_"))
                 .toList();
         assertThat(client.get("/metrics").text()).contains(seriesNames);
         assertThat(client.get("/_health/ready").text()).isEqualTo("ready\n");

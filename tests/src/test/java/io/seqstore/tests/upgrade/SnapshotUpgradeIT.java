@@ -42,6 +42,12 @@ class SnapshotUpgradeIT {
 
             restartNode(CURRENT_BUILD);
             putJson("/_snapshot/backup/current?wait_for_completion=true", "{}");
+            assertThat(cluster.getClient()
+                            .put(
+                                    "/_slm/policy/daily",
+                                    Map.of("schedule", "1d", "name", "daily", "repository", "backup"))
+                            .text())
+                    .contains("needs feature level 3");
             String restoredName = restoreIndex("current");
             assertThat(countMatches(restoredName)).isOne();
 

@@ -1,0 +1,94 @@
+package io.seqstore.tests.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SnapshotPolicyIT {
+    private static final String POLICY = """
+            {"schedule":"%s","name":"<logs-{now/d}>","repository":"backups","config":{"indices":["%s"]},"retention":{"max_count":2}}""";
+
+    @Test
+    void takesAndExpiresSnapshotsThroughTheLossOfItsNode(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withSetting("path.repo", directory.toString())
+                .start()) {
+            JsonClient client = cluster.getClient("node-3");
+            assertThat(client.put("/_slm/policy/often", POLICY.formatted("1s", "logs"))
+                            .status())
+                    .isEqualTo(404);
+            client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", "cluster")))
+                    .requireSuccess();
+            assertThat(client.put("/_slm/policy/often", POLICY.formatted("0 61 * * * ?", "logs"))
+                            .text())
+                    .contains("invalid schedule");
+            assertThat(client.put("/_slm/policy/often", POLICY.formatted("0 0 0 30 2 ?", "logs"))
+                            .text())
+                    .contains("no future time");
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            client.put("/_snapshot/backups/manual?wait_for_completion=true", null)
+                    .requireSuccess();
+            client.put("/_slm/policy/often", POLICY.formatted("* * * * * ?", "logs"))
+                    .requireSuccess();
+            client.put("/_slm/policy/failing", POLICY.formatted("1s", "absent")).requireSuccess();
+            Polling.waitUntil(
+                    "a snapshot has expired",
+                    () -> getPolicy(client, "often")
+                                    .at("/stats/snapshots_deleted")
+                                    .asInt()
+                            > 0);
+
+            cluster.killNodes("node-1");
+            client.put("/logs/_doc/2", "{}").requireSuccess();
+            int takenCount =
+                    getPolicy(client, "often").at("/stats/snapshots_taken").asInt();
+            Polling.waitUntil(
+                    "another node takes snapshots",
+                    () -> getPolicy(client, "often")
+                                    .at("/stats/snapshots_taken")
+                                    .asInt()
+                            > takenCount + 1);
+
+            assertThat(getPolicy(client, "failing").at("/last_failure/details").asText())
+                    .contains("absent");
+            assertThat(client.get("/metrics").text())
+                    .containsPattern("seqstore_snapshot_policy_failures\\{policy=\"failing\"} [1-9]")
+                    .contains(
+                            "seqstore_snapshot_policy_overdue_seconds{",
+                            "seqstore_snapshot_policy_retention_failures{");
+
+            client.put("/_slm/policy/often", POLICY.formatted("100d", "logs")).requireSuccess();
+            String name = Polling.retryUntilSuccess(
+                            "the repository is free",
+                            () -> client.post("/_slm/policy/often/_execute").requireSuccess())
+                    .get("snapshot_name")
+                    .asText();
+            Polling.waitUntil("retention has followed the snapshot", () -> {
+                JsonNode snapshots = client.get("/_snapshot/backups/*").requireSuccess();
+                return snapshots.findValuesAsText("snapshot").contains(name)
+                        && snapshots.findValuesAsText("state").equals(Collections.nCopies(3, "SUCCESS"));
+            });
+            client.get("/_snapshot/backups/manual").requireSuccess();
+            client.post(
+                            "/_snapshot/backups/" + name + "/_restore?wait_for_completion=true",
+                            Map.of("rename_pattern", "logs", "rename_replacement", "restored"))
+                    .requireSuccess();
+            client.get("/restored/_doc/2").requireSuccess();
+        }
+    }
+
+    private static JsonNode getPolicy(JsonClient client, String name) {
+        return Polling.retryUntilSuccess(
+                        "the policy is readable",
+                        () -> client.get("/_slm/policy/" + name).requireSuccess())
+                .get(name);
+    }
+}

@@ -49,6 +49,8 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -73,6 +75,7 @@ public final class Server implements AutoCloseable {
     private final LifecycleService lifecycle;
     private final SnapshotService snapshots;
     private final HttpServer httpServer;
+    private final ExecutorService pipelineWorkers;
     private final CertificateMonitor certificates;
     private final CompletableFuture<Boolean> membership = new CompletableFuture<>();
 
@@ -109,6 +112,9 @@ public final class Server implements AutoCloseable {
                 node.getTransport().getBusyPolling());
         snapshots = new SnapshotService(node, catalog);
         certificates = security.startCertificateMonitor(node);
+        pipelineWorkers = Executors.newFixedThreadPool(
+                processorCount,
+                Thread.ofPlatform().name("pipeline-", 0).daemon().factory());
         registerEndpoints(catalog, rollover, revocations);
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
@@ -137,6 +143,7 @@ public final class Server implements AutoCloseable {
                         node.getWriteService(),
                         node.getSearchService()::refreshShards,
                         services.writeResources().workers(),
+                        pipelineWorkers,
                         services.limits().maxDocumentBytes())
                 .register(router);
         new GetEndpoints(
@@ -217,6 +224,7 @@ public final class Server implements AutoCloseable {
         snapshots.close();
         node.close();
         services.writeResources().workers().shutdown();
+        pipelineWorkers.shutdown();
         services.readResources().workers().shutdown();
     }
 }

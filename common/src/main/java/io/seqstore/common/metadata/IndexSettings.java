@@ -36,6 +36,11 @@ public final class IndexSettings {
     public static final Setting<Integer> TOTAL_FIELDS_LIMIT =
             Setting.ofInt("index.mapping.total_fields.limit", 1_000, 0, 1_000_000);
     public static final Setting<Boolean> HIDDEN = Setting.ofBoolean("index.hidden", false);
+    public static final String NO_PIPELINE = "_none";
+    private static final Setting<String> DEFAULT_PIPELINE =
+            new Setting<>("index.default_pipeline", NO_PIPELINE, IndexSettings::parsePipelineName);
+    private static final Setting<String> FINAL_PIPELINE =
+            new Setting<>("index.final_pipeline", NO_PIPELINE, IndexSettings::parsePipelineName);
 
     /** Set while a snapshot is being restored into the index. */
     public static final String RESTORE_SOURCE_KEY = "index.restore.source";
@@ -51,6 +56,8 @@ public final class IndexSettings {
             REFRESH_INTERVAL,
             MAX_RESULT_WINDOW,
             TOTAL_FIELDS_LIMIT,
+            DEFAULT_PIPELINE,
+            FINAL_PIPELINE,
             HIDDEN);
 
     /** The lifecycle of a data stream, which its write index carries. No client can set these keys. */
@@ -73,7 +80,7 @@ public final class IndexSettings {
 
     /** Elasticsearch settings that would change results, and are accepted only when they are switched off. */
     private static final Pattern UNSUPPORTED_KEYS = Pattern.compile(
-            "index\\.(default_pipeline|final_pipeline|lifecycle\\.(parse_)?origination_date|"
+            "index\\.(lifecycle\\.(parse_)?origination_date|"
                     + "append_only\\.enabled|mapping\\.ignore_above|blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
                     + "analysis\\.analyzer\\.(default|default_search|default_search_quoted|standard|simple|whitespace|keyword|stop|english)\\..+)");
 
@@ -92,6 +99,8 @@ public final class IndexSettings {
     private final long delayedTimeoutMillis;
     private final long gcDeletesMillis;
     private final long refreshIntervalMillis;
+    private final String defaultPipeline;
+    private final String finalPipeline;
 
     private IndexSettings(SortedMap<String, String> values) {
         this.values = Collections.unmodifiableSortedMap(values);
@@ -103,6 +112,8 @@ public final class IndexSettings {
         delayedTimeoutMillis = get(DELAYED_TIMEOUT).toMillis();
         gcDeletesMillis = get(GC_DELETES).toMillis();
         refreshIntervalMillis = get(REFRESH_INTERVAL).toMillis();
+        defaultPipeline = get(DEFAULT_PIPELINE);
+        finalPipeline = get(FINAL_PIPELINE);
     }
 
     /** Validates {@code values}, whose keys may omit {@code index.}. Throws a status 400 error that names a bad key. */
@@ -130,6 +141,12 @@ public final class IndexSettings {
                 FeatureLevels.requireLevel(metadata, level, "setting [" + key + "]");
             }
         });
+        // Release 0.3.0 accepts these settings if they name no pipeline.
+        for (Setting<String> setting : List.of(DEFAULT_PIPELINE, FINAL_PIPELINE)) {
+            if (!get(setting).equals(NO_PIPELINE)) {
+                FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "setting [" + setting.key() + "]");
+            }
+        }
         return this;
     }
 
@@ -187,6 +204,16 @@ public final class IndexSettings {
         return refreshIntervalMillis;
     }
 
+    /** Returns a name, or {@link #NO_PIPELINE}. */
+    public String getDefaultPipeline() {
+        return defaultPipeline;
+    }
+
+    /** Returns a name, or {@link #NO_PIPELINE}. */
+    public String getFinalPipeline() {
+        return finalPipeline;
+    }
+
     public static IndexSettings readFrom(WireReader reader) {
         return new IndexSettings(readValues(reader));
     }
@@ -240,6 +267,14 @@ public final class IndexSettings {
         } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY)) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
         }
+    }
+
+    /** Earlier releases stored [false] and [_none], in any case, for no pipeline. */
+    private static String parsePipelineName(String text) {
+        if (text.isEmpty()) {
+            throw new IllegalArgumentException("expected the name of a pipeline, or " + NO_PIPELINE);
+        }
+        return text.equalsIgnoreCase("false") || text.equalsIgnoreCase(NO_PIPELINE) ? NO_PIPELINE : text;
     }
 
     /** Earlier releases stored the unit M, and read it as minutes. */

@@ -704,7 +704,7 @@ class ControllerStateMachineTest {
                         "min_in_sync_copies",
                         "4",
                         "default_pipeline",
-                        "geoip",
+                        "",
                         "refresh_interval",
                         "soon")
                 .forEach((key, value) -> assertThatThrownBy(() -> cluster.executeTransaction(

@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The items of one client request, grouped by shard as they are added. Not thread-safe. */
 public final class BulkWrite {
+    /** The status of the failure that stands for an item that an ingest pipeline dropped. It is no error. */
+    public static final int DROPPED_STATUS = 200;
+
     /** The last group of each shard. The key of generated ids has the shard number {@link ItemGroup#ANY_SHARD}. */
     private final Map<ShardId, ItemGroup> openGroups = new HashMap<>();
 
@@ -176,6 +179,14 @@ public final class BulkWrite {
 
     int getIndexInGroup(int itemIndex) {
         return indicesInGroup[itemIndex];
+    }
+
+    int countErrors() {
+        return failures.isEmpty()
+                ? 0
+                : (int) failures.values().stream()
+                        .filter(failure -> failure.getStatus() != DROPPED_STATUS)
+                        .count();
     }
 
     Map<Integer, StoreException> getFailures() {

@@ -48,7 +48,7 @@ public final class WriteService {
      * @param timeout how long each shard request is retried
      */
     public CompletableFuture<BulkResults> executeBulk(BulkWrite bulk, Duration timeout) {
-        metrics.recordRefusedItems(bulk.getFailures().size());
+        metrics.recordRefusedItems(bulk.countErrors());
         CompletableFuture<BulkResults> results = new CompletableFuture<>();
         AtomicInteger remainingCount = new AtomicInteger(1);
         Runnable countDown = () -> {

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -35,6 +36,10 @@ final class RequestWriter {
 
     private static final long MIN_RESEND_DELAY_MILLIS = 50;
     private static final long MAX_RESEND_DELAY_MILLIS = 1000;
+
+    /** Only another request can cure these. */
+    private static final Set<String> FINAL_REFUSAL_TYPES =
+            Set.of(WriteItems.OVERTAKEN_TYPE, PipelineRunner.OVERSIZED_TYPE);
 
     private final Services services;
     private final RestRequest request;
@@ -63,12 +68,16 @@ final class RequestWriter {
     /** The failure of a redirect's request for the metadata, for which later slices must not wait again. */
     private volatile @Nullable StoreException metadataFailure;
 
+    /** Null until an item has a pipeline. */
+    private @Nullable PipelineRunner pipelineRunner;
+
     /** @param refresher makes the acknowledged writes of some shards visible to searches */
     record Services(
             Catalog catalog,
             WriteService writeService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
-            Executor workers) {}
+            Executor workers,
+            Executor pipelineWorkers) {}
 
     RequestWriter(Services services, RestRequest request, boolean isBulk) {
         this.services = services;
@@ -101,14 +110,22 @@ final class RequestWriter {
 
     /** The result completes on a shard's thread, so its dependents must not block. */
     CompletableFuture<WriteResponse> writeItems(WriteItems items) {
+        if (pipelineRunner != null) {
+            pipelineRunner.failAfterRefusal(items);
+        }
         return resolveAndWrite(items, services.catalog.getMetadataAccess().getMetadata())
                 .thenCompose(results -> redirectRefusedItems(items, results))
                 .thenCompose(results -> resendUnappliedItems(items, results, MIN_RESEND_DELAY_MILLIS))
-                .thenApply(results -> new WriteResponse(
-                        items,
-                        results,
-                        request.getParameter("filter_path", ""),
-                        refresh.isEmpty() || refresh.equals("true")));
+                .thenApply(results -> {
+                    if (pipelineRunner != null) {
+                        pipelineRunner.finishSlice(items);
+                    }
+                    return new WriteResponse(
+                            items,
+                            results,
+                            request.getParameter("filter_path", ""),
+                            refresh.isEmpty() || refresh.equals("true"));
+                });
     }
 
     /** A failure becomes a 503 whatever its cause, because a 4xx would claim that the write was not applied. */
@@ -154,7 +171,8 @@ final class RequestWriter {
             return CompletableFuture.completedFuture(results);
         }
         int[] itemIndices = Arrays.stream(results.findUnappliedItems())
-                .filter(index -> !results.getFailure(index).getType().equals(WriteItems.OVERTAKEN_TYPE))
+                .filter(index ->
+                        !FINAL_REFUSAL_TYPES.contains(results.getFailure(index).getType()))
                 .toArray();
         if (itemIndices.length == 0 || !request.getBody().tryHoldMemory()) {
             return CompletableFuture.completedFuture(results);
@@ -214,9 +232,13 @@ final class RequestWriter {
     }
 
     private CompletableFuture<BulkResults> resolveAndWrite(WriteItems items, ClusterMetadata metadata) {
-        long startNanos = System.nanoTime();
+        return resolveAndWrite(items, items.getTargets(), metadata, System.nanoTime());
+    }
+
+    private CompletableFuture<BulkResults> resolveAndWrite(
+            WriteItems items, Collection<WriteTarget> unresolvedTargets, ClusterMetadata metadata, long startNanos) {
         List<CompletableFuture<?>> pendingTargets = new ArrayList<>();
-        for (WriteTarget target : items.getTargets()) {
+        for (WriteTarget target : unresolvedTargets) {
             StoreException timeoutFailure = timeoutFailures.get(target.getName());
             if (timeoutFailure != null) {
                 target.markTimedOut(timeoutFailure);
@@ -235,20 +257,50 @@ final class RequestWriter {
             }
         }
         if (pendingTargets.isEmpty()) {
-            return executeBulk(items, timeout);
+            return processAndWrite(items, timeout, startNanos);
         }
         return CompletableFuture.allOf(pendingTargets.toArray(CompletableFuture[]::new))
                 .thenComposeAsync(
                         _ -> {
-                            for (WriteTarget target : items.getTargets()) {
+                            for (WriteTarget target : unresolvedTargets) {
                                 StoreException timeoutFailure = target.findTimeoutFailure();
                                 if (timeoutFailure != null) {
                                     timeoutFailures.put(target.getName(), timeoutFailure);
                                 }
                             }
-                            return executeBulk(items, getRemainingTimeout(startNanos));
+                            return processAndWrite(items, getRemainingTimeout(startNanos), startNanos);
                         },
                         services.workers);
+    }
+
+    /** A target that a pipeline chooses is resolved and authorized like any other. Its final pipeline can choose no third one. */
+    private CompletableFuture<BulkResults> processAndWrite(
+            WriteItems items, Duration remainingTimeout, long startNanos) {
+        if (!items.hasPipeline()) {
+            return executeBulk(items, remainingTimeout);
+        }
+        if (pipelineRunner == null) {
+            pipelineRunner = new PipelineRunner(
+                    services.catalog.getMetadataAccess(),
+                    services.pipelineWorkers,
+                    request,
+                    isBulk,
+                    pinnedIndex != null);
+        }
+        // The shards need the other half.
+        Duration pipelineTimeout = (holdTimeout.isZero()
+                        ? remainingTimeout
+                        : Collections.min(List.of(remainingTimeout, getRemainingHoldTimeout())))
+                .dividedBy(2);
+        return pipelineRunner
+                .processItems(items, pipelineTimeout)
+                .thenCompose(chosenTargets -> chosenTargets.isEmpty()
+                        ? executeBulk(items, getRemainingTimeout(startNanos))
+                        : resolveAndWrite(
+                                items,
+                                chosenTargets,
+                                services.catalog.getMetadataAccess().getMetadata(),
+                                startNanos));
     }
 
     private Duration getRemainingTimeout(long resolutionStartNanos) {

@@ -31,12 +31,14 @@ public final class WriteEndpoints {
             WriteService writeService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
             Executor workers,
+            Executor pipelineWorkers,
             int maxDocumentBytes) {
-        services = new RequestWriter.Services(catalog, writeService, refresher, workers);
+        services = new RequestWriter.Services(catalog, writeService, refresher, workers, pipelineWorkers);
         this.maxDocumentBytes = maxDocumentBytes;
     }
 
     public void register(Router router) {
+        new PipelineEndpoints(services.catalog().getMetadataAccess()).register(router);
         addWriteRoute(router, "POST,PUT", "/_bulk", "/{index}/_bulk")
                 .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream", "_source")
                 .acceptParameters("write_index", "resend_index")

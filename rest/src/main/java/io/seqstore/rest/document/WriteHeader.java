@@ -37,11 +37,6 @@ record WriteHeader(
 
     /** @param options returns the text of one of {@link #OPTION_NAMES}, or null */
     static WriteItem parseItem(WriteAction action, @Nullable String id, Function<String, @Nullable String> options) {
-        String pipeline = options.apply("pipeline");
-        if (pipeline != null && !pipeline.isEmpty() && !pipeline.equals("_none")) {
-            throw StoreException.ofIllegalArgument(
-                    "ingest pipelines are not supported, but [pipeline] is [" + pipeline + "]");
-        }
         String routing = parseRouting(options.apply("routing"));
         long ifSeqNo = parseNumber(options, "if_seq_no", Operation.NO_SEQ_NO);
         long ifPrimaryTerm = parseNumber(options, "if_primary_term", 0);
@@ -94,8 +89,12 @@ record WriteHeader(
     }
 
     WriteHeader withId(String id) {
+        return withKeys(action, id, item.routing());
+    }
+
+    WriteHeader withKeys(WriteAction itemAction, @Nullable String id, @Nullable String routing) {
         WriteItem renamed = new WriteItem(
-                action, id, item.routing(), item.ifSeqNo(), item.ifPrimaryTerm(), item.versionType(), item.version());
+                itemAction, id, routing, item.ifSeqNo(), item.ifPrimaryTerm(), item.versionType(), item.version());
         return new WriteHeader(action, target, renamed, failure);
     }
 

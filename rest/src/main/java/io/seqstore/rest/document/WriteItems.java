@@ -5,6 +5,7 @@ import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.write.BulkWrite;
@@ -17,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The parsed items of one write request. Their sources stay in the request body. Not thread-safe. */
+/** The parsed items of one write request. Their sources stay in the request body, unless a pipeline replaces them. Not thread-safe. */
 final class WriteItems {
     /** The error type of an item that cannot be resent without reordering the writes to its document. */
     static final String OVERTAKEN_TYPE = "write_order_exception";
@@ -32,14 +35,26 @@ final class WriteItems {
     /** By item index, whether a later item of the request has already reached the same document. */
     private IntPredicate isOvertaken = _ -> false;
 
+    /** Passes the changes of a pipeline on to the items from which these were selected. */
+    private ObjIntConsumer<Item> changeListener = (_, _) -> {};
+
     private record DocumentKey(String indexName, @Nullable String id) {}
 
-    /** @param failure why the header or the source is invalid */
+    /**
+     * @param isProcessed whether {@code source} is the output of the item's last pipeline, so that a resend must run none
+     * @param failure why the header or the source is invalid, or why a pipeline did not pass the item
+     */
     record Item(
             WriteHeader header,
+            byte[] source,
             int sourceOffset,
             int sourceLength,
-            @Nullable StoreException failure) {}
+            boolean isProcessed,
+            @Nullable StoreException failure) {
+        Item withState(WriteHeader newHeader, @Nullable StoreException newFailure) {
+            return new Item(newHeader, source, sourceOffset, sourceLength, isProcessed, newFailure);
+        }
+    }
 
     WriteItems(byte[] body, int maxDocumentBytes) {
         this.body = body;
@@ -52,14 +67,13 @@ final class WriteItems {
         WriteTarget.Name name;
         WriteItem item;
         try {
-            if (indexName.isEmpty() || IndexNames.getResourceName(indexName).length() > IndexNames.MAX_NAME_BYTES) {
-                throw WriteHeader.createValidationError(
-                        "[_index] is missing or exceeds " + IndexNames.MAX_NAME_BYTES + " bytes");
-            }
+            String pipeline = options.apply("pipeline");
             name = new WriteTarget.Name(
-                    IndexNames.resolveDateMath(indexName),
+                    parseTargetName(indexName),
                     IndexOptions.parseFlag(options, "require_alias", false),
-                    IndexOptions.parseFlag(options, "require_data_stream", false));
+                    IndexOptions.parseFlag(options, "require_data_stream", false),
+                    pipeline == null || pipeline.isEmpty() ? null : pipeline,
+                    /* isChosenByPipeline= */ false);
             item = WriteHeader.parseItem(action, id, options);
         } catch (StoreException failure) {
             return createFailedHeader(action, indexName, id, failure);
@@ -67,32 +81,94 @@ final class WriteItems {
         return new WriteHeader(action, targets.computeIfAbsent(name, WriteTarget::new), item, null);
     }
 
+    /** Returns {@code header} with the target that a pipeline chose, which the caller must resolve. */
+    WriteHeader redirectHeader(WriteHeader header, String indexName) {
+        WriteTarget.Name original = header.target().getName();
+        WriteTarget.Name name = new WriteTarget.Name(
+                parseTargetName(indexName),
+                original.requireAlias(),
+                original.requireDataStream(),
+                IndexSettings.NO_PIPELINE,
+                /* isChosenByPipeline= */ true);
+        return new WriteHeader(header.action(), targets.computeIfAbsent(name, WriteTarget::new), header.item(), null);
+    }
+
+    private static String parseTargetName(String indexName) {
+        if (indexName.isEmpty() || IndexNames.getResourceName(indexName).length() > IndexNames.MAX_NAME_BYTES) {
+            throw WriteHeader.createValidationError(
+                    "[_index] is missing or exceeds " + IndexNames.MAX_NAME_BYTES + " bytes");
+        }
+        return IndexNames.resolveDateMath(indexName);
+    }
+
     static WriteHeader createFailedHeader(
             WriteAction action, String indexName, @Nullable String id, StoreException failure) {
         return new WriteHeader(
                 action,
-                new WriteTarget(new WriteTarget.Name(indexName, false, false)),
+                new WriteTarget(new WriteTarget.Name(indexName, false, false, null, false)),
                 WriteItem.of(action, id, null),
                 failure);
     }
 
     /** Adds an item whose source is valid JSON, or empty for a delete. */
     void addItem(WriteHeader header, int sourceOffset, int sourceLength) {
-        if (sourceLength > maxDocumentBytes) {
-            addFailure(
+        items.add(admitItem(
+                new Item(header, body, sourceOffset, sourceLength, /* isProcessed= */ false, header.failure())));
+    }
+
+    void addFailure(WriteHeader header, StoreException failure) {
+        items.add(new Item(header, body, 0, 0, /* isProcessed= */ false, failure));
+    }
+
+    /** Gives an item the output of a pipeline. */
+    void replaceItem(int itemIndex, WriteHeader header, byte[] source, boolean isProcessed) {
+        setItem(itemIndex, admitItem(new Item(header, source, 0, source.length, isProcessed, null)));
+    }
+
+    /** The item keeps its source, so that {@link #renewTargets} can repeat it. An earlier failure stays. */
+    void failItem(int itemIndex, StoreException failure) {
+        Item item = items.get(itemIndex);
+        if (item.failure == null) {
+            setItem(itemIndex, item.withState(item.header, failure));
+        }
+    }
+
+    void failItemsFrom(int firstIndex, StoreException failure) {
+        IntStream.range(firstIndex, items.size()).forEach(itemIndex -> failItem(itemIndex, failure));
+    }
+
+    private void setItem(int itemIndex, Item item) {
+        items.set(itemIndex, item);
+        changeListener.accept(item, itemIndex);
+    }
+
+    /** Fails an item whose source is too large, and otherwise lets it create its index. */
+    private Item admitItem(Item item) {
+        WriteHeader header = item.header;
+        if (item.sourceLength > maxDocumentBytes) {
+            return item.withState(
                     header,
-                    StoreException.ofIllegalArgument("document of " + sourceLength
+                    StoreException.ofIllegalArgument("document of " + item.sourceLength
                             + " bytes exceeds http.max_document_size=" + maxDocumentBytes + " bytes"));
-            return;
         }
         if (header.action() != WriteAction.DELETE || header.item().versionType() != VersionType.INTERNAL) {
             header.target().allowCreation();
         }
-        items.add(new Item(header, sourceOffset, sourceLength, header.failure()));
+        return item;
     }
 
-    void addFailure(WriteHeader header, StoreException failure) {
-        items.add(new Item(header, 0, 0, failure));
+    Item getItem(int itemIndex) {
+        return items.get(itemIndex);
+    }
+
+    /** Requires every target to be resolved. */
+    boolean hasPipeline() {
+        for (WriteTarget target : targets.values()) {
+            if (target.hasPipeline()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     int getItemCount() {
@@ -119,16 +195,15 @@ final class WriteItems {
                 lastSentIndices.put(getDocumentKey(itemIndex), itemIndex);
             }
         }
+        selected.changeListener = (item, index) -> items.set(itemIndices[index], item);
         selected.isOvertaken =
                 index -> lastSentIndices.getOrDefault(selected.getDocumentKey(index), -1) > itemIndices[index];
         for (int itemIndex : itemIndices) {
             Item item = items.get(itemIndex);
             WriteTarget target =
                     selected.targets.computeIfAbsent(item.header.target().getName(), WriteTarget::new);
-            selected.addItem(
-                    new WriteHeader(item.header.action(), target, item.header.item(), null),
-                    item.sourceOffset,
-                    item.sourceLength);
+            selected.items.add(admitItem(
+                    item.withState(new WriteHeader(item.header.action(), target, item.header.item(), null), null)));
             items.set(itemIndex, selected.items.getLast());
         }
         return selected;
@@ -162,7 +237,8 @@ final class WriteItems {
                                         + "]: not applied, because an alias moved or the item was refused, and a later item of the bulk has already reached the document"));
             } else {
                 WriteTarget target = header.target();
-                int itemIndex = bulk.addItem(target.getIndex(), writeItem, body, item.sourceOffset, item.sourceLength);
+                int itemIndex =
+                        bulk.addItem(target.getIndex(), writeItem, item.source, item.sourceOffset, item.sourceLength);
                 if (target.getAliasEpoch() != WriteRequest.NO_ALIAS) {
                     bulk.setAliasEpoch(itemIndex, target.getAliasEpoch());
                 }

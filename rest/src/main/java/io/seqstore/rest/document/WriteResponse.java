@@ -10,9 +10,12 @@ import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.write.BulkResults;
+import io.seqstore.node.write.BulkWrite;
 import io.seqstore.rest.http.FilterPath;
 import io.seqstore.rest.http.RestResponse;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Renders the results of one write request, with its {@code filter_path} applied. */
@@ -25,6 +28,9 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
 
     RestResponse renderSingleResult() {
         if (results.hasFailures()) {
+            if (results.getFailure(0).getStatus() == BulkWrite.DROPPED_STATUS) {
+                return RestResponse.ofJson(renderDrop(items.getHeader(0)));
+            }
             throw results.getFailure(0);
         }
         JsonOutput output = new JsonOutput(2 * EXPECTED_RESULT_BYTES);
@@ -46,7 +52,11 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         }
 
         void addResults(BulkResults results) {
-            hasFailure |= results.hasFailures();
+            hasFailure = hasFailure
+                    || (results.hasFailures()
+                            && IntStream.range(0, results.getItemCount())
+                                    .anyMatch(i -> results.getOutcome(i) == WriteOutcome.FAILED
+                                            && results.getFailure(i).getStatus() != BulkWrite.DROPPED_STATUS));
             boolean needsEveryFailure = hasFailure && clientType == ClientType.SYSLOG_NG;
             for (int i = 0; i < results.getItemCount() && (!hasSuccess || needsEveryFailure); i++) {
                 if (results.getOutcome(i) != WriteOutcome.FAILED) {
@@ -161,7 +171,22 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                 filterPath);
     }
 
+    private static ObjectNode renderDrop(WriteHeader header) {
+        ObjectNode result = Json.MAPPER
+                .createObjectNode()
+                .put("_index", header.target().getIndexName())
+                .put("_id", Objects.requireNonNullElse(header.item().id(), "auto-generated"))
+                .put("_version", -3)
+                .put("result", "noop");
+        result.putObject("_shards").put("total", 0).put("successful", 0).put("failed", 0);
+        return result;
+    }
+
     private static String renderFailure(WriteHeader header, StoreException failure, FilterPath itemFilter) {
+        if (failure.getStatus() == BulkWrite.DROPPED_STATUS) {
+            return ResultTemplate.renderBulkItem(
+                    header.action(), renderDrop(header).put("status", 200), itemFilter);
+        }
         ObjectNode result = Json.MAPPER
                 .createObjectNode()
                 .put("_index", header.target().getIndexName())

@@ -10,6 +10,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.CommitGuard;
@@ -40,8 +41,18 @@ final class WriteTarget {
     private boolean isChangeAllowed;
     private boolean hasTimedOut;
 
-    /** A target as the client named it, with date math resolved. */
-    record Name(String text, boolean requireAlias, boolean requireDataStream) {}
+    /**
+     * A target as the client or a pipeline named it, with date math resolved.
+     *
+     * @param pipeline replaces the default pipeline of the index
+     * @param isChosenByPipeline keeps it apart from the client's targets, which are resolved before the pipelines run
+     */
+    record Name(
+            String text,
+            boolean requireAlias,
+            boolean requireDataStream,
+            @Nullable String pipeline,
+            boolean isChosenByPipeline) {}
 
     WriteTarget(Name name) {
         this.name = name;
@@ -191,6 +202,22 @@ final class WriteTarget {
 
     Name getName() {
         return name;
+    }
+
+    /** Returns false for a target that is not resolved to an index. */
+    boolean hasPipeline() {
+        return index != null
+                && failure == null
+                && !(getFirstPipeline().equals(IndexSettings.NO_PIPELINE)
+                        && getFinalPipeline().equals(IndexSettings.NO_PIPELINE));
+    }
+
+    String getFirstPipeline() {
+        return name.pipeline != null ? name.pipeline : getIndex().settings().getDefaultPipeline();
+    }
+
+    String getFinalPipeline() {
+        return getIndex().settings().getFinalPipeline();
     }
 
     long getAliasEpoch() {

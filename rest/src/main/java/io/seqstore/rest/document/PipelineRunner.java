@@ -1,0 +1,332 @@
+package io.seqstore.rest.document;
+
+import static java.util.Objects.requireNonNullElse;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.ingest.IngestDocument;
+import io.seqstore.node.ingest.Pipeline;
+import io.seqstore.node.write.BulkWrite;
+import io.seqstore.rest.http.RequestBody;
+import io.seqstore.rest.http.RestRequest;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the items of one request through their ingest pipelines. Pipelines have their own threads, and a request queues again after
+ * each time slice, so a slow pattern delays no write without a pipeline, and no other request by more than one document.
+ *
+ * <p>Once an item is refused with a status that clients retry, all later items are refused too, because they could otherwise
+ * reach its document first. One thread uses it at a time.
+ */
+final class PipelineRunner {
+    /** The error type of an item that fits only in a smaller request. */
+    static final String OVERSIZED_TYPE = "content_too_long_exception";
+
+    private static final Duration TIME_SLICE = Duration.ofMillis(5);
+
+    /** A pipeline typically copies a message into fields about once. */
+    private static final int ADDED_BYTES_PER_DOCUMENT_BYTE = 4;
+
+    private static final int MIN_ADDED_BYTES = 1 << 20;
+
+    /** Each missing target costs a controller transaction, and they all run together. */
+    private static final int MAX_CHOSEN_TARGET_COUNT = 1000;
+
+    /** A key or a failure reason that a pipeline produces is held as a string, and again in the response. */
+    private static final int MEMORY_BYTES_PER_CHARACTER = 4;
+
+    private final MetadataAccess metadataAccess;
+    private final Executor executor;
+    private final RestRequest request;
+    private final boolean isBulk;
+    private final boolean isIndexPinned;
+    private final StoreException dropResult =
+            new StoreException(BulkWrite.DROPPED_STATUS, "noop", "a pipeline dropped the document");
+
+    /** Both are released at the end of each slice of the bulk. */
+    private long reservedBytes;
+
+    private long reservedWorkingBytes;
+
+    private @Nullable StoreException earlierSliceRefusal;
+
+    PipelineRunner(
+            MetadataAccess metadataAccess,
+            Executor executor,
+            RestRequest request,
+            boolean isBulk,
+            boolean isIndexPinned) {
+        this.metadataAccess = metadataAccess;
+        this.executor = executor;
+        this.request = request;
+        this.isBulk = isBulk;
+        this.isIndexPinned = isIndexPinned;
+    }
+
+    /** Requires resolved targets. Completes with the targets that pipelines chose, which are not yet resolved. */
+    CompletableFuture<Set<WriteTarget>> processItems(WriteItems items, Duration timeout) {
+        Pass pass = new Pass(items, timeout);
+        boolean hasAllPipelines = items.getTargets().stream()
+                .filter(WriteTarget::hasPipeline)
+                .flatMap(target -> Stream.of(target.getFirstPipeline(), target.getFinalPipeline()))
+                .allMatch(name -> name.equals(IndexSettings.NO_PIPELINE) || Pipeline.exists(pass.metadata, name));
+        if (hasAllPipelines) {
+            pass.scheduleTimeSlice();
+        } else {
+            // A shipper discards an item with status 400, so only confirmed metadata may say that a pipeline is
+            // missing.
+            var _ = metadataAccess.fetchConfirmedMetadata().whenComplete((confirmed, failure) -> {
+                if (failure == null) {
+                    pass.metadata = confirmed;
+                } else {
+                    pass.metadataFailure = StoreException.from(failure);
+                }
+                pass.scheduleTimeSlice();
+            });
+        }
+        return pass.completion;
+    }
+
+    /** Called once the items of a slice have their results, which need no source. */
+    void finishSlice(WriteItems items) {
+        request.getBody().releaseMemory(reservedBytes);
+        reservedBytes = 0;
+        reservedWorkingBytes = 0;
+        earlierSliceRefusal = IntStream.range(0, items.getItemCount())
+                .mapToObj(itemIndex -> items.getItem(itemIndex).failure())
+                .filter(failure -> failure != null && isRetryable(failure))
+                .findFirst()
+                .orElse(earlierSliceRefusal);
+    }
+
+    /** Fails {@code items} if a pipeline has refused an item of an earlier slice. */
+    void failAfterRefusal(WriteItems items) {
+        if (earlierSliceRefusal != null) {
+            items.failItemsFrom(0, earlierSliceRefusal);
+        }
+    }
+
+    private static boolean isRetryable(StoreException failure) {
+        return failure.getStatus() == 429 || failure.getStatus() == 503;
+    }
+
+    /** Throws a status 429 error, or 413 if the item would not fit in a smaller bulk either. */
+    private void reserveMemory(long byteCount) {
+        RequestBody body = request.getBody();
+        try {
+            body.reserveMemory(byteCount);
+        } catch (StoreException failure) {
+            // The body and a slice take at most three quarters of the limit.
+            throw byteCount > body.getMemoryLimitBytes() / 4
+                    ? failure
+                    : new StoreException(429, failure.getType(), failure.getReason());
+        }
+        reservedBytes += byteCount;
+    }
+
+    /** Only one document is processed at a time, so the largest counts. */
+    private void reserveWorkingMemory(long byteCount) {
+        if (byteCount > reservedWorkingBytes) {
+            reserveMemory(byteCount - reservedWorkingBytes);
+            reservedWorkingBytes = byteCount;
+        }
+    }
+
+    /** One traversal of the items, with one version of each pipeline. */
+    private final class Pass {
+        final CompletableFuture<Set<WriteTarget>> completion = new CompletableFuture<>();
+        ClusterMetadata metadata = metadataAccess.getMetadata();
+
+        @Nullable
+        StoreException metadataFailure;
+
+        private final WriteItems items;
+        private final long deadlineNanos;
+        private final Instant ingestTime = Instant.ofEpochMilli(FaultPoints.getWallClockMillis());
+        private final Map<String, Pipeline> pipelines = new HashMap<>();
+        private final Set<WriteTarget> chosenTargets = new HashSet<>();
+        private int nextItemIndex;
+
+        /** The first document is processed even after the deadline, so that each retry makes progress. */
+        private boolean hasStartedDocument;
+
+        Pass(WriteItems items, Duration timeout) {
+            this.items = items;
+            deadlineNanos = System.nanoTime() + timeout.toNanos();
+        }
+
+        void scheduleTimeSlice() {
+            var _ = CompletableFuture.completedFuture(this)
+                    .thenAcceptAsync(Pass::runTimeSlice, executor)
+                    .exceptionally(failure -> {
+                        completion.completeExceptionally(failure);
+                        return null;
+                    });
+        }
+
+        private void runTimeSlice() {
+            long sliceEndNanos = System.nanoTime() + TIME_SLICE.toNanos();
+            while (nextItemIndex < items.getItemCount()) {
+                if (System.nanoTime() - sliceEndNanos > 0) {
+                    scheduleTimeSlice();
+                    return;
+                }
+                try {
+                    processItem(nextItemIndex);
+                    nextItemIndex++;
+                } catch (StoreException refusal) {
+                    items.failItemsFrom(nextItemIndex, refusal);
+                    break;
+                }
+            }
+            completion.complete(chosenTargets);
+        }
+
+        /** Throws only a failure that clients retry. */
+        private void processItem(int itemIndex) {
+            WriteItems.Item item = items.getItem(itemIndex);
+            if (item.failure() != null
+                    || item.isProcessed()
+                    || item.header().action() == WriteAction.DELETE
+                    || !item.header().target().hasPipeline()) {
+                return;
+            }
+            request.checkConnected();
+            if (hasStartedDocument && System.nanoTime() - deadlineNanos > 0) {
+                throw StoreException.ofOverload(
+                        "not applied: the pipelines of this request have used half of its timeout");
+            }
+            hasStartedDocument = true;
+            try {
+                transformItem(itemIndex, item);
+            } catch (StoreException failure) {
+                if (isRetryable(failure)) {
+                    throw failure;
+                }
+                reserveMemory(
+                        (long) MEMORY_BYTES_PER_CHARACTER * failure.getReason().length());
+                items.failItem(itemIndex, failure);
+            }
+        }
+
+        private void transformItem(int itemIndex, WriteItems.Item item) {
+            WriteHeader header = item.header();
+            long treeBytes = (long) Json.TREE_BYTES_PER_JSON_BYTE * item.sourceLength();
+            reserveWorkingMemory(treeBytes);
+            JsonNode root = IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false);
+            // As in Elasticsearch, a pipeline sees only the document that an update would create.
+            JsonNode source = header.action() != WriteAction.UPDATE
+                    ? root
+                    : root.path(root.path("doc_as_upsert").asBoolean() ? "doc" : "upsert");
+            if (!(source instanceof ObjectNode object)) {
+                return;
+            }
+            String targetName = header.target().getName().text();
+            IngestDocument document = new IngestDocument(
+                    object,
+                    targetName,
+                    header.item().id(),
+                    header.item().routing(),
+                    ingestTime,
+                    (long) ADDED_BYTES_PER_DOCUMENT_BYTE * item.sourceLength() + MIN_ADDED_BYTES,
+                    scratchBytes -> reserveWorkingMemory(treeBytes + scratchBytes));
+            runPipeline(header.target().getFirstPipeline(), document);
+            String indexName = requireNonNullElse(document.findMetadataText("_index"), "");
+            boolean isRedirected = !indexName.equals(targetName);
+            if (!isRedirected) {
+                runPipeline(header.target().getFinalPipeline(), document);
+                if (!targetName.equals(document.findMetadataText("_index"))) {
+                    throw StoreException.ofIllegalArgument("a final pipeline must not change [_index]");
+                }
+            }
+            if (document.isDropped()) {
+                items.failItem(itemIndex, dropResult);
+                return;
+            }
+            WriteHeader changed = applyKeys(header, document);
+            byte[] output = encodeOutput(root);
+            // The output of a first pipeline is replaced by that of the final one.
+            int replacedBytes = header.target().getName().isChosenByPipeline() ? item.sourceLength() : 0;
+            reserveMemory(Math.max(0, output.length - replacedBytes));
+            items.replaceItem(
+                    itemIndex, isRedirected ? redirectHeader(changed, indexName) : changed, output, !isRedirected);
+        }
+
+        private void runPipeline(String name, IngestDocument document) {
+            if (!name.equals(IndexSettings.NO_PIPELINE)) {
+                Pipeline pipeline = pipelines.computeIfAbsent(name, _ -> Pipeline.findPipeline(metadata, name));
+                if (pipeline == null) {
+                    throw metadataFailure != null ? metadataFailure : Pipeline.createMissingError(name);
+                }
+                pipeline.processDocument(document);
+            }
+        }
+
+        private WriteHeader applyKeys(WriteHeader header, IngestDocument document) {
+            WriteItem item = header.item();
+            String id = document.findMetadataText("_id");
+            String routing = WriteHeader.parseRouting(document.findMetadataText("_routing"));
+            if (Objects.equals(id, item.id()) && Objects.equals(routing, item.routing())) {
+                return header;
+            }
+            if (id != null) {
+                WriteHeader.validateKey("_id", id);
+            } else if (item.id() != null) {
+                throw WriteHeader.createValidationError("a pipeline must not remove [_id]");
+            }
+            reserveMemory((long) MEMORY_BYTES_PER_CHARACTER
+                    * (requireNonNullElse(id, "").length()
+                            + requireNonNullElse(routing, "").length()));
+            // As in Elasticsearch, a single write without an id stays a create, and a bulk item has the action of its
+            // line.
+            return header.withKeys(id != null && isBulk ? header.action() : item.action(), id, routing);
+        }
+
+        private WriteHeader redirectHeader(WriteHeader header, String indexName) {
+            if (isIndexPinned) {
+                throw StoreException.ofIllegalArgument(
+                        "a pipeline changed [_index], but [write_index] and [resend_index] allow"
+                                + " only the index that they name, because a resend could otherwise store the document twice");
+            }
+            reserveMemory((long) MEMORY_BYTES_PER_CHARACTER * indexName.length());
+            WriteHeader redirected = items.redirectHeader(header, indexName);
+            if (chosenTargets.size() == MAX_CHOSEN_TARGET_COUNT && !chosenTargets.contains(redirected.target())) {
+                throw StoreException.ofOverload("not applied: the pipelines of this request chose more than "
+                        + MAX_CHOSEN_TARGET_COUNT + " indices");
+            }
+            chosenTargets.add(redirected.target());
+            return redirected;
+        }
+    }
+
+    /** The output must keep the limits of any other stored source. */
+    private static byte[] encodeOutput(JsonNode root) {
+        try {
+            byte[] output = Json.MAPPER.writeValueAsBytes(root);
+            new JsonValidator(output, output.length, /* isLineDelimited= */ false).validateDocument(0);
+            return output;
+        } catch (JsonProcessingException e) {
+            throw StoreException.ofIllegalArgument("the output of the pipeline is invalid: " + e.getOriginalMessage());
+        }
+    }
+}

@@ -40,6 +40,7 @@ The work above was based on 0.2.0. The port gates pipelines and their two settin
 | Outputs stayed reserved across the slices of a large bulk, and the excess got 413, which shippers discard. | They are released with their slice, and the excess gets 429. |
 | Joni's backtracking entries, one per character of `.*`, were not reserved. | 48 bytes per character are, estimated from the size of an entry. Nested repetitions can need more. |
 | A missing pipeline blocked a pipeline thread for up to 5 s per name. | One asynchronous request for the metadata precedes the items. |
+| The pipeline of `logs@settings` parsed and rewrote every document, and refused duplicate keys. | A document that has `@timestamp` is only scanned up to that key. |
 | A date without a year was a year off around 1 January. | December and January count as adjacent. |
 
 **Pinned bulks.** `write_index` promises one index, so that a resend meets the ids of the first attempt. Applying the pin to the chosen index would answer 412, and the client

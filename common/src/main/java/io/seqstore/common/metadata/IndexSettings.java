@@ -37,7 +37,7 @@ public final class IndexSettings {
             Setting.ofInt("index.mapping.total_fields.limit", 1_000, 0, 1_000_000);
     public static final Setting<Boolean> HIDDEN = Setting.ofBoolean("index.hidden", false);
     public static final String NO_PIPELINE = "_none";
-    private static final Setting<String> DEFAULT_PIPELINE =
+    public static final Setting<String> DEFAULT_PIPELINE =
             new Setting<>("index.default_pipeline", NO_PIPELINE, IndexSettings::parsePipelineName);
     private static final Setting<String> FINAL_PIPELINE =
             new Setting<>("index.final_pipeline", NO_PIPELINE, IndexSettings::parsePipelineName);

@@ -7,6 +7,8 @@ import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.node.ingest.LogsPipeline;
 import java.util.Map;
 
 /** The component templates that Elasticsearch installs, and that index templates therefore name without storing them. */
@@ -40,7 +42,10 @@ public final class BuiltInComponents {
     }
 
     private static ObjectNode createLogsSettings() {
-        return Json.MAPPER.createObjectNode().put(LifecyclePolicy.POLICY_NAME_KEY, LifecyclePolicy.BUILT_IN_NAME);
+        return Json.MAPPER
+                .createObjectNode()
+                .put(LifecyclePolicy.POLICY_NAME_KEY, LifecyclePolicy.BUILT_IN_NAME)
+                .put(IndexSettings.DEFAULT_PIPELINE.key(), LogsPipeline.NAME);
     }
 
     private static ObjectNode createBaseMapping() {

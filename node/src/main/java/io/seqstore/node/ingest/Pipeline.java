@@ -4,13 +4,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.search.query.JsonFields;
 import java.time.DateTimeException;
 import java.util.List;
 import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -45,13 +49,32 @@ public final class Pipeline {
         fields.rejectUnreadKeys();
     }
 
-    /** Unlike {@link #findPipeline}, it compiles nothing. */
+    /** Returns the stored and built-in names. */
+    public static SortedSet<String> listNames(ClusterMetadata metadata) {
+        SortedSet<String> names = new TreeSet<>();
+        metadata.getEntries(ENTRIES.getKind()).forEach(entry -> names.add(entry.name()));
+        if (isBuiltIn(metadata, LogsPipeline.NAME)) {
+            names.add(LogsPipeline.NAME);
+        }
+        return names;
+    }
+
+    /** Unlike {@link #findDefinition}, it parses nothing. */
     public static boolean exists(ClusterMetadata metadata, String name) {
-        return metadata.findEntry(ENTRIES.getKind(), name) != null;
+        return metadata.findEntry(ENTRIES.getKind(), name) != null || isBuiltIn(metadata, name);
+    }
+
+    public static @Nullable JsonNode findDefinition(ClusterMetadata metadata, String name) {
+        JsonNode stored = ENTRIES.findValue(metadata, name);
+        return stored == null && isBuiltIn(metadata, name) ? LogsPipeline.DEFINITION : stored;
+    }
+
+    private static boolean isBuiltIn(ClusterMetadata metadata, String name) {
+        return name.equals(LogsPipeline.NAME) && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0);
     }
 
     public static @Nullable Pipeline findPipeline(ClusterMetadata metadata, String name) {
-        JsonNode definition = ENTRIES.findValue(metadata, name);
+        JsonNode definition = findDefinition(metadata, name);
         return definition == null ? null : COMPILED.get(definition);
     }
 

@@ -26,6 +26,7 @@ import io.seqstore.rest.http.Router;
 import io.seqstore.search.query.JsonFields;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -73,10 +74,9 @@ record PipelineEndpoints(MetadataAccess metadataAccess) {
     private RestResponse getPipelines(RestRequest request) {
         ClusterMetadata metadata = Listings.fetchMetadata(metadataAccess, request);
         ObjectNode response = Json.MAPPER.createObjectNode();
-        selectNames(metadata, request)
+        selectNames(Pipeline.listNames(metadata), request)
                 .forEach(name -> response.set(
-                        name,
-                        LargeResponses.deferNode(() -> requireNonNull(Pipeline.ENTRIES.findValue(metadata, name)))));
+                        name, LargeResponses.deferNode(() -> requireNonNull(Pipeline.findDefinition(metadata, name)))));
         return LargeResponses.ofJson(
                 request, response.isEmpty() && request.getParameter("id") != null ? 404 : 200, response);
     }
@@ -84,7 +84,8 @@ record PipelineEndpoints(MetadataAccess metadataAccess) {
     private RestResponse deletePipelines(RestRequest request) {
         String expression = request.getRequiredParameter("id");
         metadataAccess.commitChanges(metadata -> {
-            List<String> names = selectNames(metadata, request);
+            List<String> names =
+                    selectNames(Pipeline.ENTRIES.getValues(metadata).keySet(), request);
             if (names.isEmpty() && !Wildcards.isPattern(expression)) {
                 throw new StoreException(
                         404, "resource_not_found_exception", "pipeline [" + expression + "] is missing");
@@ -164,9 +165,9 @@ record PipelineEndpoints(MetadataAccess metadataAccess) {
                 scratchReserver);
     }
 
-    private static List<String> selectNames(ClusterMetadata metadata, RestRequest request) {
+    private static List<String> selectNames(Set<String> names, RestRequest request) {
         List<String> patterns = List.of(request.getParameter("id", "*").split(","));
-        return Pipeline.ENTRIES.getValues(metadata).keySet().stream()
+        return names.stream()
                 .filter(name -> Wildcards.isSelected(patterns, name))
                 .toList();
     }

@@ -14,6 +14,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.ingest.IngestDocument;
+import io.seqstore.node.ingest.LogsPipeline;
 import io.seqstore.node.ingest.Pipeline;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.rest.http.RequestBody;
@@ -231,6 +232,11 @@ final class PipelineRunner {
 
         private void transformItem(int itemIndex, WriteItems.Item item) {
             WriteHeader header = item.header();
+            if (header.target().getFinalPipeline().equals(IndexSettings.NO_PIPELINE)
+                    && LogsPipeline.isSelected(metadata, header.target().getFirstPipeline())
+                    && LogsPipeline.leavesUnchanged(item.source(), item.sourceOffset(), item.sourceLength())) {
+                return;
+            }
             long treeBytes = (long) Json.TREE_BYTES_PER_JSON_BYTE * item.sourceLength();
             reserveWorkingMemory(treeBytes);
             JsonNode root = IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false);

@@ -210,6 +210,28 @@ class IngestPipelineIT {
     }
 
     @Test
+    void addsOnlyAMissingTimestampWithTheBuiltInSettings() {
+        client.put(
+                        "/_index_template/stamped",
+                        convertQuotes("{'index_patterns':['stamped'],'composed_of':['logs@settings']}"))
+                .requireSuccess();
+        String stamped = "{'a': {'@timestamp': 1}, 'b': 1, 'b': 2, '@timestamp': '2020-01-01'}";
+
+        sendBulk(
+                "/stamped/_bulk?refresh=true",
+                "{'index':{'_id':'1'}}\n" + stamped
+                        + "\n{'index':{}}\n{'a':{'@timestamp':1}}\n{'index':{}}\n{'@timestamp':null}\n");
+
+        assertSource("/stamped/_source/1", stamped);
+        assertThat(client.post("/stamped/_count", convertQuotes("{'query':{'range':{'@timestamp':{'gt':'now-1d'}}}}"))
+                        .requireSuccess()
+                        .path("count")
+                        .asInt())
+                .isEqualTo(2);
+        client.get("/_ingest/pipeline/logs@default-pipeline").requireSuccess();
+    }
+
+    @Test
     void refusesAnOutputThatNoClientCouldStore() {
         putPipeline("nested", "{'json':{'field':'a'}}").requireSuccess();
 

@@ -524,6 +524,36 @@ class SecuredClusterIT {
     }
 
     @Test
+    void authorizesTheIndexAndIdThatAPipelineChooses() {
+        String pipeline = """
+                {"processors": [{"set": {"field": "_index", "copy_from": "index"}},
+                                {"set": {"field": "_id", "copy_from": "id", "ignore_empty_value": true}}]}""";
+        admin.put("/_ingest/pipeline/chooser", pipeline).requireSuccess();
+        JsonClient writer = createIndexKey("logs-*", "create_doc");
+
+        JsonNode response = writer.post("/logs-a/_bulk?pipeline=chooser", """
+                        {"index": {}}
+                        {"index": "logs-chosen"}
+                        {"index": {}}
+                        {"index": "private"}
+                        {"index": {}}
+                        {"index": "logs-alias"}
+                        {"index": {}}
+                        {"index": "private-chosen"}
+                        {"index": {}}
+                        {"index": "logs-a", "id": "1"}
+                        {"index": {"_index": "private"}}
+                        {"index": "logs-chosen"}
+                        """).requireSuccess();
+        admin.delete("/logs-chosen").requireSuccess();
+
+        assertThat(response.findValuesAsText("status")).containsExactly("201", "403", "403", "403", "403", "403");
+        assertThat(response.at("/items/2").toString()).doesNotContain("private");
+        assertThat(admin.get("/private-chosen").status()).isEqualTo(404);
+        assertThat(writer.put("/_ingest/pipeline/chooser", pipeline).status()).isEqualTo(403);
+    }
+
+    @Test
     void transportRefusesForeignCertificate(@TempDir Path foreignDirectory) throws Exception {
         assertThat(runSecurityInit(foreignDirectory, "node-1")).isZero();
         assertThat(runSecurityInit(foreignDirectory, "node-1"))

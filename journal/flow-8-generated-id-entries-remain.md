@@ -10,4 +10,4 @@ keeps it.
 `outcome unknown` for generated ids too, as in runtime-6, and a shipper would then store duplicates. That is worse than the leak. Also, a compaction visits the entries in hash order, so finding out costs one random read of a batch per old
 request, in every compaction. A count in the entry would change the format.
 
-**Test.** `DiskSpaceTest.compactionDropsTheEntryOfARequestWithoutRemainingGeneratedIds` is an expected failure.
+**Test.** `DiskSpaceTest.compactionKeepsTheEntryOfARequestWithoutRemainingGeneratedIds` asserts the stated limit.

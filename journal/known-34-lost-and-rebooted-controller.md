@@ -14,4 +14,4 @@ resumes in the first loses a confirmed change in the second. Only an operator kn
 
 **Narrowed by** backup-6, which ended the wait for a removed controller.
 
-**Test.** `RaftGroupTest.oneLostAndOneRebootedVoterOfThreeKeepTheQuorum`, expected to fail.
+**Test.** `RaftGroupTest.oneLostAndOneRebootedVoterOfThreeElectNoLeader` asserts the stated limit.

@@ -14,4 +14,4 @@ whose header, with its length and checksum, or whose whole body equals the store
 the sector that takes its place in the log holds entries. The vote that begins a recovery's million of terms is not rebuilt either.
 
 **Test.** `RaftGroupTest.corruptVoteOnMostVotersNeedsNoApproval`, `RaftDirectoryTest.voteWithAnyFlippedBitIsRebuiltAndLaterEntriesAreKept`.
-`RaftGroupTest.voteWithACorruptHeaderAndBodyOnMostVotersNeedsNoApproval` is expected to fail.
+`RaftGroupTest.voteWithACorruptHeaderAndBodyOnMostVotersNeedsAnApproval` asserts the stated limit.

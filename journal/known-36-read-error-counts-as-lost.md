@@ -12,4 +12,4 @@ That choice stays with the operator.
 
 **Cost.** None.
 
-**Test.** `EvidenceScenarioTest#recentImageWaitsForACopyWithAReadError`. `#shardWhoseOnlyCompleteCopyIsCorruptGetsAPrimary` is expected to fail.
+**Test.** `EvidenceScenarioTest#recentImageWaitsForACopyWithAReadError`. `#shardWhoseOnlyCompleteCopyIsCorruptWaitsForAnOperator` asserts the stated limit.

@@ -11,5 +11,5 @@
 
 leads-8, which stopped a shard whose in-sync copies were all reachable, was avoidable and is fixed.
 
-**Test.** `KnownLimitScenarioTest#shardWithAnEligibleCopyServesReadsWithoutAQuorum` is expected to fail.
+**Test.** `KnownLimitScenarioTest#shardWithAnEligibleCopyRefusesReadsWithoutAQuorum` asserts the stated limit.
 `EligibleCopyScenarioTest#cutOffPrimaryAnswersNoReadAfterAnEligibleCopyHasSucceededIt`, whose mutation serves the stale read.

@@ -6,5 +6,5 @@
 copies and added their catch-up to the load, which 230 measured. The longer limits cost only time, and are bounded: since history-4, any copy without progress
 for 10 s is removed, whatever the load and the minimum.
 
-**Test.** `KnownLimitScenarioTest#overloadDoesNotDelayTheRemovalOfACutOffReplica` is expected to fail.
+**Test.** `KnownLimitScenarioTest#overloadDelaysTheRemovalOfACutOffReplicaByAtMostTwentySeconds` asserts the stated limit.
 `MembershipScenarioTest` checks the limits under overload.

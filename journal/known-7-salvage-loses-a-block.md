@@ -22,4 +22,4 @@ or one whose entries the id index has dropped. It compresses the blocks again, s
 
 **Test.** `CopySalvageTest#flippedByteInASegmentLosesNoOperation`, for every offset, `#lostMetadataOfNewDocumentsIsRebuiltFromTheIdIndex`,
 `#idsAreNotPairedWithAnotherSourceOrRouting`, `#rebuiltMetadataDoesNotAcceptADamagedSource` and `#batchWhoseMetadataIsLostKeepsItsSources`.
-`#damagedSectorLosesNoOperation` is expected to fail.
+`#damagedSectorIsReportedAndLosesOnlyItsOwnBatches` asserts the stated limit.

@@ -20,4 +20,4 @@ the absent copies may lack one. It can only end their eligibility or fail.
 **Cost.** One more commit when a shard gets eligible copies.
 
 **Test.** `EligibleCopyScenarioTest#searchOnARestartedLastCopyKeepsTheOtherEligible`, `#searchOnALastCopyThatRestartedWithUnstableOperationsKeepsTheOtherEligible`.
-`#searchOnACopyThatFailedTogetherWithTheOthersKeepsThemEligible` is expected to fail.
+`#searchOnACopyThatFailedTogetherWithTheOthersEndsTheirEligibility` asserts the stated limit.

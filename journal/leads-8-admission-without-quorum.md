@@ -13,4 +13,4 @@ for it. No protocol closes that round trip: the last message of any admission ca
 **Cost.** One round trip to the controllers per admission.
 
 **Test.** `LastingFaultScenarioTest#copyThatFailsDuringItsAdmissionWithoutAQuorumBlocksNoWrite`. For the remainder,
-`KnownLimitScenarioTest#copyThatFailsAfterItsAdmissionWasRequestedBlocksNoWrite` is expected to fail.
+`KnownLimitScenarioTest#copyThatFailsAfterItsAdmissionWasRequestedBlocksWritesWithoutAQuorum` asserts the stated limit.

@@ -21,7 +21,7 @@ A refused file copy was offered, and logged as a warning, ten times a second, be
 **Cost.** The node stays at the flood stage until such a copy ends, and the log can have little space. After space is freed, the next attempt can take 6.4 s.
 
 **Open.** If the disk cannot hold both sets of files, or the file copy stalls at the flood stage, the stale files are detached and kept. A later attempt is refused if it would end at the flood stage,
-where no copy is admitted. The copy is then built on another node, or once there is space. `FileCopyTest#fileCopyBeginsIfItNeedsTheReserveOnlyUntilTheKeptFilesAreReplaced` shows the refusal.
+where no copy is admitted. The copy is then built on another node, or once there is space. `FileCopyTest#fileCopyIsRefusedIfItNeedsTheReserveBesideTheKeptFiles` shows the refusal.
 
 **Test.** `FileCopyTest#fileCopyThatEndsWithinTheReserveContinues` and `#detachedFilesThatMustBeKeptDoNotCountAsFreeSpace`; `RetentionScenarioTest#fileCopyContinuesAtTheFloodStageIfTheStaleFilesMustBeKept`,
 `#stalledFileCopyAtTheFloodStageReleasesTheReceivedFiles` and `#refusedFileCopyIsOfferedAtGrowingIntervalsBelowTheMinimum`.

@@ -22,4 +22,4 @@ intended: the timestamp is then an hour old by every sampled clock, and the prim
 **Cost.** Ids with future timestamps are kept until that time. An attempt is a few bytes longer.
 
 **Test.** `DiskSpaceTest.requestIdsExpireByTheEarliestClockOfTheCluster`, `RetryScenarioTest#retryWithAnExpiredTimestampExecutesIfItsCoordinatorHasWrittenRecently` and
-`#retryWithAnExpiredTimestampExecutesAlthoughItsCoordinatorWasIdle`. `#retryWithAnExpiredTimestampExecutesAlthoughItsTermPrecedesTheRestart` is expected to fail.
+`#retryWithAnExpiredTimestampExecutesAlthoughItsCoordinatorWasIdle`. `#retryWithAnExpiredTimestampIsRefusedIfItsTermPrecedesTheRestart` asserts the stated limit.

@@ -141,7 +141,7 @@ class FileCopyTest {
     }
 
     @Test
-    void fileCopyBeginsIfItNeedsTheReserveOnlyUntilTheKeptFilesAreReplaced() throws IOException {
+    void fileCopyIsRefusedIfItNeedsTheReserveBesideTheKeptFiles() throws IOException {
         target.writeStableBatches(100);
         target.storage.detachCopy(TestStorage.SHARD_ID);
         StoredCopy copy = target.storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
@@ -155,9 +155,7 @@ class FileCopyTest {
             Throwable failure = catchThrowable(
                     () -> copy.beginInstall(snapshot.getDescriptor()).close());
 
-            assertThatThrownBy(() -> assertThat(failure).isNull(), "known bug placement-3 no longer shows")
-                    .isInstanceOf(AssertionError.class)
-                    .hasMessageContaining("InsufficientSpaceException");
+            assertThat(failure).isInstanceOf(InsufficientSpaceException.class);
         }
     }
 

@@ -2,7 +2,6 @@ package io.seqstore.rest.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Settings;
@@ -308,18 +307,15 @@ class HttpServerTest {
                 .contains(" 429 ");
     }
 
-    /** The open bug known-56. */
+    /** A stated limit: a request that the client writes at that moment fails. */
     @Test
-    void shutdownFailsTheNextRequestOfAnIdleConnection() throws IOException {
+    void shutdownClosesAnIdleConnection() throws IOException {
         startServer(Map.of());
         Socket socket = openSocket();
         assertThat(sendRequest(socket, "POST /_echo", "{}", JSON_HEADER)).contains(" 200 ");
         server.close();
 
-        assertThatThrownBy(() -> assertThat(socket.getInputStream().read())
-                        .as("the connection stays usable")
-                        .isNotNegative())
-                .isInstanceOf(AssertionError.class);
+        assertThat(socket.getInputStream().read()).isEqualTo(-1);
         startServer(Map.of());
     }
 }

@@ -311,7 +311,7 @@ class EligibleCopyScenarioTest extends Scenario {
     }
 
     @Test
-    void searchOnACopyThatFailedTogetherWithTheOthersKeepsThemEligible() {
+    void searchOnACopyThatFailedTogetherWithTheOthersEndsTheirEligibility() {
         indexDocument("a");
         cluster.getNodes().forEach(SimulatedNode::killProcess);
         primary.startProcess();
@@ -319,7 +319,7 @@ class EligibleCopyScenarioTest extends Scenario {
 
         awaitResult(cluster.getClient().sendBarrier(primary, shardId));
 
-        expectFailure("leads-14", () -> assertThat(getEligibleNodes()).hasSize(2));
+        assertThat(getEligibleNodes()).isEmpty();
     }
 
     private void restartPrimaryAlone() {

@@ -347,7 +347,7 @@ class EvidenceScenarioTest extends Scenario {
     }
 
     @Test
-    void shardWhoseOnlyCompleteCopyIsCorruptGetsAPrimary() {
+    void shardWhoseOnlyCompleteCopyIsCorruptWaitsForAnOperator() {
         stopAndAwaitRemoval(replicaA);
         indexDocument("a");
         replicaB.eraseDisk();
@@ -355,10 +355,7 @@ class EvidenceScenarioTest extends Scenario {
         List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
         scheduler.runFor(30_000);
 
-        expectFailure(
-                "known-36",
-                () -> assertThat(controller.getMetadata().hasStartedPrimary(getShard()))
-                        .isTrue());
+        assertThat(controller.getMetadata().hasStartedPrimary(getShard())).isFalse();
     }
 
     /** Returns the sequence number of an acknowledged write that the image lacks. */

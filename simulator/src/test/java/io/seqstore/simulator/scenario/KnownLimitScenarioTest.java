@@ -32,7 +32,7 @@ class KnownLimitScenarioTest extends Scenario {
     }
 
     @Test
-    void shardWithAnEligibleCopyServesReadsWithoutAQuorum() {
+    void shardWithAnEligibleCopyRefusesReadsWithoutAQuorum() {
         indexDocument("a");
         List.of(replicaA, replicaB).forEach(this::stopAndAwaitRemoval);
         waitForMetadata(primary);
@@ -41,11 +41,11 @@ class KnownLimitScenarioTest extends Scenario {
         Reply<?> reply = sendGet(primary, "a");
         cluster.runUntil("the get is answered", reply::isDone);
 
-        expectUnavailability("known-37", reply);
+        assertUnavailable(reply);
     }
 
     @Test
-    void overloadDoesNotDelayTheRemovalOfACutOffReplica() {
+    void overloadDelaysTheRemovalOfACutOffReplicaByAtMostTwentySeconds() {
         primary.getProcess().runOnHost(host -> host.setPeerConditions(new PeerConditions(true, Map.of(), Set.of())));
         network.blockLink(primary.getName(), replicaA.getName());
 
@@ -53,11 +53,11 @@ class KnownLimitScenarioTest extends Scenario {
         long durationMillis =
                 measureMillis(() -> cluster.runUntil("the copy is removed", () -> !isInSyncSet(replicaA)));
 
-        expectFailure("known-40", () -> assertThat(durationMillis).isLessThan(2_500));
+        assertThat(durationMillis).isBetween(2_500L, 20_000L);
     }
 
     @Test
-    void copyThatFailsAfterItsAdmissionWasRequestedBlocksNoWrite() {
+    void copyThatFailsAfterItsAdmissionWasRequestedBlocksWritesWithoutAQuorum() {
         stopAndAwaitRemoval(replicaA);
         indexDocument("a");
         network.blockLink(primary.getName(), replicaA.getName());
@@ -76,12 +76,10 @@ class KnownLimitScenarioTest extends Scenario {
         Reply<?> reply = startWrite(WriteAction.INDEX, "b");
         cluster.runUntil("the write is answered", reply::isDone);
 
-        expectUnavailability("leads-8", reply);
+        assertUnavailable(reply);
     }
 
-    private static void expectUnavailability(String bugId, Reply<?> reply) {
-        StoreException failure = reply.getFailure();
-        assertThat(failure == null ? 200 : failure.getStatus()).isIn(200, 503);
-        expectFailure(bugId, () -> assertThat(failure).isNull());
+    private static void assertUnavailable(Reply<?> reply) {
+        assertThat(reply.getFailure()).extracting(StoreException::getStatus).isEqualTo(503);
     }
 }

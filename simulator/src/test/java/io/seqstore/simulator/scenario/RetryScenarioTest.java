@@ -219,7 +219,7 @@ class RetryScenarioTest extends Scenario {
     }
 
     @Test
-    void retryWithAnExpiredTimestampExecutesAlthoughItsTermPrecedesTheRestart() {
+    void retryWithAnExpiredTimestampIsRefusedIfItsTermPrecedesTheRestart() {
         expireRequestId();
         restartReplicaAAsAReplica();
         network.holdNextMessage(SimulatedClient.ADDRESS, replicaB.getName());
@@ -229,7 +229,7 @@ class RetryScenarioTest extends Scenario {
 
         WriteResults results = awaitResult(reply);
 
-        expectFailure("runtime-6", () -> assertThat(results.hasFailures()).isFalse());
+        assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
     }
 
     /** Leaves the primary with a {@code forgottenRequestMillis} of 0, and without an operation in its last 2^20 slots. */

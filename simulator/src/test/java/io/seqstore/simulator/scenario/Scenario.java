@@ -1,7 +1,6 @@
 package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -29,7 +28,6 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.function.Executable;
 
 /** The base of scripted scenarios: one shard on three nodes, with all of the simulator's invariants checked throughout. */
 abstract class Scenario {
@@ -198,11 +196,6 @@ abstract class Scenario {
         long startMillis = scheduler.getNowMillis();
         action.run();
         return scheduler.getNowMillis() - startMillis;
-    }
-
-    /** Marks the main assertion of a test that shows an open bug. */
-    static void expectFailure(String bugId, Executable mainAssertion) {
-        assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
     }
 
     /** Matches the messages of term 1 that carry slot {@code seqNo} to {@code receiver}. */

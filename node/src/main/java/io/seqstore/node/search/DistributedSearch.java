@@ -58,6 +58,7 @@ public final class DistributedSearch implements AutoCloseable {
     private final SearchStatistics statistics;
     private final SearchRequest request;
     private final Preference preference;
+    private final Slice slice;
     private final List<ShardTarget> targets;
     private final DocumentPositions positions;
     private final long nowMillis = FaultPoints.getWallClockMillis();
@@ -79,7 +80,8 @@ public final class DistributedSearch implements AutoCloseable {
         if (HitOrder.parse(request.body().get("sort")).usesDocumentOrder()) {
             shards = shards.stream().sorted(DocumentPositions.SHARD_ORDER).toList();
         }
-        this.targets = ShardTarget.numberShards(shards);
+        this.slice = Slice.extractFrom(request, peers.getMetadata());
+        this.targets = slice.selectTargets(ShardTarget.numberShards(shards));
         this.positions = new DocumentPositions(shards, request.pointInTime() != null);
         if (scrollKeepAlive != null) {
             request.body().put("track_total_hits", true);
@@ -141,13 +143,15 @@ public final class DistributedSearch implements AutoCloseable {
             long keepAliveMillis = pointInTime.keepAlive() == null
                     ? -1
                     : pointInTime.keepAlive().toMillis();
-            pointInTime
-                    .views()
-                    .groupTargets()
-                    .forEach((context, contextTargets) -> page.addPointInTime(
-                            context.nodeName(),
-                            new NodeRequest.Lender(context.contextId(), keepAliveMillis),
-                            contextTargets));
+            pointInTime.views().groupTargets().forEach((context, contextTargets) -> {
+                NodeRequest.Lender lender = new NodeRequest.Lender(context.contextId(), keepAliveMillis);
+                List<ShardTarget> slicedTargets = slice.selectTargets(contextTargets);
+                if (slicedTargets.isEmpty()) {
+                    PointsInTime.sendRenewal(peers, context.nodeName(), lender, contextTargets);
+                } else {
+                    page.addPointInTime(context.nodeName(), lender, slicedTargets);
+                }
+            });
             result.pointInTimeId = pointInTime.views().encodeId();
         } else if (scrollTotalHits < 0) {
             page.addTargets(targets);

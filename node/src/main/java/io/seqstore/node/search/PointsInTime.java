@@ -30,6 +30,12 @@ public final class PointsInTime {
     PointsInTime(Peers peers, ShardRunner runner) {
         this.peers = peers;
         this.contexts = runner.contexts();
+        SearchMessage.RENEW_POINT_IN_TIME.registerHandler(peers, message -> {
+            WireReader payload = message.getPayload();
+            contexts.renewPointInTime(
+                    new NodeRequest.Lender(payload.readLong(), payload.readSignedVarLong()),
+                    payload.readList(ShardTarget::readFrom));
+        });
         SearchMessage.CLOSE_ALL_POINTS_IN_TIME.registerHandler(
                 peers, message -> message.respond(new WireWriter().writeVarInt(contexts.removeAllPointsInTime())));
         SearchMessage.OPEN_POINT_IN_TIME.registerHandler(
@@ -84,6 +90,17 @@ public final class PointsInTime {
         } finally {
             unusedContexts.forEach(context -> context.sendRelease(peers));
         }
+    }
+
+    /** Renews the keep-alive of views that a slice does not read, so that slices can be read one after the other. */
+    static void sendRenewal(Peers peers, String nodeName, NodeRequest.Lender lender, List<ShardTarget> targets) {
+        SearchMessage.RENEW_POINT_IN_TIME.sendMessage(
+                peers,
+                nodeName,
+                new WireWriter()
+                        .writeLong(lender.contextId())
+                        .writeSignedVarLong(lender.keepAliveMillis())
+                        .writeCollection(targets, ShardTarget::writeTo));
     }
 
     /** Returns the number of views that were open. Those on an absent node expire. Blocks. */

@@ -76,6 +76,14 @@ final class SearchContexts {
         return context;
     }
 
+    /** Does nothing unless the context holds {@code targets}. */
+    void renewPointInTime(NodeRequest.Lender lender, List<ShardTarget> targets) {
+        SearchContext context = contexts.get(lender.contextId());
+        if (context != null && context.isPointInTimeOf(targets) && context.tryLendViews(lender.keepAliveMillis())) {
+            context.releaseReference();
+        }
+    }
+
     /** Charges one of {@code countQuota}, and {@code heapBytes}, to {@code owner}. Throws status 429 if either has no room. */
     Reservation reserveRetention(SharedQuota countQuota, String owner, long heapBytes) {
         Deque<Runnable> releasers = new ConcurrentLinkedDeque<>();

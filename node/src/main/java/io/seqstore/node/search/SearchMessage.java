@@ -24,7 +24,8 @@ enum SearchMessage {
     CLOSE_POINT_IN_TIME,
     READ_SOURCES,
     FIND_SEQ_NOS,
-    CLOSE_ALL_POINTS_IN_TIME;
+    CLOSE_ALL_POINTS_IN_TIME,
+    RENEW_POINT_IN_TIME;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

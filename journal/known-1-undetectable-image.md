@@ -38,3 +38,5 @@ received. The argument above holds for both. `KnownLimitScenarioTest#twoImagesFr
 
 **Test.** `EvidenceScenarioTest#imageThatIsTheOnlyCandidateLeftIsNotPromoted`, `#imageIsNotPromotedWhenTheOtherNodesAreDeclaredLost` and
 `PromotionIT#lastRebootedCopiesWaitForAnOperatorWhoPromotesThemAllAtOnce`. The simulator now reports an image that is promoted without a comparison.
+That rule failed twice in 34,000 seeds (3010783, 4001188), wrongly: one log entry admitted a running copy and promoted it, and the checker looked only at the earlier candidates. The same mistake
+had silently ended such a run's checks before. They now continue, and pass.

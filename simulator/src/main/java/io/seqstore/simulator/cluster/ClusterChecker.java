@@ -285,8 +285,11 @@ public final class ClusterChecker {
         boolean anyRestored = !usableCandidates.stream().allMatch(this::hasSurvived);
         boolean proven = metadata.isCopyProven(
                 previous, requireNonNull(shard.findAssignedCopy(requireNonNull(shard.primaryNode()))));
+        // One log entry can hold the previous primary's admission of a copy, and that copy's promotion.
+        boolean admitted = previous.primaryNode() != null && hasSurvived(requireNonNull(shard.findPrimary()));
         if (anyRestored
                 && !proven
+                && !admitted
                 && usableCandidates.stream().noneMatch(this::hasSurvived)
                 && !cluster.getModel(shard.shardId()).isAbandoned()) {
             long comparedCount = previous.assignedCopies().stream()

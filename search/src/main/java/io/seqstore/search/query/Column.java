@@ -34,8 +34,15 @@ public final class Column {
     public int[] positions = IDENTITY;
 
     private final ValueSource source;
-    private final SortedNumericDocValues[] numbers;
-    private final ValueType[] storedTypes;
+
+    /** One column per variant, if their values must be converted or merged. */
+    private final Column[] variantColumns;
+
+    /** As a column of {@link #variantColumns}: the values that were read for the batch, and those already merged. */
+    private int readCount;
+
+    private int mergedCount;
+    private SortedNumericDocValues numbers = DocValues.emptySortedNumeric();
     private int[] sparsePositions = new int[0];
     private SortedSetDocValues terms = DocValues.emptySortedSet();
     private @Nullable LeafReader reader;
@@ -48,10 +55,17 @@ public final class Column {
 
     public Column(ValueSource source) {
         this.source = source;
-        this.storedTypes = source.variants.stream()
-                .map(field -> FieldFormat.ofField(field).type())
-                .toArray(ValueType[]::new);
-        this.numbers = new SortedNumericDocValues[source.getType().isBinary() ? 0 : source.variants.size()];
+        boolean needsMerge = source.variants.size() > 1
+                || source.variants.stream()
+                        .anyMatch(field ->
+                                needsConversion(FieldFormat.ofField(field).type()));
+        this.variantColumns = needsMerge
+                ? source.variants.stream()
+                        .map(source::selectVariant)
+                        .map(Column::new)
+                        .toArray(Column[]::new)
+                : new Column[0];
+        source.context.reserveBytes(12L * DocumentBatch.CAPACITY * variantColumns.length);
     }
 
     /** Returns a column whose {@link #getNumber} and {@link #isRepeatedValue} are exact for a field with several numeric types. */
@@ -75,14 +89,13 @@ public final class Column {
         source.assumption.run();
         reader = segment.reader();
         openIterators(reader);
+        for (Column column : variantColumns) {
+            column.openSegment(segment);
+        }
     }
 
     private void openIterators(LeafReader leaf) throws IOException {
         lastDocument = -1;
-
-        for (int variant = 0; variant < numbers.length; variant++) {
-            numbers[variant] = source.variants.get(variant).getNumericValues(leaf);
-        }
         if (!isReadAsStored()) {
             return;
         }
@@ -92,15 +105,15 @@ public final class Column {
             terms = field.getTermValues(leaf);
             denseValues = field.getDenseOrdinals(leaf);
         } else {
+            numbers = field.getNumericValues(leaf);
             DocValuesSkipper skipper = field.getSkipper(leaf);
-            denseValues = skipper != null && skipper.docCount() == leaf.maxDoc()
-                    ? DocValues.unwrapSingleton(numbers[0])
-                    : null;
+            denseValues =
+                    skipper != null && skipper.docCount() == leaf.maxDoc() ? DocValues.unwrapSingleton(numbers) : null;
         }
     }
 
     private boolean isReadAsStored() {
-        return source.variants.size() == 1 && !needsConversion(0);
+        return source.variants.size() == 1 && variantColumns.length == 0;
     }
 
     /** Returns the value ranges of the open segment and of its blocks, if they are known. */
@@ -118,7 +131,8 @@ public final class Column {
         return isDense()
                 || source.missingValue != null
                 || terms.getValueCount() > 0
-                || Arrays.stream(numbers).anyMatch(variant -> variant.cost() > 0);
+                || numbers.cost() > 0
+                || Arrays.stream(variantColumns).anyMatch(Column::hasValues);
     }
 
     /** Returns whether every document of the open segment has exactly one value. */
@@ -158,10 +172,17 @@ public final class Column {
         if (exactValues != null) {
             exactValues.clear();
         }
+        for (Column column : variantColumns) {
+            column.readCount = column.hasValues() ? column.readValues(batch) : 0;
+            column.mergedCount = 0;
+        }
+        boolean isBinary = source.getType().isBinary();
         for (int position = 0; position < batch.count; position++) {
             int start = valueCount;
             int document = batch.documents[position];
-            valueCount = numbers.length == 0 ? readOrdinals(document, start) : readNumbers(document, start);
+            valueCount = variantColumns.length > 0
+                    ? mergeVariants(position, start)
+                    : isBinary ? readOrdinals(document, start) : readNumbers(document, start);
             if (valueCount == start && source.missingValue != null) {
                 ensureCapacity(start + 1);
                 values[valueCount++] = readMissingValue(source.missingValue);
@@ -194,31 +215,39 @@ public final class Column {
     }
 
     private int readNumbers(int document, int start) throws IOException {
+        int end = numbers.advanceExact(document) ? start + numbers.docValueCount() : start;
+        ensureCapacity(end);
+        for (int index = start; index < end; index++) {
+            values[index] = numbers.nextValue();
+        }
+        return end;
+    }
+
+    private int mergeVariants(int position, int start) {
         int index = start;
-        for (int variant = 0; variant < numbers.length; variant++) {
-            int end = numbers[variant].advanceExact(document) ? index + numbers[variant].docValueCount() : index;
-            boolean needsConversion = needsConversion(variant);
-            ensureCapacity(end);
-            while (index < end) {
-                long value = numbers[variant].nextValue();
-                values[index++] = needsConversion ? convertValue(storedTypes[variant], value) : value;
+        for (Column column : variantColumns) {
+            while (column.mergedCount < column.readCount && column.positions[column.mergedCount] == position) {
+                ValueType storedType = column.source.getType();
+                long value = column.values[column.mergedCount++];
+                ensureCapacity(index + 1);
+                values[index++] = needsConversion(storedType) ? convertValue(storedType, value) : value;
                 if (exactValues != null) {
-                    exactValues.add(TypedValue.ofNumber(storedTypes[variant], value));
+                    exactValues.add(TypedValue.ofNumber(storedType, value));
                 }
             }
         }
-        if (numbers.length > 1) {
+        if (index - start > 1) {
             Arrays.sort(values, start, index);
-        }
-        if (exactValues != null && index - start > 1) {
-            exactValues.subList(start, index).sort(null);
+            if (exactValues != null) {
+                exactValues.subList(start, index).sort(null);
+            }
         }
         return index;
     }
 
-    private boolean needsConversion(int variant) {
-        return storedTypes[variant] != source.getType()
-                && !(storedTypes[variant].isFloatingPoint() && source.getType().isFloatingPoint());
+    private boolean needsConversion(ValueType storedType) {
+        return storedType != source.getType()
+                && !(storedType.isFloatingPoint() && source.getType().isFloatingPoint());
     }
 
     private long convertValue(ValueType storedType, long value) {

@@ -136,6 +136,11 @@ public final class ValueSource {
         return missingValue != null ? this : new ValueSource(context, variants, format, value, assumption);
     }
 
+    /** Returns a source with the unconverted values of one variant. */
+    ValueSource selectVariant(SearchField variant) {
+        return new ValueSource(context, List.of(variant), FieldFormat.ofField(variant), null, () -> {});
+    }
+
     /** Returns a source that converts its numbers or dates to {@code type}. */
     public ValueSource withType(ValueType type) {
         return new ValueSource(context, variants, format.withType(type), missingValue, assumption);

@@ -102,3 +102,15 @@ The JVM's lower inlining limits were suspected of the other regressions. Without
 | multi_terms | 1,550, 1,140, 1,210 | Unsupported | 257, 248, 300 |
 | terms by metric | 135, 135, 133 | 103, 139, 96 | 51, 40, 62 |
 | terms ip | 34, 41, 42 | 41, 38, 46 | 39, 44, 41 |
+
+## The port to 0.4.0
+
+The figures above are those of commit 3c681986, on formats that 0.4.0 does not have. It has the first three changes. Measured as in [610](610-dynamic-numbers.md), with equal answers, in ms:
+
+| Aggregation in a time range | 0.3.0 | Ported |
+|---|---|---|
+| `avg` of integers | 26, 32, 32 | 24, 19, 18 |
+| `terms` on 200 numbers | 31, 36, 32 | 26, 26, 29 |
+| `multi_terms` | 162, 154, 150 | 113, 112, 122 |
+
+That is 1.2 to 1.7 times faster, where the commit measured 2 to 8. The machine was overloaded, and the changes were not measured one at a time.

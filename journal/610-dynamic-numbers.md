@@ -26,6 +26,16 @@ A template that names `long` for a path still truncates, with no special case: t
   So do a copy on 0.3.0 and one on 0.4.0 during the upgrade, and the values from before and after a field becomes explicit.
 - The first fraction of an integer field needs a controller quorum, like a new field.
 
+One shard of 1,000,000 documents, an average over 90% of them, on three cores of a machine with a load average of 25 to 73. Each value is the median of 15 requests in ms, alternating between the builds.
+
+| Field | 0.3.0 | Variants read per document | Variants read per batch |
+|---|---|---|---|
+| Decimals | 32, 25, 29 | 11, 16, 20 | 18, 13, 16 |
+| Half 0 and half decimals, 0 first | 28, 19, 25, and wrong | 94, 75, 92 | 39, 33, 36 |
+
+The later builds also have the changes of [581](581-search-kinds-on-the-new-formats.md). The search index, with those two fields and four others, grew from 9.0 to 15.4 MB: random decimals now take all 64 bits.
+Storing them as scaled integers would recover that, and was not built.
+
 ## Tests
 
 `DynamicNumbersTest` failed in 33 of 34 cases before the change; the other pins explicit behavior. `SearchUpgradeIT` covers an index of 0.3.0.

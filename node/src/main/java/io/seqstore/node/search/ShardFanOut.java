@@ -2,9 +2,11 @@ package io.seqstore.node.search;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.index.ViewFields;
@@ -120,6 +122,8 @@ abstract class ShardFanOut {
             ShardMetadata shard = metadata.findShard(target.shardId());
             // An index that was deleted during the search has no documents.
             return shard == null
+                    || failIfIncomplete(
+                            target, metadata.getIndex(target.shardId().indexId()))
                     || assignTarget(
                             target,
                             peers.moveSilentNodesLast(preference.listCandidates(metadata, shard)),
@@ -136,6 +140,15 @@ abstract class ShardFanOut {
                         destination.viewTimeout,
                         null,
                         destination.awaitsReindexing)));
+    }
+
+    /** An index that is being restored answers no query. The restore itself sends the other messages. */
+    private boolean failIfIncomplete(ShardTarget target, IndexMetadata index) {
+        boolean isIncomplete = message == SearchMessage.QUERY && RestoreBlock.findSource(index) != null;
+        if (isIncomplete) {
+            recordFinalFailure(new ShardFailure(target, null, RestoreBlock.createError(index)));
+        }
+        return isIncomplete;
     }
 
     /** Assigns the shard or gives it up. Returns false if it has to wait. */

@@ -52,12 +52,15 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     List<IndexMetadata> resolveIndices() {
         Selection selection = resolveConfirmedIndices().join();
         selection.filters.requireNoFilter();
+        selection.indices.forEach(RestoreBlock::requireRestored);
         return selection.indices;
     }
 
     /** For a request that reveals nothing about documents. Blocks. */
     List<IndexMetadata> resolveIndicesIgnoringFilters() {
-        return resolveConfirmedIndices().join().indices;
+        return resolveConfirmedIndices().join().indices.stream()
+                .map(RestoreBlock::requireRestored)
+                .toList();
     }
 
     /** Resolves the indices, and applies the filters of their aliases. Blocks. */
@@ -81,12 +84,12 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
                         request::isIndexAllowed,
                         !Boolean.TRUE.equals(parseAllowPartialResults()),
                         request.createCancellableExecutor())
-                .thenApply(resolved -> new Selection(
-                        resolved.isUnconfirmed(),
-                        resolved.indices().stream()
-                                .map(RestoreBlock::requireRestored)
-                                .toList(),
-                        resolved.filters()));
+                .thenApply(resolved -> {
+                    if (!Boolean.TRUE.equals(parseAllowPartialResults())) {
+                        resolved.indices().forEach(RestoreBlock::requireRestored);
+                    }
+                    return new Selection(resolved.isUnconfirmed(), resolved.indices(), resolved.filters());
+                });
     }
 
     /**

@@ -243,6 +243,17 @@ class RestoreIT {
         assertThat(createSnapshot("second", "*")).containsExactly("logs-live");
         assertThat(client.get(REPOSITORY + "/second").text()).contains("[logs-old] were being restored");
         assertThat(client.get("/_cat/indices/logs-old").text()).startsWith("yellow");
+        JsonNode partial =
+                client.get("/logs-*/_search?allow_partial_search_results=true").requireSuccess();
+        assertThat(partial.at("/hits/hits").findValuesAsText("_index")).containsExactly("logs-live");
+        assertThat(partial.at("/_shards/failed").asInt()).isOne();
+        assertThat(partial.at("/_shards/failures").toString()).contains("[logs-old] is being restored");
+        assertThat(List.of(
+                        client.get("/logs-*/_search"),
+                        client.get("/logs-old/_search?allow_partial_search_results=true"),
+                        client.post("/logs-*/_pit?keep_alive=1m")))
+                .extracting(JsonResponse::status)
+                .containsOnly(503);
     }
 
     @Test

@@ -3,6 +3,7 @@ package io.seqstore.tests.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -188,6 +189,23 @@ class S3RepositoryIT {
             assertThat(server.listObjects("cluster one/"))
                     .extracting(object -> object.key())
                     .containsExactly("cluster one/lock", "cluster one/repository.id");
+        }
+    }
+
+    @Test
+    void refusesABucketBeforeTheFinalization() throws Exception {
+        try (S3Server server = new S3Server(directory);
+                TestCluster cluster = server.createBuilderForAnyRelease(1)
+                        .withClassPath(ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION))
+                        .start()) {
+            cluster.stopNodes("node-1");
+            ReleaseBuild.selectThisBuild(cluster, "node-1");
+            cluster.startNodes("node-1");
+            cluster.waitForGreen();
+
+            assertThat(registerRepository(cluster.getClient(), S3Server.BUCKET).text())
+                    .contains("needs feature level 3");
+            assertThat(server.listObjects("")).isEmpty();
         }
     }
 

@@ -64,10 +64,17 @@ final class S3Server implements AutoCloseable {
     }
 
     TestCluster.Builder createClusterBuilder(int nodeCount) {
-        return TestCluster.builder(nodeCount)
+        return createBuilderForAnyRelease(nodeCount)
                 .withSetting("s3.client.default.endpoint", url)
                 .withSetting("s3.client.default.region", Region.US_EAST_1.id())
-                .withSetting("s3.client.default.path_style_access", "true")
+                .withSetting("s3.client.default.path_style_access", "true");
+    }
+
+    /** Configures the SDK by system properties only, because release 0.3.0 refuses the node settings. */
+    TestCluster.Builder createBuilderForAnyRelease(int nodeCount) {
+        return TestCluster.builder(nodeCount)
+                .withJvmOption("-Daws.endpointUrl=" + url)
+                .withJvmOption("-Daws.region=" + Region.US_EAST_1.id())
                 .withJvmOption("-Daws.accessKeyId=" + ACCESS_KEY)
                 .withJvmOption("-Daws.secretAccessKey=" + SECRET_KEY)
                 .withJvmOption("-Daws.disableEc2Metadata=true");

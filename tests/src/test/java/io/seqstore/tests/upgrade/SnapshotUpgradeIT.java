@@ -140,6 +140,42 @@ class SnapshotUpgradeIT {
         }
     }
 
+    @Test
+    void previousReleaseFollowsTheWriteIndexThatARestoreKept(@TempDir Path repository) throws Exception {
+        String previousBuild = ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION);
+        String definition = "{'aliases':{'app':{}},'settings':{'lifecycle.rollover_alias':'app'}}";
+        try (TestCluster started = TestCluster.builder(1)
+                .withSetting("path.repo", repository.toString())
+                .withClassPath(previousBuild)
+                .start()) {
+            cluster = started;
+            putJson("/_snapshot/backup", "{'type':'fs','settings':{'location':'backup'}}");
+            putJson("/app-3", definition);
+            putJson("/_snapshot/backup/first?wait_for_completion=true", "{}");
+            cluster.getClient().delete("/app-3").requireSuccess();
+            putJson("/app-2", definition);
+
+            restartNode(CURRENT_BUILD);
+            cluster.getClient()
+                    .post("/_snapshot/backup/first/_restore?wait_for_completion=true")
+                    .requireSuccess();
+            putJson("/_snapshot/backup/second?wait_for_completion=true", "{}");
+            restartNode(previousBuild);
+
+            assertThat(cluster.getClient()
+                            .post("/app/_doc", "{}")
+                            .requireSuccess()
+                            .path("_index")
+                            .asText())
+                    .isEqualTo("app-2");
+            assertThat(cluster.getClient()
+                            .get("/_snapshot/backup/*")
+                            .requireSuccess()
+                            .findValuesAsText("state"))
+                    .containsExactly("SUCCESS", "SUCCESS");
+        }
+    }
+
     private void restartNode(String build) throws Exception {
         cluster.stopNodes("node-1");
         cluster.setClassPath("node-1", build);

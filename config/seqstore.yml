@@ -23,3 +23,7 @@
 
 # Snapshot repositories must be under this directory, which all nodes share; see docs/backup.md.
 #path.repo: /mnt/backup
+
+# For snapshot repositories in S3. Leave the endpoint out for AWS.
+#s3.client.default.region: us-east-1
+#s3.client.default.endpoint: https://s3.example.com

@@ -10,6 +10,7 @@ import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.JsonFields;
 import java.util.List;
@@ -19,7 +20,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -121,9 +121,12 @@ public record IndexDefinition(
             if (value.isObject()) {
                 collectSettings(key + ".", value, values, remainingCharacters);
             } else {
-                String text = JsonFields.toElements(value).stream()
+                List<String> elements = JsonFields.toElements(value).stream()
                         .map(JsonNode::asText)
-                        .collect(Collectors.joining(","));
+                        .toList();
+                String text = value.isArray() && IndexSettings.normalizeKey(key).startsWith(AnalysisSettings.PREFIX)
+                        ? AnalysisSettings.formatList(elements)
+                        : String.join(",", elements);
                 values.put(key, value.isNull() ? Optional.empty() : Optional.of(text));
             }
         });
@@ -193,7 +196,13 @@ public record IndexDefinition(
     void validateComposition(ClusterMetadata metadata) {
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
         validateNewMappings();
-        Mapping.compose(mappings);
+        composeMapping();
+    }
+
+    Mapping composeMapping() {
+        return Mapping.compose(mappings.stream()
+                .map(new AnalysisSettings(settings)::bindMapping)
+                .toList());
     }
 
     void validateNewMappings() {

@@ -350,7 +350,7 @@ public final class IndexPlanner {
                 ReplicaExpansion.applyToNewIndex(defaults.withOverrides(definition), metadata)
                         .withSettings(createDateSettings(LifecyclePolicy.START_DATE))
                         .settings(),
-                Mapping.compose(definition.mappings()).toJson().toString()));
+                definition.composeMapping().toJson().toString()));
     }
 
     private void requireUnusedName(String name) {

@@ -234,7 +234,7 @@ public final class RolloverService {
                         expected.settings().get(LifecyclePolicy.POLICY_NAME_KEY))
                 && Mapping.parse(successor.getMappingJson())
                         .toJson()
-                        .equals(Mapping.compose(expected.mappings()).toJson());
+                        .equals(expected.composeMapping().toJson());
     }
 
     private static String computeDigest(IndexDefinition definition) {

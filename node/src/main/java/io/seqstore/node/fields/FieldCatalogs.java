@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.fields.FieldEntries.IndexEntry;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -66,8 +67,8 @@ public final class FieldCatalogs {
     }
 
     /** Returns a transaction that applies a PUT _mapping body, unless a dynamic field is decided meanwhile. */
-    public static List<MetadataChange> planMappingUpdate(
-            ClusterMetadata metadata, IndexMetadata index, JsonNode update) {
+    public static List<MetadataChange> planMappingUpdate(ClusterMetadata metadata, IndexMetadata index, JsonNode body) {
+        JsonNode update = new AnalysisSettings(index.settings().getValues()).bindMapping(body);
         FieldCatalog catalog = getCatalog(metadata, index);
         DynamicFields fields = catalog.getDynamicFields();
         DynamicFieldsBuilder builder = new DynamicFieldsBuilder(catalog);

@@ -28,6 +28,7 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.time.Duration;
@@ -269,6 +270,7 @@ public final class IndexEndpoints {
             removedKeys.forEach(key ->
                     UnsupportedSettings.rejectReset(index.settings().getValues().keySet(), key));
             UnsupportedSettings.rejectOversizedUpdate(index.settings().getValues(), values);
+            AnalysisSettings.rejectChanges(index.settings().getValues(), values, removedKeys);
             IndexPlanner.authorizeSuccessors(
                     index.settings().getValues().getOrDefault(IndexPlanner.PROVIDED_NAME_KEY, index.name()),
                     values,

@@ -1,6 +1,7 @@
 package io.seqstore.rest.indices;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
@@ -8,6 +9,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.RestRequest;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -25,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class MappingRenderer {
     private static final long FIELD_BYTES = 512;
 
-    private final Function<FieldCatalog, ObjectNode> renderer;
+    private final Function<FieldCatalog, JsonNode> renderer;
     private @Nullable FieldCatalog previousCatalog;
     private String previousJson = "";
 
-    private MappingRenderer(Function<FieldCatalog, ObjectNode> renderer) {
+    private MappingRenderer(Function<FieldCatalog, JsonNode> renderer) {
         this.renderer = renderer;
     }
 
@@ -37,7 +39,8 @@ final class MappingRenderer {
         LongConsumer reservation = createReservation(request);
         return new MappingRenderer(catalog -> {
             reservation.accept(catalog.getDynamicFields().getFields().size());
-            return listsDynamicFields ? catalog.toCopyableMappingJson() : catalog.toMappingJson();
+            return AnalysisSettings.unbindMapping(
+                    listsDynamicFields ? catalog.toCopyableMappingJson() : catalog.toMappingJson());
         });
     }
 
@@ -61,7 +64,8 @@ final class MappingRenderer {
                             .putObject("mapping")
                             .set(
                                     name.substring(name.lastIndexOf('.') + 1),
-                                    catalog.getVariants(name).getFirst().definition());
+                                    AnalysisSettings.unbindMapping(
+                                            catalog.getVariants(name).getFirst().definition()));
                 }
             }
             return mappings;

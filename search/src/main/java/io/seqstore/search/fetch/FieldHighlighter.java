@@ -29,12 +29,12 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
             if (text.length() <= field.getMapping().getIgnoreAbove()) {
                 addFragments(
                         text,
-                        terms.selectMatches(Token.analyzeText(
+                        mergeOverlaps(terms.selectMatches(Token.analyzeText(
                                 field,
                                 analyzer,
                                 text,
                                 options.fragmentCount() == 0 ? Integer.MAX_VALUE : MAX_CANDIDATE_COUNT,
-                                this::retainTerm)),
+                                this::retainTerm))),
                         fragments);
             }
         }
@@ -53,6 +53,24 @@ record FieldHighlighter(SearchField field, HighlightTerms terms, HighlightOption
             budget.reserveValue(term.length);
         }
         return isRetained;
+    }
+
+    /** N-grams and the prefixes of a path overlap. */
+    private static List<Token> mergeOverlaps(List<Token> matches) {
+        List<Token> merged = new ArrayList<>();
+        for (Token match : matches) {
+            if (merged.isEmpty() || merged.getLast().endOffset() <= match.startOffset()) {
+                merged.add(match);
+            } else {
+                Token previous = merged.removeLast();
+                merged.add(new Token(
+                        previous.term(),
+                        previous.position(),
+                        previous.startOffset(),
+                        Math.max(previous.endOffset(), match.endOffset())));
+            }
+        }
+        return merged;
     }
 
     private void addFragments(String text, List<Token> matches, List<Fragment> fragments) {

@@ -2,7 +2,6 @@ package io.seqstore.search.mapping;
 
 import io.seqstore.common.StoreException;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeSet;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.core.KeywordAnalyzer;
@@ -12,7 +11,7 @@ import org.apache.lucene.analysis.core.WhitespaceAnalyzer;
 import org.apache.lucene.analysis.en.EnglishAnalyzer;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 
-/** The built-in analyzers. They are shared and thread-safe; do not close them. */
+/** The built-in and custom analyzers. They are shared and thread-safe; do not close them. */
 public final class Analyzers {
     public static final String STANDARD = "standard";
 
@@ -24,18 +23,29 @@ public final class Analyzers {
             Map.entry("stop", new StopAnalyzer(EnglishAnalyzer.ENGLISH_STOP_WORDS_SET)),
             Map.entry("english", new EnglishAnalyzer()));
 
-    private Analyzers() {}
-
-    static Set<String> listNames() {
-        return new TreeSet<>(ANALYZERS.keySet());
+    private record Binding(String pattern) implements CompiledPattern.Source<Analyzer> {
+        @Override
+        public Analyzer compile() {
+            return CustomAnalyzer.parse(pattern);
+        }
     }
 
-    /** Throws a status 400 error for an unknown {@code name}. */
+    private Analyzers() {}
+
+    static boolean isBuiltIn(String name) {
+        return ANALYZERS.containsKey(name);
+    }
+
+    /** Takes a built-in name or a binding of {@link AnalysisSettings}, and throws a status 400 error for any other. */
     public static Analyzer getAnalyzer(String name) {
+        if (AnalysisSettings.isBinding(name)) {
+            return new CompiledPattern<>(new Binding(name)).getValue();
+        }
         Analyzer analyzer = ANALYZERS.get(name);
         if (analyzer == null) {
-            throw StoreException.ofIllegalArgument(
-                    "analyzer [" + name + "] is not supported, expected one of " + listNames());
+            throw StoreException.ofIllegalArgument("analyzer [" + name
+                    + "] is not supported, expected a definition in index.analysis.analyzer or one of "
+                    + new TreeSet<>(ANALYZERS.keySet()));
         }
         return analyzer;
     }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -153,9 +154,8 @@ public record FieldMapping(
     private void validateValues() {
         Analyzers.getAnalyzer(getAnalyzerName());
         Analyzers.getAnalyzer(getSearchAnalyzerName());
-        if (definition.hasNonNull("normalizer") && !isLowercased()) {
-            throw Mapping.createError("normalizer " + definition.get("normalizer") + " of field [" + name
-                    + "] is not supported, expected \"lowercase\"");
+        if (hasNormalizer()) {
+            getNormalizer();
         }
         if (kind == FieldKind.TEXT && definition.path("index_options").asText().equals("docs")) {
             throw Mapping.createError("index_options=[docs] of text field [" + name + "] is not supported");
@@ -253,14 +253,29 @@ public record FieldMapping(
         return typeName.equals("text");
     }
 
-    /** Returns whether the field has the lowercase normalizer. */
-    public boolean isLowercased() {
-        return definition.path("normalizer").asText().equals("lowercase");
+    public boolean hasNormalizer() {
+        return definition.hasNonNull(AnalysisSettings.NORMALIZER);
+    }
+
+    private Analyzer getNormalizer() {
+        String reference = definition.path(AnalysisSettings.NORMALIZER).asText();
+        if (!reference.equals("lowercase") && !AnalysisSettings.isBinding(reference)) {
+            throw Mapping.createError("normalizer [" + reference + "] of field [" + name
+                    + "] is not supported, expected [lowercase] or a definition in index.analysis.normalizer");
+        }
+        return Analyzers.getAnalyzer(reference.equals("lowercase") ? Analyzers.STANDARD : reference);
+    }
+
+    /** Returns the analyzer or normalizer, if its terms can take many times the memory of a value. */
+    public @Nullable CustomAnalyzer findExpandingAnalyzer() {
+        Analyzer analyzer =
+                kind != FieldKind.TEXT && hasNormalizer() ? getNormalizer() : Analyzers.getAnalyzer(getAnalyzerName());
+        return analyzer instanceof CustomAnalyzer custom && custom.isExpanding() ? custom : null;
     }
 
     /** Returns the term for {@code text} after the field's normalizer, if it has one. */
     public BytesRef normalizeTerm(String text) {
-        return isLowercased() ? Analyzers.getAnalyzer(Analyzers.STANDARD).normalize(name, text) : new BytesRef(text);
+        return hasNormalizer() ? getNormalizer().normalize(name, text) : new BytesRef(text);
     }
 
     public boolean isCoercing() {

@@ -136,10 +136,11 @@ enum MappingMerger {
         }
         for (String key : keys) {
             if (!Objects.equals(getEffectiveValue(existing, key), getEffectiveValue(update, key))) {
-                throw StoreException.ofIllegalArgument(
-                        "Mapper for [" + name + "] conflicts with existing mapper: Cannot update parameter [" + key
-                                + "] from [" + existing.path(key).asText("default") + "] to ["
-                                + update.path(key).asText("default") + "]");
+                throw StoreException.ofIllegalArgument("Mapper for [" + name
+                        + "] conflicts with existing mapper: Cannot update parameter [" + key
+                        + "] from ["
+                        + AnalysisSettings.unbindMapping(existing).path(key).asText("default") + "] to ["
+                        + AnalysisSettings.unbindMapping(update).path(key).asText("default") + "]");
             }
         }
         // An omitted parameter returns to its default, whereas an omitted multi-field stays.

@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.search.AutomatonQuery;
@@ -42,6 +45,8 @@ public final class FieldQueries {
     private static final Automaton DATE_TEXTS = new RegExp("[0-9][-0-9TtZz:.+/ ]*").toAutomaton();
     private static final Automaton ADDRESS_TEXTS = new RegExp("[0-9a-f]*[.:][0-9a-f.:]*").toAutomaton();
     private static final Automaton BOOLEAN_TEXTS = new RegExp("true|false").toAutomaton();
+
+    private static final Pattern WILDCARD_LITERAL = Pattern.compile("[^*?\\\\]+");
 
     private FieldQueries() {}
 
@@ -299,7 +304,19 @@ public final class FieldQueries {
                         context,
                         field,
                         queryType,
-                        compiler.apply(field.normalizeTerm(pattern).utf8ToString())));
+                        compiler.apply(normalizePattern(
+                                queryType,
+                                pattern,
+                                text -> field.normalizeTerm(text).utf8ToString()))));
+    }
+
+    /** The operators of a wildcard pattern are not passed to {@code normalizer}, which could remove them. */
+    static String normalizePattern(String queryType, String pattern, UnaryOperator<String> normalizer) {
+        return queryType.equals("wildcard")
+                ? WILDCARD_LITERAL
+                        .matcher(pattern)
+                        .replaceAll(literal -> Matcher.quoteReplacement(normalizer.apply(literal.group())))
+                : normalizer.apply(pattern);
     }
 
     static Query matchPattern(QueryContext context, SearchField field, String queryType, Automaton automaton) {

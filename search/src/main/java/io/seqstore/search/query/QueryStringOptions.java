@@ -97,7 +97,11 @@ record QueryStringOptions(
                                 type + pattern,
                                 leniency.test(context),
                                 field -> FieldQueries.matchPattern(
-                                        context, field, type, automata.apply(normalizeText(field, pattern)))));
+                                        context,
+                                        field,
+                                        type,
+                                        automata.apply(FieldQueries.normalizePattern(
+                                                type, pattern, text -> normalizeText(field, text))))));
     }
 
     @Nullable

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -94,6 +95,66 @@ class MappingDifferentialIT {
                         : response.status();
             });
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            text | 'analyzer':{'a':{'tokenizer':'keyword','filter':'lowercase'}}
+            text | 'analyzer':{'a':{'tokenizer':'whitespace','filter':['lowercase','asciifolding','stop','porter_stem']}}
+            text | 'analyzer':{'a':{'tokenizer':'whitespace','filter':['word_delimiter','lowercase']}}
+            text | 'analyzer':{'a':{'tokenizer':'uax_url_email','char_filter':['html_strip'],'filter':['f']}},'filter':{'f':{'type':'length','min':3}}
+            text | 'analyzer':{'a':{'type':'pattern'}}
+            text | 'analyzer':{'a':{'type':'standard','stopwords':['the','web'],'max_token_length':5}}
+            text | 'analyzer':{'a':{'tokenizer':'t'}},'tokenizer':{'t':{'type':'pattern','pattern':'([a-z]+)[-.]','group':1}}
+            text | 'analyzer':{'a':{'tokenizer':'t'}},'tokenizer':{'t':{'type':'char_group','tokenize_on_chars':['whitespace',',','.']}}
+            text | 'analyzer':{'a':{'tokenizer':'t'}},'tokenizer':{'t':{'type':'ngram','min_gram':3,'max_gram':3,'token_chars':['letter']}}
+            text | 'analyzer':{'a':{'tokenizer':'t'}},'tokenizer':{'t':{'type':'edge_ngram','min_gram':2,'max_gram':6,'token_chars':['letter','digit']}}
+            text | 'analyzer':{'a':{'tokenizer':'path_hierarchy'}}
+            text | 'analyzer':{'a':{'tokenizer':'standard','char_filter':'c'}},'char_filter':{'c':{'type':'mapping','mappings':['. => -',', => _']}}
+            text | 'analyzer':{'a':{'tokenizer':'standard','char_filter':'c'}},'char_filter':{'c':{'type':'pattern_replace','pattern':'([a-z])([A-Z])','replacement':'$1 $2'}}
+            keyword | 'normalizer':{'a':{'type':'custom','filter':['lowercase','asciifolding','trim']}}
+            keyword | 'normalizer':{'a':{'char_filter':'c','filter':'uppercase'}},'char_filter':{'c':{'type':'pattern_replace','pattern':'[^A-Za-z]'}}
+            """)
+    void analyzesTheSameTerms(String type, String analysis) {
+        String index = "/" + UUID.randomUUID();
+        List<String> texts = List.of(
+                "Web-01",
+                " web-01 ",
+                "The Café is running",
+                "java.lang.NullPointerException",
+                "/var/log/web.log",
+                "/var/log",
+                "<b>ann@example.org</b>,web",
+                "cafe run",
+                "null pointer",
+                "web");
+        for (JsonClient client : List.of(cluster.getClient(), openSearch.getClient())) {
+            client.put(
+                            index,
+                            convertQuotes(
+                                    "{'settings':{'number_of_replicas':0,'analysis':{%s}},'mappings':{'properties':{'a':{'type':'%s','%s':'a'}}}}"
+                                            .formatted(
+                                                    analysis, type, type.equals("text") ? "analyzer" : "normalizer")))
+                    .requireSuccess();
+            for (int id = 0; id < texts.size(); id++) {
+                client.put(index + "/_doc/" + id, convertQuotes("{'uid':%d,'a':'%s'}".formatted(id, texts.get(id))))
+                        .requireSuccess();
+            }
+            client.post(index + "/_refresh", "").requireSuccess();
+        }
+
+        assertSameResults("_mapping", client -> client.get(index + "/_mapping").requireSuccess());
+        Stream.concat(
+                        texts.stream()
+                                .flatMap(text -> Stream.of("match", "match_phrase", "term")
+                                        .map(query -> "'query':{'%s':{'a':'%s'}}".formatted(query, text))),
+                        Stream.of("'query':{'wildcard':{'a':'w*1'}}", "'query':{'query_string':{'query':'a:W?B*'}}"))
+                .map(request -> convertQuotes("{'sort':'uid'," + request + "}"))
+                .forEach(body -> assertSameResults(
+                        body,
+                        client -> client.post(index + "/_search", body)
+                                .requireSuccess()
+                                .at("/hits/hits")));
     }
 
     private static void assertSameResults(String description, Function<JsonClient, Object> request) {

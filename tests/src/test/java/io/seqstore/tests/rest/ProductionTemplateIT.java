@@ -6,6 +6,51 @@ import org.junit.jupiter.api.Test;
 /** The template features that OpenSearch lacks, and custom analysis across copies and mapping updates. */
 class ProductionTemplateIT extends SharedCluster {
     @Test
+    void keepsCustomAnalysisThroughUpdates() {
+        first.sendRequest("""
+                PUT /analyzed {'settings':{'analysis':{
+                 'tokenizer':{'commas':{'type':'char_group','tokenize_on_chars':[',']},'grams':{'type':'ngram','min_gram':3,'max_gram':3}},
+                 'analyzer':{'list':{'tokenizer':'commas','filter':'lowercase'},'infix':{'tokenizer':'grams'}}}},
+                 'mappings':{'dynamic_templates':[{'t':{'match':'tags','mapping':{'type':'text','analyzer':'list','fielddata':true}}}]}}""");
+        String update = "PUT /analyzed/_mapping {'properties':{'id':{'type':'text','analyzer':'%s'}}}";
+        second.sendRequest(update.formatted("infix"));
+        second.sendRequest(update.formatted("infix"));
+        second.checkError(update.formatted("list"), 400, "from [infix] to [list]");
+        second.checkError(
+                "PUT /analyzed/_settings {'analysis.analyzer.list.tokenizer':'keyword'}", 400, "cannot be changed");
+        first.sendRequest("PUT /analyzed/_doc/1?refresh=true {'tags':'Red Team,b','id':'abcdefg'}");
+
+        for (RestChecker node : new RestChecker[] {first, second}) {
+            node.checkResponse(
+                    """
+                    POST /analyzed/_search?preference=_local {'highlight':{'fields':{'*':{}}},
+                     'query':{'bool':{'must':[{'term':{'tags':'red team'}},{'match_phrase':{'id':'bcdef'}}]}}}""",
+                    200,
+                    "{'hits':{'hits':[{'highlight':{'tags':['<em>Red Team</em>,b'],'id':['a<em>bcdef</em>g']}}]}}");
+        }
+        second.checkResponse(
+                "GET /analyzed/_mapping",
+                200,
+                "{'analyzed':{'mappings':{'properties':{'tags':{'analyzer':'list'},'id':{'analyzer':'infix'}}}}}");
+        second.checkError("POST /analyzed/_search {'aggs':{'a':{'terms':{'field':'tags'}}}}", 400, "[fielddata]");
+    }
+
+    @Test
+    void keepsCustomAnalysisPastTheFieldLimitAndBoundsItsTerms() {
+        first.sendRequest("""
+                PUT /grams {'settings':{'mapping.total_fields.limit':0,'analysis':{
+                 'tokenizer':{'grams':{'type':'ngram','min_gram':3,'max_gram':10}},'analyzer':{'infix':{'tokenizer':'grams'}},
+                 'normalizer':{'folded':{'filter':['lowercase','asciifolding']}}}},
+                 'mappings':{'dynamic_templates':[{'id':{'match':'id','mapping':{'type':'text','analyzer':'infix'}}},
+                  {'host':{'match':'host','mapping':{'type':'keyword','normalizer':'folded'}}}]}}""");
+        first.sendRequest("POST /grams/_doc {'id':'abcdefg','host':'Café'}");
+        first.sendRequest("POST /grams/_doc?refresh=true {'id':'" + "x".repeat(200_000) + "'}");
+
+        checkCount("grams", "cde AND CAFE AND id:bcd AND host:CAF*", 1);
+        checkCount("grams", "_ignored:_source", 1);
+    }
+
+    @Test
     void composesBuiltInComponents() {
         first.sendRequest("""
                 PUT /_index_template/ecs {'index_patterns':['ecs-*'],'data_stream':{},

@@ -12,12 +12,18 @@ import org.junit.jupiter.api.Test;
 
 /** What release 0.3.0 could not read in a template or mapping is refused until the upgrade is finalized. */
 class TemplateUpgradeIT {
+    private static final String ANALYSIS =
+            "'settings':{'analysis':{'analyzer':{'own':{'tokenizer':'keyword'}},'normalizer':{'own':{'filter':'trim'}}}}";
+
     /** The path and body of each PUT request. */
     private static final List<String> REQUESTS = """
             /_data_stream/stream/_lifecycle {'data_retention':'7d'}
             /_component_template/week {'template':{'lifecycle':{'data_retention':'7d'}}}
             /_index_template/week {'index_patterns':['week'],'data_stream':{},'template':{'lifecycle':{}}}
             /_index_template/ecs {'index_patterns':['ecs'],'composed_of':['ecs@mappings']}
+            /analyzed {ANALYSIS,'mappings':{'properties':{'a':{'type':'text','analyzer':'own'}}}}
+            /existing/_mapping {'properties':{'a':{'type':'keyword','fields':{'b':{'type':'keyword','normalizer':'own'}}}}}
+            /_template/analyzed {'index_patterns':['t'],ANALYSIS,'mappings':{'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'text','search_analyzer':'own'}}}]}}
             """.lines().toList();
 
     @Test
@@ -32,6 +38,7 @@ class TemplateUpgradeIT {
             sendRequest(client, "/_index_template/stream {'index_patterns':['stream'],'data_stream':{}}")
                     .requireSuccess();
             sendRequest(client, "/_data_stream/stream ").requireSuccess();
+            sendRequest(client, "/existing {ANALYSIS}").requireSuccess();
 
             for (String request : REQUESTS) {
                 JsonResponse response = sendRequest(client, request);
@@ -47,6 +54,6 @@ class TemplateUpgradeIT {
 
     private static JsonResponse sendRequest(JsonClient client, String request) {
         String[] parts = request.split(" ", 2);
-        return client.put(parts[0], parts[1].replace('\'', '"'));
+        return client.put(parts[0], parts[1].replace("ANALYSIS", ANALYSIS).replace('\'', '"'));
     }
 }

@@ -3,6 +3,7 @@ package io.seqstore.search.index.document;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
 import io.seqstore.search.index.document.JsonScalar.ScalarType;
+import io.seqstore.search.mapping.CustomAnalyzer;
 import io.seqstore.search.mapping.DateFormat.Leniency;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
@@ -55,7 +56,8 @@ public final class ValueEncoder {
     private final boolean coercing;
     private final boolean lossless;
     private final boolean acceptsJavaLiterals;
-    private final boolean lowercased;
+    private final boolean normalized;
+    private final @Nullable CustomAnalyzer expandingAnalyzer;
     private final boolean isoTimestamps;
     private final @Nullable JsonScalar nullValue;
     private final @Nullable String constantValue;
@@ -85,7 +87,8 @@ public final class ValueEncoder {
         nullValue = nullText == null ? null : JsonScalar.ofString(nullText);
         constantValue = field.getConstantValue();
         coercing = field.isCoercing();
-        lowercased = field.isLowercased();
+        normalized = field.hasNormalizer();
+        expandingAnalyzer = field.findExpandingAnalyzer();
         isoTimestamps = field.dateFormat().prefersIsoTimestamps();
         // An alternative such as "yyyy-dd-MM HH:mm:ss" has precedence over the texts of logging libraries.
         timestampParser = new IsoTimestampParser(field.dateFormat().getLeniency() != Leniency.NONE
@@ -113,8 +116,14 @@ public final class ValueEncoder {
         };
     }
 
-    int getValueLength(JsonScalar value) {
-        return nullValue != null && value.type == ScalarType.NULL ? nullValue.length : value.length;
+    /** Returns what {@code value} counts towards the limit of its document, or any number above {@code maxBytes}. */
+    long measureValue(JsonScalar value, long maxBytes) {
+        JsonScalar indexed = nullValue != null && value.type == ScalarType.NULL ? nullValue : value;
+        boolean isExpanded =
+                indexed.type != ScalarType.NULL && (kind == FieldKind.TEXT || indexed.length <= 3L * ignoreAbove);
+        return expandingAnalyzer != null && isExpanded
+                ? Math.max(indexed.length, expandingAnalyzer.estimateEquivalentBytes(indexed.getText(), maxBytes))
+                : indexed.length;
     }
 
     /** Returns false, and passes nothing to the sink, if the field cannot hold {@code value}. */
@@ -152,7 +161,7 @@ public final class ValueEncoder {
         if (constantValue != null && !constantValue.equals(value.getText())) {
             return false;
         }
-        JsonScalar term = lowercased
+        JsonScalar term = normalized
                 ? JsonScalar.ofBytes(BytesRef.deepCopyOf(field.normalizeTerm(value.getText())).bytes)
                 : value;
         if (term.length > IndexWriter.MAX_TERM_LENGTH) {

@@ -280,7 +280,7 @@ final class ValueIndexer {
     /** Past the document's limit, values are dropped, and {@code _ignored} names {@code _source}. */
     private boolean encodeWithinLimit(ValueEncoder encoder, JsonScalar value) {
         long previousBytes = remainingValueBytes;
-        remainingValueBytes -= VALUE_OVERHEAD_BYTES + encoder.getValueLength(value);
+        remainingValueBytes -= VALUE_OVERHEAD_BYTES + encoder.measureValue(value, previousBytes);
         if (remainingValueBytes >= 0) {
             return encoder.encodeValue(value);
         }

@@ -6,7 +6,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -62,24 +64,28 @@ record FieldPatterns(List<String> patterns) {
     Query combineFields(
             QueryContext context, float tieBreaker, String operand, Function<FieldVariants, @Nullable Query> factory) {
         List<Query> queries = new ArrayList<>();
+        boolean selectsAllFields = selectsAllFields(context);
         ClauseOutcome typedOutcome = ClauseOutcome.NO_FIELD;
         ClauseOutcome untypedOutcome = ClauseOutcome.NO_FIELD;
         for (Map.Entry<String, Float> entry : resolveBoosts(context).entrySet()) {
-            FieldVariants variants = FieldVariants.resolve(context, entry.getKey());
-            Query query = factory.apply(variants);
-            if (variants.isUntyped()) {
+            List<SearchField> fields = context.getView().getFieldVariants(entry.getKey());
+            Supplier<@Nullable Query> builder = () -> factory.apply(FieldVariants.resolve(context, entry.getKey()));
+            Query query =
+                    selectsAllFields && !hasValues(context, fields) ? reduceQuery(context, builder) : builder.get();
+            if (!fields.isEmpty() && fields.getFirst().isUntyped()) {
                 untypedOutcome = untypedOutcome.addQuery(query);
             } else {
                 typedOutcome = typedOutcome.addQuery(query);
             }
-            if (query != null) {
+            // Two queries make a disjunction, to which minimum_should_match does not apply, whatever a shard's values.
+            if (query != null && (queries.size() < 2 || !query.equals(Queries.NONE))) {
                 queries.add(Queries.applyBoost(query, entry.getValue()));
             }
         }
         ClauseOutcome outcome = typedOutcome;
         if (context.getView().getCatalog().isLimitReached()) {
             String clause = context.getIndex().name() + "#" + patterns + "#" + operand;
-            if (selectsAllFields(context)) {
+            if (selectsAllFields) {
                 UntypedPathsQuery query = new UntypedPathsQuery(context, clause, tieBreaker, factory);
                 for (String pattern : resolvePatterns(context)) {
                     if (isAllFields(pattern)) {
@@ -96,5 +102,25 @@ record FieldPatterns(List<String> patterns) {
         return outcome == ClauseOutcome.DROPPED
                 ? null
                 : Objects.requireNonNullElse(Queries.selectBestMatch(queries, tieBreaker), Queries.NONE);
+    }
+
+    /** A virtual field has no {@code variants}. */
+    private static boolean hasValues(QueryContext context, List<SearchField> variants) {
+        return variants.isEmpty()
+                || context.getSearcher().getLeafContexts().stream()
+                        .map(segment -> segment.reader().getFieldInfos())
+                        .anyMatch(infos ->
+                                variants.stream().anyMatch(field -> infos.fieldInfo(field.getIndexedName()) != null));
+    }
+
+    /**
+     * Returns an equivalent without clauses for a field without values. A mapping such as that of ECS has more fields than
+     * a query may have clauses. The query is still built, so that its errors and stop words are alike on every shard.
+     */
+    private static @Nullable Query reduceQuery(QueryContext context, Supplier<@Nullable Query> builder) {
+        AtomicReference<@Nullable Query> result = new AtomicReference<>();
+        context.runTemporaryQueries(() -> result.set(builder.get()));
+        Query query = result.get();
+        return query == null || query.equals(Queries.ALL) ? query : Queries.NONE;
     }
 }

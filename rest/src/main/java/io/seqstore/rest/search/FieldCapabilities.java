@@ -123,7 +123,7 @@ final class FieldCapabilities {
             FieldCatalog catalog = catalogs.get(number);
             BitSet index = new BitSet();
             index.set(number);
-            for (String alias : catalog.getMapping().getAliases().keySet()) {
+            for (String alias : catalog.listAliasNames()) {
                 catalog.getVariants(alias).forEach(field -> addField(alias, field, index));
             }
         }

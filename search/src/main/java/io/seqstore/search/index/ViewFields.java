@@ -37,15 +37,27 @@ public record ViewFields(
 
     /** Returns the variants of a field, multi-field, alias, flattened key or untyped path. The first is its type. */
     public List<SearchField> getVariants(String name) {
-        List<SearchField> variants = new ArrayList<>();
-        catalog.getVariants(name).forEach(field -> variants.add(new SearchField(field)));
         if (FieldCatalog.isMetadataName(name)) {
             if (name.equals(FieldCatalog.IGNORED.name()) && hasUndecidedPath("")) {
                 throw createUndecidedError(name);
             }
-            return variants;
+            return catalog.getVariants(name).stream().map(SearchField::new).toList();
         }
-        String path = catalog.resolveAlias(name);
+        for (String path : catalog.listCandidatePaths(name)) {
+            List<SearchField> variants = getPathVariants(name, path);
+            // Each shard has other untyped paths, so those must not hide a field of the catalog.
+            if (!variants.isEmpty()
+                    && (!variants.getFirst().isUntyped()
+                            || catalog.getVariants(name).isEmpty())) {
+                return variants;
+            }
+        }
+        return List.of();
+    }
+
+    private List<SearchField> getPathVariants(String name, String path) {
+        List<SearchField> variants = new ArrayList<>();
+        catalog.collectVariants(path).forEach(field -> variants.add(new SearchField(field)));
         if (!unsettledSegments.isEmpty()) {
             // A field without variants can be a flattened field, or a key of one.
             boolean mayBeFlattened =
@@ -71,12 +83,14 @@ public record ViewFields(
     /** Returns the names in the catalog that match {@code pattern}. */
     public List<String> expandPattern(String pattern) {
         if (!unsettledSegments.isEmpty()) {
-            String prefix = getLiteralPrefix(pattern);
-            requireSettled(
-                    pattern,
-                    prefix,
-                    hasUndecidedPath(prefix),
-                    unknownNames.stream().anyMatch(name -> name.startsWith(prefix) || prefix.startsWith(name + ".")));
+            for (String prefix : catalog.listPassthroughPaths(getLiteralPrefix(pattern))) {
+                requireSettled(
+                        pattern,
+                        prefix,
+                        hasUndecidedPath(prefix),
+                        unknownNames.stream()
+                                .anyMatch(name -> name.startsWith(prefix) || prefix.startsWith(name + ".")));
+            }
         }
         return catalog.listFieldNames().stream()
                 .filter(name -> Wildcards.matches(pattern, name))

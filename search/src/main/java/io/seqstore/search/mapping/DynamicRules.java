@@ -244,6 +244,9 @@ public final class DynamicRules {
             return;
         }
         ObjectNode mapping = definition.get("mapping").deepCopy();
+        if (MappingMerger.getTypeName(mapping).equals(Mapping.PASSTHROUGH_TYPE)) {
+            throw Mapping.createError("type [passthrough] in dynamic template [" + name + "] is not supported");
+        }
         if (mapping.path("type").asText().equals("{dynamic_type}")) {
             mapping.remove("type");
         }

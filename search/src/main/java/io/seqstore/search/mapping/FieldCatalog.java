@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,7 +81,7 @@ public final class FieldCatalog {
 
     /** Returns the JSON of {@code _mapping}. It omits a field that was decided after its object stopped being dynamic. */
     public ObjectNode toMappingJson() {
-        return mapping.toJson(Mapping.omitScalarsAtObjects(dynamicFields.listVariants()).stream()
+        return mapping.toJson(mapping.omitScalarsAtObjects(dynamicFields.listVariants()).stream()
                 .filter(field -> explicitMapping.isDefined(field.name())
                         || !EnumSet.of(ObjectMode.STATIC, ObjectMode.STRICT)
                                 .contains(explicitMapping.getObjectMode(field.name())))
@@ -130,17 +131,45 @@ public final class FieldCatalog {
 
     /** Returns the names of all fields, multi-fields and aliases, without the metadata fields. */
     public Set<String> listFieldNames() {
-        Set<String> names = new LinkedHashSet<>();
-        mapping.getFields().forEach(field -> addNames(field, names));
-        dynamicFields.getFields().forEach(field -> field.variants().forEach(variant -> addNames(variant, names)));
-        mapping.getAliases().keySet().stream()
-                .filter(alias -> !getVariants(alias).isEmpty())
-                .forEach(names::add);
+        Set<String> names = listFieldPaths();
+        names.addAll(listAliasNames());
         return names;
     }
 
+    private Set<String> listFieldPaths() {
+        Set<String> paths = new LinkedHashSet<>();
+        mapping.getFields().forEach(field -> addNames(field, paths));
+        dynamicFields.getFields().forEach(field -> field.variants().forEach(variant -> addNames(variant, paths)));
+        return paths;
+    }
+
+    /** Returns the aliases that have a target, and the short names of the members of passthrough objects. */
+    public List<String> listAliasNames() {
+        Stream<String> shortNames = mapping.getPassthroughPaths().stream()
+                .flatMap(objectPath -> listFieldPaths().stream()
+                        .filter(path -> path.startsWith(objectPath + "."))
+                        .map(path -> path.substring(objectPath.length() + 1)))
+                .filter(name -> !isMetadataName(name));
+        return Stream.concat(mapping.getAliases().keySet().stream(), shortNames)
+                .filter(name -> !getVariants(name).isEmpty())
+                .toList();
+    }
+
+    /** Returns the paths that {@code name} can refer to, by descending precedence. */
+    public List<String> listCandidatePaths(String name) {
+        String target = resolveAlias(name);
+        return target.equals(name) ? listPassthroughPaths(name) : List.of(target);
+    }
+
+    /** Returns {@code name}, and then its path in each passthrough object. */
+    public List<String> listPassthroughPaths(String name) {
+        List<String> paths = new ArrayList<>(List.of(name));
+        mapping.getPassthroughPaths().forEach(objectPath -> paths.add(objectPath + "." + name));
+        return paths;
+    }
+
     /** Returns the target of an alias or of a key below the alias of a flattened field, or else {@code name}. */
-    public String resolveAlias(String name) {
+    private String resolveAlias(String name) {
         Map<String, String> aliases = mapping.getAliases();
         for (String path = name; !path.isEmpty() && !aliases.isEmpty(); path = Mapping.getDefinableAncestor(path)) {
             String target = aliases.get(path);
@@ -157,8 +186,18 @@ public final class FieldCatalog {
             case "_ignored" -> List.of(IGNORED);
             case "_routing" -> List.of(ROUTING);
             case "_seq_no" -> List.of(SEQ_NO);
-            default -> collectVariants(resolveAlias(name));
+            default -> findFirstVariants(listCandidatePaths(name));
         };
+    }
+
+    private List<FieldMapping> findFirstVariants(List<String> paths) {
+        for (String path : paths) {
+            List<FieldMapping> variants = collectVariants(path);
+            if (!variants.isEmpty()) {
+                return variants;
+            }
+        }
+        return List.of();
     }
 
     /** Returns the flattened field of which {@code path} is a key. */

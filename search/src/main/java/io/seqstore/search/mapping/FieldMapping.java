@@ -3,6 +3,7 @@ package io.seqstore.search.mapping;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Interner;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
@@ -38,7 +39,7 @@ public record FieldMapping(
             Set.of(("type index doc_values fields format locale analyzer search_analyzer "
                             + "normalizer norms ignore_above null_value coerce copy_to scaling_factor value position_increment_gap "
                             + "store meta ignore_malformed eager_global_ordinals index_options index_phrases index_prefixes "
-                            + "term_vector fielddata time_series_dimension time_series_metric")
+                            + "term_vector fielddata time_series_dimension time_series_metric synthetic_source_keep")
                     .split(" "));
 
     private static final long JSON_NODE_BYTES = 128;
@@ -119,6 +120,14 @@ public record FieldMapping(
 
     public void writeTo(WireWriter writer) {
         writer.writeString(name).writeString(definition.toString());
+    }
+
+    static boolean isUnindexedType(String typeName) {
+        try {
+            return getKind("", typeName) == FieldKind.UNINDEXED;
+        } catch (StoreException _) {
+            return false;
+        }
     }
 
     private static FieldKind getKind(String name, String typeName) {

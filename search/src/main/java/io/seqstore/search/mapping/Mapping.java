@@ -10,6 +10,7 @@ import io.seqstore.common.StoreException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -28,6 +29,11 @@ import org.jspecify.annotations.Nullable;
 public final class Mapping {
     /** The dynamic fields of a restored or copied index, so that its documents get the types that they had. */
     static final String RESTORED_FIELDS = "_restored_fields";
+
+    static final String PASSTHROUGH_TYPE = "passthrough";
+
+    /** They tune Elasticsearch's storage, and a field can have them too. */
+    static final List<String> STORAGE_PARAMETERS = List.of("synthetic_source_keep", "time_series_dimension");
 
     static final Set<String> OBJECT_PARAMETERS =
             Set.of("type properties dynamic enabled subobjects include_in_parent include_in_root".split(" "));
@@ -49,6 +55,11 @@ public final class Mapping {
     private final Map<String, ObjectMode> objectModes = new HashMap<>();
     /** Whether the values of each nested object are also those of the root document. */
     private final Map<String, Boolean> nestedInclusions = new HashMap<>();
+
+    /** The objects without subobjects. The root is "". */
+    private final Set<String> flatObjects = new HashSet<>();
+    /** The paths of the passthrough objects, by descending priority. */
+    private final SortedMap<Integer, String> passthroughPaths = new TreeMap<>(Comparator.reverseOrder());
 
     private final Set<String> scalarObjects = new HashSet<>();
     private final List<FieldMapping> restoredFields = new ArrayList<>();
@@ -102,6 +113,8 @@ public final class Mapping {
         objectModes.putAll(base.objectModes);
         nestedInclusions.putAll(base.nestedInclusions);
         scalarObjects.addAll(base.scalarObjects);
+        flatObjects.addAll(base.flatObjects);
+        passthroughPaths.putAll(base.passthroughPaths);
         for (FieldMapping container : containers) {
             if (!isDefined(container.name())) {
                 addProperty(container.name(), container.definition(), getObjectMode(container.name()));
@@ -200,12 +213,13 @@ public final class Mapping {
         return json;
     }
 
-    /** A dynamic path can have scalars and members. JSON can define only one of the two, and the members are kept. */
-    public static List<FieldMapping> omitScalarsAtObjects(List<FieldMapping> dynamicFields) {
+    /** A dynamic path can have scalars and members. Unless it is a flat name, JSON can define only one of the two, and the members are kept. */
+    public List<FieldMapping> omitScalarsAtObjects(List<FieldMapping> dynamicFields) {
         NavigableSet<String> paths =
                 dynamicFields.stream().map(FieldMapping::name).collect(Collectors.toCollection(TreeSet::new));
         return dynamicFields.stream()
                 .filter(field -> field.isObject()
+                        || isFlatName(field.name())
                         || paths.subSet(field.name() + ".", field.name() + "/").isEmpty())
                 .toList();
     }
@@ -222,6 +236,16 @@ public final class Mapping {
     /** Returns the target path of each alias. */
     public Map<String, String> getAliases() {
         return Collections.unmodifiableMap(aliases);
+    }
+
+    /** Returns the objects whose members can also be named without the object's path, by descending priority. */
+    public Collection<String> getPassthroughPaths() {
+        return Collections.unmodifiableCollection(passthroughPaths.values());
+    }
+
+    /** Returns whether {@code path} is below an object without subobjects, where a prefix of a name is not an object. */
+    public boolean isFlatName(String path) {
+        return !flatObjects.isEmpty() && flatObjects.contains(findAncestor(getParentPath(path), flatObjects));
     }
 
     public boolean hasFlattenedField() {
@@ -266,7 +290,7 @@ public final class Mapping {
 
     /** Returns the innermost nested object above {@code path}, or "" if there is none. */
     public String getNestedPath(String path) {
-        return findAncestor(getParentPath(path), nestedInclusions);
+        return findAncestor(getParentPath(path), nestedInclusions.keySet());
     }
 
     /** Returns whether only a {@code nested} query could see the values at {@code path}. */
@@ -284,18 +308,19 @@ public final class Mapping {
 
     /** Returns the mode of the object at {@code path}, or else of its nearest mapped ancestor. The root is "". */
     public ObjectMode getObjectMode(String path) {
-        return objectModes.getOrDefault(findAncestor(path, objectModes), rootMode);
+        return objectModes.getOrDefault(findAncestor(path, objectModes.keySet()), rootMode);
     }
 
-    /** Returns the leaf field whose path is a proper prefix of {@code path}. */
+    /** Returns the leaf field whose path is a proper prefix of {@code path}. Among flat names, only a container encloses others. */
     public @Nullable FieldMapping findEnclosingField(String path) {
-        return fields.get(findAncestor(getParentPath(path), fields));
+        FieldMapping field = fields.get(findAncestor(getParentPath(path), fields.keySet()));
+        return field != null && !field.isContainer() && isFlatName(field.name()) ? null : field;
     }
 
-    /** Returns the longest of {@code path} and its ancestors that is a key of {@code definitions}, or "". */
-    private static String findAncestor(String path, Map<String, ?> definitions) {
+    /** Returns the longest of {@code path} and its ancestors that is in {@code definedPaths}, or "". */
+    private static String findAncestor(String path, Set<String> definedPaths) {
         String ancestor = path;
-        while (!ancestor.isEmpty() && !definitions.containsKey(ancestor)) {
+        while (!ancestor.isEmpty() && !definedPaths.contains(ancestor)) {
             ancestor = getDefinableAncestor(ancestor);
         }
         return ancestor;
@@ -325,8 +350,10 @@ public final class Mapping {
 
     private ObjectMode addObject(String prefix, JsonNode object, ObjectMode inheritedMode) {
         ObjectMode mode = parseMode(object, inheritedMode);
-        if (!object.path("subobjects").asText("true").equals("true")) {
-            throw createError("subobjects=" + object.get("subobjects") + " is not supported");
+        if (MappingMerger.hasFlatNames(object)) {
+            flatObjects.add(getParentPath(prefix));
+        } else if (!object.path("subobjects").asText("true").equals("true")) {
+            throw createError("subobjects=" + object.get("subobjects") + " is not supported, expected true or false");
         }
         object.path("properties").forEachEntry((name, definition) -> addProperty(prefix + name, definition, mode));
         return mode;
@@ -334,6 +361,11 @@ public final class Mapping {
 
     private void addProperty(String path, JsonNode definition, ObjectMode parentMode) {
         String typeName = MappingMerger.getTypeName(definition);
+        if (parentMode != ObjectMode.DYNAMIC && isFlatName(path)) {
+            // A document may spell the name as objects, which would otherwise be skipped as unmapped.
+            Stream.iterate(getParentPath(path), this::isImpliedObject, Mapping::getParentPath)
+                    .forEach(prefix -> objectModes.putIfAbsent(prefix, parentMode));
+        }
         if (typeName.equals("nested")) {
             nestedInclusions.put(
                     path,
@@ -341,9 +373,13 @@ public final class Mapping {
                             || (definition.path("include_in_parent").asBoolean() && !isHiddenByNesting(path)));
         }
         if (MappingMerger.isObjectDefinition(definition)) {
-            validateParameters(definition, OBJECT_PARAMETERS, "object [" + path + "]");
+            ObjectNode parameters = Json.MAPPER.createObjectNode().setAll((ObjectNode) definition);
+            if (typeName.equals(PASSTHROUGH_TYPE)) {
+                addPassthroughObject(path, parameters.remove("priority"));
+            }
+            validateParameters(parameters.remove(STORAGE_PARAMETERS), OBJECT_PARAMETERS, "object [" + path + "]");
             objectModes.put(path, addObject(path + ".", definition, parentMode));
-            if (definition.path("subobjects").isTextual()) {
+            if ("true".equals(definition.path("subobjects").textValue())) {
                 scalarObjects.add(path);
             }
         } else if (typeName.equals("alias")) {
@@ -353,11 +389,26 @@ public final class Mapping {
         }
     }
 
+    private boolean isImpliedObject(String path) {
+        return !path.isEmpty() && isFlatName(path);
+    }
+
+    private void addPassthroughObject(String path, @Nullable JsonNode priority) {
+        if (priority == null
+                || priority.asInt(-1) < 0
+                || passthroughPaths.putIfAbsent(priority.asInt(), path) != null) {
+            throw createError("passthrough object [" + path + "] has priority=" + priority
+                    + ", expected a non-negative integer that no other passthrough object has");
+        }
+    }
+
     private void addField(FieldMapping field, ObjectMode parentMode) {
         if (FieldCatalog.isMetadataName(field.name())) {
             throw createError("field [" + field.name() + "] is a metadata field and cannot be mapped");
         }
-        fields.put(field.name(), field);
+        if (fields.put(field.name(), field) != null) {
+            throw createError("field [" + field.name() + "] is defined both by a dotted name and in an object");
+        }
         if (field.isFlattened() && parentMode != ObjectMode.DISABLED) {
             objectModes.put(field.name(), ObjectMode.FLATTENED);
         } else if (field.kind() == FieldKind.UNINDEXED) {

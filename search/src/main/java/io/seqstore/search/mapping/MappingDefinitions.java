@@ -40,8 +40,23 @@ public final class MappingDefinitions {
     /** Names something in {@code mapping} that release 0.3.0 cannot parse. */
     public static Optional<String> findFeatureOfLevel3(JsonNode mapping) {
         List<String> features = new ArrayList<>();
+        // In a dynamic template, a definition with only the parameters of a field is a field.
+        List<JsonNode> templateDefinitions = mapping.findValues("mapping").stream()
+                .filter(definition -> Mapping.OBJECT_PARAMETERS.stream().noneMatch(definition::has))
+                .toList();
         for (ObjectNode definition : listDefinitions(mapping)) {
             AnalysisSettings.listCustomKeys(definition).forEach(key -> features.add("a custom [" + key + "]"));
+            if (FieldMapping.isUnindexedType(MappingMerger.getTypeName(definition))) {
+                continue; // Such a field takes any parameter.
+            }
+            if (MappingMerger.hasFlatNames(definition)) {
+                features.add("[passthrough] or [subobjects]");
+            }
+            boolean isObject =
+                    MappingMerger.isObjectDefinition(definition) && !templateDefinitions.contains(definition);
+            if (definition.has("synthetic_source_keep") || (isObject && definition.has("time_series_dimension"))) {
+                features.add("[synthetic_source_keep], or [time_series_dimension] on an object,");
+            }
         }
         return features.stream().findFirst();
     }

@@ -11,6 +11,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Merges mapping JSON into a normalized tree. The constants differ in how they treat a field defined twice. */
@@ -22,9 +23,18 @@ enum MappingMerger {
     /** The definitions must be compatible. */
     UPDATE;
 
-    private static final Set<String> OBJECT_TYPES = Set.of("object", "nested");
-    private static final Map<String, String> FINAL_OBJECT_DEFAULTS =
-            Map.of("type", "object", "enabled", "true", "include_in_parent", "false", "include_in_root", "false");
+    private static final Set<String> OBJECT_TYPES = Set.of("object", "nested", Mapping.PASSTHROUGH_TYPE);
+    private static final Map<String, String> FINAL_OBJECT_DEFAULTS = Map.of(
+            "type",
+            "object",
+            "enabled",
+            "true",
+            "include_in_parent",
+            "false",
+            "include_in_root",
+            "false",
+            "subobjects",
+            "true");
     private static final Set<String> UPDATABLE_PARAMETERS = Set.of(
             "fields ignore_above ignore_malformed meta search_analyzer coerce copy_to eager_global_ordinals fielddata path"
                     .split(" "));
@@ -35,6 +45,19 @@ enum MappingMerger {
 
     static String getTypeName(JsonNode definition) {
         return definition.path("type").asText("object");
+    }
+
+    /** Returns whether the dots in the names of the object's properties are plain characters. */
+    static boolean hasFlatNames(JsonNode object) {
+        return object.path("subobjects").asText().equals("false")
+                || getTypeName(object).equals(Mapping.PASSTHROUGH_TYPE);
+    }
+
+    private static boolean isPlainObject(JsonNode definition) {
+        return getTypeName(definition).equals("object")
+                && definition
+                        .propertyStream()
+                        .allMatch(entry -> Set.of("type", "properties").contains(entry.getKey()));
     }
 
     /** Sorts the properties, and omits the type that they imply, as Elasticsearch does. */
@@ -64,13 +87,19 @@ enum MappingMerger {
             throw Mapping.createError("a field name has more than " + Mapping.MAX_DEPTH + " components");
         }
         int dotIndex = name.indexOf('.');
-        if (dotIndex >= 0) {
+        if (hasFlatNames(parent) && isPlainObject(definition)) {
+            definition
+                    .path("properties")
+                    .forEachEntry((child, value) -> mergeProperty(parent, name + "." + child, value));
+            return;
+        }
+        if (dotIndex >= 0 && !hasFlatNames(parent)) {
             ObjectNode wrapper = parent.objectNode();
             wrapper.putObject("properties").set(name.substring(dotIndex + 1), definition);
             mergeProperty(parent, name.substring(0, dotIndex), wrapper);
             return;
         }
-        if (name.isBlank() && this != KEEP) {
+        if (this != KEEP && Stream.of(name.split("\\.", -1)).anyMatch(String::isBlank)) {
             throw Mapping.createError("a field name, or a part of a dotted field name, is empty");
         }
         ObjectNode properties = parent.withObjectProperty("properties");
@@ -90,10 +119,10 @@ enum MappingMerger {
 
     private void mergeObject(ObjectNode target, String name, JsonNode source) {
         requireObject(name, source);
+        boolean hadFlatNames = hasFlatNames(target);
         source.forEachEntry((key, value) -> {
             if (key.equals("properties")) {
                 requireObject(name + ".properties", value);
-                value.forEachEntry((property, definition) -> mergeProperty(target, property, definition));
             } else if (key.equals("dynamic_templates")) {
                 mergeTemplates(target, value);
             } else if (this == UPDATE
@@ -105,6 +134,14 @@ enum MappingMerger {
                 target.set(key, value.deepCopy());
             }
         });
+        if (hadFlatNames != hasFlatNames(target) && target.has("properties")) {
+            mergeProperties(target, target.remove("properties"));
+        }
+        mergeProperties(target, source.path("properties"));
+    }
+
+    private void mergeProperties(ObjectNode target, JsonNode properties) {
+        properties.forEachEntry((name, definition) -> mergeProperty(target, name, definition));
     }
 
     private void mergeTemplates(ObjectNode target, JsonNode templates) {

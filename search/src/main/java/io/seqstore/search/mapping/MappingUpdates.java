@@ -54,7 +54,7 @@ public final class MappingUpdates {
             definableFields.removeIf(
                     field -> !field.isContainer() && requested.isObject(field.name()) && listedFields.contains(field));
         }
-        List<FieldMapping> redefinedFields = Mapping.omitScalarsAtObjects(definableFields).stream()
+        List<FieldMapping> redefinedFields = requested.omitScalarsAtObjects(definableFields).stream()
                 .filter(field -> requested.isDefined(field.name())
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
                         || needsDefinition(requested, field.name())
@@ -165,7 +165,7 @@ public final class MappingUpdates {
     private static void removeProperty(ObjectNode object, String path, int nameOffset, Mapping previous) {
         ObjectNode properties = object.withObjectProperty("properties");
         int dotIndex = path.indexOf('.', nameOffset);
-        if (dotIndex < 0) {
+        if (dotIndex < 0 || MappingMerger.hasFlatNames(object)) {
             properties.remove(path.substring(nameOffset));
         } else {
             String name = path.substring(nameOffset, dotIndex);

@@ -88,9 +88,12 @@ class MappingTest {
             {'properties':[]} | must be an object
             {'_source':{'enabled':false}} | _source
             {'properties':{'a':{'type':'nested'}}} | [type] of [a] cannot be changed
-            {'properties':{'c':{'type':'passthrough'}}} | [passthrough]
+            {'properties':{'c':{'type':'passthrough'}}} | priority
             {'properties':{'c':{'type':'text','index_options':'docs'}}} | index_options
             {'subobjects':false} | subobjects
+            {'subobjects':'auto'} | subobjects
+            {'properties':{'c':{'subobjects':false,'properties':{'d.e':{'type':'long'},'d':{'dynamic':true,'properties':{'e':{'type':'ip'}}}}}}} | defined both
+            {'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'passthrough','priority':1}}}]} | [passthrough]
             {'dynamic':'runtime'} | dynamic=[runtime]
             {'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'object','dynamic':'x'}}}]} | dynamic=[x]
             {'runtime':{}} | [runtime]

@@ -51,6 +51,49 @@ class ProductionTemplateIT extends SharedCluster {
     }
 
     @Test
+    void resolvesPassthroughMembersByPriority() {
+        first.sendRequest("""
+                PUT /otel {'mappings':{'dynamic':false,
+                 'dynamic_templates':[{'objects':{'path_match':'attributes.*','match_mapping_type':'object','mapping':{'type':'flattened'}}},
+                  {'strings':{'match_mapping_type':'string','mapping':{'type':'keyword'}}}],
+                 'properties':{'level':{'type':'keyword'},'attributes':{'type':'passthrough','priority':10,'dynamic':true},
+                  'resource.attributes':{'type':'passthrough','priority':30,'dynamic':true}}}}""");
+        first.sendRequest("""
+                POST /otel/_doc?refresh=true {'level':'root','resource':{'attributes':{'host.name':'high'}},
+                 'attributes':{'level':'member','host.name':'low','http.status':500,'http':'h2','user':{'id':'u'}}}""");
+
+        checkCount("otel", "level:root AND host.name:high AND http.status:>99 AND http:h2 AND user.id:u", 1);
+        checkCount("otel", "attributes.level:member AND attributes.host.name:low", 1);
+        checkCount("otel", "level:member OR host.name:low", 0);
+        second.checkResponse(
+                "POST /otel/_search {'aggs':{'a':{'sum':{'field':'http.status'}}},'fields':['host.name']}",
+                200,
+                "{'aggregations':{'a':{'value':500.0}},'hits':{'hits':[{'fields':{'host.name':['high']}}]}}");
+        second.checkResponse("GET /otel/_field_caps?fields=http.*", 200, "{'fields':{'http.status':{'long':{}}}}");
+        first.sendRequest("PUT /otel/_mapping "
+                + cluster.getClient().get("/otel/_mapping").requireSuccess().at("/otel/mappings"));
+        second.checkResponse(
+                "GET /otel/_mapping",
+                200,
+                "{'otel':{'mappings':{'properties':{'attributes':{'properties':{'http':{'type':'keyword'},'http.status':{'type':'long'}}}}}}}");
+    }
+
+    @Test
+    void mapsAFieldBesideItsDottedExtensionsWithoutSubobjects() {
+        first.sendRequest("""
+                PUT /flat {'mappings':{'properties':{'time':{'type':'long'},'time.max':{'type':'long'},
+                 'fixed':{'type':'object','enabled':false}},'subobjects':false}}""");
+        first.sendRequest(
+                "PUT /static {'mappings':{'subobjects':false,'dynamic':false,'properties':{'a.b':{'type':'long'}}}}");
+        first.sendRequest("POST /flat/_doc?refresh=true {'time':2,'time.max':3,'time.min':1,'a':{'b':4}}");
+        first.sendRequest("POST /static/_doc?refresh=true {'a':{'b':4}}");
+
+        checkCount("flat", "time:2 AND time.max:3 AND time.min:1 AND a.b:4 AND NOT _exists_:_ignored", 1);
+        checkCount("static", "a.b:4", 1);
+        first.checkError("PUT /flat/_mapping {'subobjects':true}", 400, "subobjects");
+    }
+
+    @Test
     void composesBuiltInComponents() {
         first.sendRequest("""
                 PUT /_index_template/ecs {'index_patterns':['ecs-*'],'data_stream':{},

@@ -24,6 +24,10 @@ class TemplateUpgradeIT {
             /analyzed {ANALYSIS,'mappings':{'properties':{'a':{'type':'text','analyzer':'own'}}}}
             /existing/_mapping {'properties':{'a':{'type':'keyword','fields':{'b':{'type':'keyword','normalizer':'own'}}}}}
             /_template/analyzed {'index_patterns':['t'],ANALYSIS,'mappings':{'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'text','search_analyzer':'own'}}}]}}
+            /flat {'mappings':{'subobjects':false}}
+            /existing/_mapping {'properties':{'attributes':{'type':'passthrough','priority':1}}}
+            /_component_template/kept {'template':{'mappings':{'properties':{'a':{'type':'keyword','synthetic_source_keep':'none'}}}}}
+            /dimension {'mappings':{'properties':{'a':{'time_series_dimension':true}}}}
             """.lines().toList();
 
     @Test
@@ -38,7 +42,9 @@ class TemplateUpgradeIT {
             sendRequest(client, "/_index_template/stream {'index_patterns':['stream'],'data_stream':{}}")
                     .requireSuccess();
             sendRequest(client, "/_data_stream/stream ").requireSuccess();
-            sendRequest(client, "/existing {ANALYSIS}").requireSuccess();
+            sendRequest(client, """
+                    /existing {ANALYSIS,'mappings':{'properties':{'point':{'type':'geo_point','synthetic_source_keep':'all'}},
+                     'dynamic_templates':[{'t':{'match':'t','mapping':{'time_series_dimension':true}}}]}}""").requireSuccess();
 
             for (String request : REQUESTS) {
                 JsonResponse response = sendRequest(client, request);

@@ -99,11 +99,12 @@ final class PathResolver {
 
     private void assignRole(PathNode node) {
         String path = node.path;
-        // A dotted name stands for objects too.
+        // A dotted name stands for objects too, unless its parent has no subobjects.
         FieldMapping undecided = null;
         int depth = 0;
         for (int dot = path.indexOf('.'); dot > 0 && depth++ < Mapping.MAX_DEPTH; dot = path.indexOf('.', dot + 1)) {
-            FieldMapping container = addContainer(path.substring(0, dot));
+            String prefix = path.substring(0, dot);
+            FieldMapping container = mapping.isFlatName(prefix) ? null : addContainer(prefix);
             undecided = undecided == null ? container : undecided;
         }
         if (undecided != null && node.undecidedContainer == null && isCaching()) {

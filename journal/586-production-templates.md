@@ -30,3 +30,7 @@ The figures above are from the original commit.
 - A template's `lifecycle` had discarded its `null` settings, which reset those of a component.
 - The retention becomes a policy before any decision, so deletion waits for confirmed clocks and spares the write index. `LifecycleClockIT` now has such a stream.
 - Its check ([597](597-check-of-pipelines-and-backup.md)) found that `6M` was read as six minutes. Release 0.3.0 refuses that unit in every duration, which replaces the original fix.
+- Since 0.3.0 a dynamic path can have both scalars and members, of which `_mapping` shows the members. Among flat names it shows both, and a mapping update can restate them.
+- Without subobjects, `a.b` and the member `b` of an object `a` were two definitions of one path, and the later one applied unchecked. That is now a 400.
+- A query on all fields skipped the fields without values, so that ECS fits the clause limit. That made `zero_terms_query` and errors depend on the shard. Their queries are now built and then discarded (`WideMappingTest`, in place of `WideMappingIT`).
+- The slice's changes to the upgrade of dynamic fields and to untyped parents are not ported: release 0.3.0 has its own fixes.

@@ -49,7 +49,8 @@ class MappingDifferentialIT {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {} | {'a':1} {'a':2.5} {'a':'2.5'} {'a':'7'} {'a':''} | a
+            {} | {'a':1} {'a':2} {'a':'7'} {'a':''} | a
+            {'properties':{'a':{'type':'long'}}} | {'a':1} {'a':2.5} {'a':'2.5'} {'a':'7'} {'a':''} | a
             {} | {'a':1.5} {'a':2} {'a':'2.5'} {'a':'7'} | a
             {} | {'a':'x'} {'a':2} {'a':2.5} {'a':10} {'a':7} {'a':true} | a
             {'properties':{'a':{'type':'nested'}}} | {'a':[{'b':2},{'b':7}]} | a.b

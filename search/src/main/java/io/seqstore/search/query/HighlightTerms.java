@@ -129,7 +129,7 @@ public final class HighlightTerms {
     }
 
     public boolean isEmpty() {
-        return clauses.isEmpty();
+        return clauses.isEmpty() && untypedQueries.isEmpty();
     }
 
     /** Returns whether {@code term} can be part of a match. */

@@ -80,14 +80,9 @@ class CredentialPartitionIT {
     void endsTheLeaseOfARemovedNodeThatReachesTheOtherDataNodes(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = createCluster(2, directory);
                 ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
-            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2");
-            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            SecuredClients clients = startWithUser(cluster, directory, "revoked");
             JsonClient admin = clients.connectAdmin("node-1");
             JsonClient user = clients.connectUser("node-2", "revoked:password");
-            Polling.waitUntil(
-                    "all nodes have joined",
-                    () -> admin.get("/_cluster/health?wait_for_nodes=5").isSuccessful());
-            admin.put("/_security/user/revoked", USER).requireSuccess();
             List.of("controller-1", "controller-2", "controller-3").forEach(name -> {
                 network.blockOneWay(name, "node-2");
                 network.blockOneWay("node-2", name);
@@ -109,14 +104,9 @@ class CredentialPartitionIT {
     void keepsARevocationWhoseRecordIsEvicted(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = createCluster(2, directory);
                 ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
-            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2");
-            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            SecuredClients clients = startWithUser(cluster, directory, "revoked");
             JsonClient admin = clients.connectAdmin("node-1");
             JsonClient user = clients.connectUser("node-2", "revoked:password");
-            Polling.waitUntil(
-                    "all nodes have joined",
-                    () -> admin.get("/_cluster/health?wait_for_nodes=5").isSuccessful());
-            admin.put("/_security/user/revoked", USER).requireSuccess();
             user.get("/").requireSuccess();
             List.of("controller-1", "controller-2", "controller-3")
                     .forEach(name -> network.blockOneWay(name, "node-2"));
@@ -207,6 +197,18 @@ class CredentialPartitionIT {
 
             assertThat(response.get().text()).contains("\"status\":401");
         }
+    }
+
+    /** Starts a cluster of two data nodes. */
+    private static SecuredClients startWithUser(TestCluster cluster, Path directory, String userName) throws Exception {
+        cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2");
+        SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+        JsonClient admin = clients.connectAdmin("node-1");
+        Polling.waitUntil(
+                "all nodes have joined",
+                () -> admin.get("/_cluster/health?wait_for_nodes=5").isSuccessful());
+        admin.put("/_security/user/" + userName, USER).requireSuccess();
+        return clients;
     }
 
     private static TestCluster createCluster(int dataNodeCount, Path directory) throws Exception {

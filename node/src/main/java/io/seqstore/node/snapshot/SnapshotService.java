@@ -21,6 +21,7 @@ import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.Templates;
 import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.ingest.Pipeline;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
@@ -57,8 +58,8 @@ public final class SnapshotService implements AutoCloseable {
     private static final EntryType<String> LOCATIONS = new EntryType<>("snapshot_repository", String.class);
 
     /** Each type precedes those that refer to it. */
-    static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES =
-            List.of(LifecyclePolicy.ENTRIES, Templates.COMPONENTS, Templates.LEGACY, Templates.COMPOSABLE);
+    static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES = List.of(
+            Pipeline.ENTRIES, LifecyclePolicy.ENTRIES, Templates.COMPONENTS, Templates.LEGACY, Templates.COMPOSABLE);
 
     private final MetadataAccess metadataAccess;
     private final BlobStores stores;

@@ -307,6 +307,24 @@ class IngestPipelineIT {
     }
 
     @Test
+    void restoresPipelinesWithTheGlobalState() {
+        putPipeline("saved", "{'drop':{}}").requireSuccess();
+        client.put("/saved", null).requireSuccess();
+        client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", repository.toString())))
+                .requireSuccess();
+        client.put("/_snapshot/backups/first?wait_for_completion=true", Map.of("indices", "saved"))
+                .requireSuccess();
+        client.delete("/_ingest/pipeline/saved").requireSuccess();
+        client.delete("/saved").requireSuccess();
+
+        client.post("/_snapshot/backups/first/_restore?wait_for_completion=true", Map.of("include_global_state", true))
+                .requireSuccess();
+
+        assertThat(client.get("/_ingest/pipeline/saved").text())
+                .isEqualTo(convertQuotes("{'saved':{'processors':[{'drop':{}}]}}"));
+    }
+
+    @Test
     void acceptsNoPipelineBeforeTheUpgradeIsFinalized() throws Exception {
         try (TestCluster upgraded = TestCluster.builder(1).withHeap("256m").create()) {
             ReleaseBuild.selectVersion(ReleaseBuild.PREVIOUS_VERSION, upgraded, "node-1");

@@ -12,3 +12,17 @@ The documents of the new API features were followed on a secured cluster of thre
 Checked without a fault: redirection to a forbidden index or alias, overwriting with `create_doc`, the final pipeline after a redirection, conditions, the grok timeout, malformed items.
 
 Not checked: node failures during pipelines, and timing.
+
+## Backup
+
+The repository was in MinIO.
+
+| Fault | Fix |
+|---|---|
+| `6M` as `expire_after` was read as six minutes, because units ignored case. A user who means months loses the snapshots. | Every duration refuses the unit `M`. |
+| A cron schedule that never fires, such as 30 February, was accepted. | Left at first, and refused in the port (entry 591). |
+
+Checked without a fault: `_slm` retention with `min_count` beside a manual snapshot, restore after deletions, nested `base_path` values. The S3 secret was in no response, log or file.
+Registering a missing bucket gets a 500 that names the cause.
+
+Not checked: node failures during snapshots, and AWS itself.

@@ -1,0 +1,49 @@
+# Fair scheduling of searches
+
+**Not on main;** the code is in commit 3c681986. Fair scheduling is not ported yet.
+
+Beside four wildcard searches on another index, a search of 20 ms takes 22 to 23 ms instead of 2.9 s, and bulks take 12 to 14 ms instead of 16.
+
+## Problem
+
+One queue served all searches, and a shard search kept its thread until it ended. One tenant took another's search from 33 ms to 16 s. The last commit with that pool is 60768b65.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fair queue of whole shard searches | Not built. A wildcard holds a thread for seconds. |
+| Resumable searches, by segment or window | Not built. Every collector and aggregator would need explicit state, and one term scan is still long. |
+| Virtual threads | Not built. They are not preempted, and a page fault blocks the carriers that coordinators need. |
+| A lower `nice` value for heavy searches | Not built. A thread cannot raise it again, and one with a low priority delays safepoints. |
+| A thread per started job, which pauses at the existing cancellation checks | Chosen. The successor starts at once, so code without checks costs it only a share of the core. |
+
+`FairQueue` is pure. Indices share by start-time fair queuing. Within an index the order is the arrival time plus ten times the consumed time: strict "least consumed first"
+would under overload start every search and finish none. Interleaving holds more heap than running in turn, so it ends at a quarter of the budget.
+
+## Measurements
+
+Three nodes with two cores each on a quiet machine. Four clients repeat four infix wildcards on 4M documents. The probe is a terms aggregation on another index, or a term search on the same one, ten times a second.
+Bulks have 1,000 documents. Milliseconds, p50 / p99, idle and then busy; each row adds one change. The first two rows were run once and the others twice, alternately. The builds differ in other commits too.
+
+| Build | Other index | Same index | Bulk | Wildcards per second |
+|---|---|---|---|---|
+| Before (870bb61b) | 19 → 2,875 / 3,128 | 13 → 3,239 / 3,319 | 12 → 16 / 54 | 0.96 |
+| Scheduler | 23 → 45 / 88 | 18 → 28 / 55 | 13 → 21 / 41 | 0.60 |
+| Checks in the term scan | 19 → 27 / 93; 21 → 30 / 51 | 16 → 24 / 41; 18 → 23 / 50 | 12 → 20 / 35; 14 → 19 / 32 | 0.60, 0.61 |
+| `Thread.yield` every 0.25 ms after 50 ms | 20 → 23 / 43; 20 → 22 / 59 | 19 → 18 / 45; 16 → 15 / 31 | 13 → 14 / 32; 12 → 12 / 32 | 0.57, 0.61 |
+
+Idle p99 of the other index was 41 to 138 ms. The slowest single probe in the last row took 338 ms.
+The lower wildcard rate is not the scheduler's: alone, one takes 1.5 to 1.7 s in these builds, which also have a new index format. The old build was not timed alone.
+
+## A brief overload
+
+With a constant factor of ten, a search that had used 150 ms fell behind 1.5 s of later ones, and traces of new JVMs showed 2 s in the queue. Below 1 s the factor now shrinks in proportion.
+In `FairQueueTest` the slowest search of a brief overload takes 491 ms instead of 1,240; in order of arrival it would take 350. New JVMs did not gain, though: their p99 was still 2.4 s in one run.
+One more run of the table above gave 23 → 22 / 44 ms for the other index, 17 → 13 / 45 for the same and 13 → 12 / 20 for bulks, with no hedge.
+
+## Limits
+
+A cheap search waits once its own index has 16 started jobs per slot. `ExpensiveSearchIT` uses that to make a scroll page time out; it had relied on any two heavy searches blocking the page.
+That showed a page that was still queued after its timeout getting 503 instead of 504, which is fixed.
+Shares are per index, so a tenant with many indices gets many, though one search gets only one.

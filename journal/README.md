@@ -123,51 +123,51 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [431 Sub-aggregations only for returned buckets](431-deferred-sub-aggregations.md) | Keys beyond the first 1,024 are collected in a second pass; terms are read in ordinal order. |
 | [440 Smaller postings, columns and long terms](440-index-encodings.md) | Run-length postings and columns, and references to sample terms, make the index of container logs 2.4 times smaller and that of the reference corpus 6%. |
 | [450 Work after 0.2.0 that was not released](450-unreleased-columnar-work.md) | Its commit and its main results. |
-| [460 460: A second reading of changed and waived checks](460-review-of-changed-checks.md) | The reader wrote none of these changes. |
-| [500 A column codec for sources](500-source-codec.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [510 Sealed ranges](510-sealed-ranges.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [511 One copy encodes a range](511-shared-ranges.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [512 References in the id index](512-id-references.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [513 Gets from sealed ranges](513-gets-from-sealed-ranges.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [520 A group index in place of keyword postings](520-group-index.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [521 Postings per template](521-text-templates.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [522 Unique keywords as hashes](522-hashed-keywords.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [523 Shorter columns and entries, cold reads, and the CPU of the new index](523-index-size-and-cpu.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [530 One indexing pipeline and one pull](530-indexing-pipeline.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [531 The open tail](531-open-tail.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [540 Deadlines instead of ticks](540-deadlines-instead-of-ticks.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [541 Turns of generated ids](541-turns-of-generated-ids.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [542 Small writes on one thread](542-writes-on-one-thread.md) | Not on main; the code is in commit 3c681986. Not ported: it gains 3 µs. |
-| [543 Commits on the shard loop](543-commits-on-the-shard-loop.md) | Not on main; the code is in commit 3c681986. Not ported: it puts fsync on the shard loop. |
-| [544 Bulks with client ids](544-bulks-with-client-ids.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [545 Single PUTs, and other shapes](545-single-puts.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
-| [550 One health policy](550-one-health-policy.md) | Not on main; the code is in commit 3c681986. Dropped: on 400 nodes it removed 278 healthy copies, and it deletes several fixes of 0.3.0. |
-| [551 One flow control](551-one-flow-control.md) | Not on main; the code is in commit 3c681986. Dropped together with [550](550-one-health-policy.md). |
-| [552 Fairness between indices](552-fairness-between-indices.md) | Not on main; the code is in commit 3c681986. Dropped together with [550](550-one-health-policy.md); its fair workers can be ported alone. |
+| [460 A second reading of changed and waived checks](460-review-of-changed-checks.md) | Other readers judged each changed or waived check, and repaired the weakened ones. |
+| [500 A column codec for sources](500-source-codec.md) | Only in commit 3c681986. |
+| [510 Sealed ranges](510-sealed-ranges.md) | Only in commit 3c681986. |
+| [511 One copy encodes a range](511-shared-ranges.md) | Only in commit 3c681986. |
+| [512 References in the id index](512-id-references.md) | Only in commit 3c681986. |
+| [513 Gets from sealed ranges](513-gets-from-sealed-ranges.md) | Only in commit 3c681986. |
+| [520 A group index in place of keyword postings](520-group-index.md) | Only in commit 3c681986. |
+| [521 Postings per template](521-text-templates.md) | Only in commit 3c681986. |
+| [522 Unique keywords as hashes](522-hashed-keywords.md) | Only in commit 3c681986. |
+| [523 Shorter columns and entries, cold reads, and the CPU of the new index](523-index-size-and-cpu.md) | Only in commit 3c681986. |
+| [530 One indexing pipeline and one pull](530-indexing-pipeline.md) | Only in commit 3c681986. |
+| [531 The open tail](531-open-tail.md) | Only in commit 3c681986. |
+| [540 Deadlines instead of ticks](540-deadlines-instead-of-ticks.md) | Only in commit 3c681986. |
+| [541 Turns of generated ids](541-turns-of-generated-ids.md) | Only in commit 3c681986. |
+| [542 Small writes on one thread](542-writes-on-one-thread.md) | Only in commit 3c681986. Not ported: it gains 3 µs. |
+| [543 Commits on the shard loop](543-commits-on-the-shard-loop.md) | Only in commit 3c681986. Not ported: it puts fsync on the shard loop. |
+| [544 Bulks with client ids](544-bulks-with-client-ids.md) | Only in commit 3c681986. |
+| [545 Single PUTs, and other shapes](545-single-puts.md) | Only in commit 3c681986. |
+| [550 One health policy](550-one-health-policy.md) | Only in commit 3c681986. Dropped: on 400 nodes it removed 278 healthy copies, and it deletes several fixes of 0.3.0. |
+| [551 One flow control](551-one-flow-control.md) | Only in commit 3c681986. Dropped together with [550](550-one-health-policy.md). |
+| [552 Fairness between indices](552-fairness-between-indices.md) | Only in commit 3c681986. Dropped together with [550](550-one-health-policy.md); its fair workers can be ported alone. |
 | [560 Mixed traffic, unreachable nodes and traces](560-mixed-traffic.md) | The load generator now produces the traffic under which 400 nodes were slow, and every search and bulk says where it spent its time. |
-| [561 Hedged searches](561-hedged-searches.md) | Not on main; the code is in commit 3c681986. Dropped: hedges gave no measured gain in p99. |
-| [562 Fair scheduling of searches](562-fair-search-scheduling.md) | Not on main; the code is in commit 3c681986. Fair scheduling is not ported yet. |
-| [563 The CPU of the fan-out](563-fan-out-cost.md) | Not on main; the code is in commit 3c681986. Not ported yet. |
-| [571 An idle controller, and heartbeats that do not need the Raft thread](571-idle-controller-and-raft-heartbeats.md) | Not on main; the code is in commit 3c681986. Dropped: it rewrites the timing of Raft to gain 1% of a core. |
-| [572 Ratis on our own log, and what remains around MicroRaft](572-ratis-on-our-own-log.md) | Not on main; the code is in commit 3c681986. An experiment that changed nothing. |
-| [573 Upgrades in the simulator, a strict rolling upgrade, and the cost of the new controller](573-upgrades-in-the-simulator.md) | Not on main; the code is in commit 3c681986. The simulated upgrades are not ported yet. |
-| [580 Searches of the `dashboards` scenario](580-dashboard-searches.md) | The search threads take 12 to 29% less CPU from the fourth minute on. |
-| [581 64 kinds of search on the new formats](581-search-kinds-on-the-new-formats.md) | The target of being behind OpenSearch on fewer than 10 kinds is missed: seqstore is behind on 43 of these 64, and 0.1.0 on 42, one of which it refuses. |
-| [582 Deferred sub-aggregations at any depth](582-nested-deferral.md) | [431](431-deferred-sub-aggregations.md) deferred sub-aggregations only under a top-level `terms`. |
-| [585 Custom analyzers are bound into the mapping](585-custom-analysis.md) | **Problem.** Graylog's template and templates with a custom normalizer got a 400. |
-| [586 Data stream retention, passthrough objects and built-in components](586-production-templates.md) | **Retention** is two internal settings of the stream's write index, which the rollover's switch moves to the successor. |
-| [590 Compiler options](590-compiler-options.md) | At the user's load, C2 took 5 to 10 µs per document after five minutes, and 29 on a 40-node cluster of one-core nodes. |
-| [591 S3 repositories and scheduled snapshots](591-s3-repositories.md) | A deletion removes the increments that no description names, so it must not overlap with a snapshot. |
-| [592 Ingest pipelines](592-ingest-pipelines.md) | | Question | Options | Choice | |
-| [593 Slices, automatic intervals and queries on all fields](593-slices-and-automatic-intervals.md) | | Feature | Rejected | Chosen | |
+| [561 Hedged searches](561-hedged-searches.md) | Only in commit 3c681986. Dropped: hedges gave no measured gain in p99. |
+| [562 Fair scheduling of searches](562-fair-search-scheduling.md) | Only in commit 3c681986. Fair scheduling is not ported yet. |
+| [563 The CPU of the fan-out](563-fan-out-cost.md) | Only in commit 3c681986. Not ported yet. |
+| [571 An idle controller, and heartbeats that do not need the Raft thread](571-idle-controller-and-raft-heartbeats.md) | Only in commit 3c681986. Dropped: it rewrites the timing of Raft to gain 1% of a core. |
+| [572 Ratis on our own log, and what remains around MicroRaft](572-ratis-on-our-own-log.md) | Only in commit 3c681986. An experiment that changed nothing. |
+| [573 Upgrades in the simulator, a strict rolling upgrade, and the cost of the new controller](573-upgrades-in-the-simulator.md) | Only in commit 3c681986. The simulated upgrades are not ported yet. |
+| [580 Searches of the `dashboards` scenario](580-dashboard-searches.md) | Hash maps for `terms`, and hits merged as sorted runs. |
+| [581 64 kinds of search on the new formats](581-search-kinds-on-the-new-formats.md) | Batches by word, integer sums, and composite keys by hash. |
+| [582 Deferred sub-aggregations at any depth](582-nested-deferral.md) | Further passes replace state for every value. |
+| [585 Custom analyzers are bound into the mapping](585-custom-analysis.md) | An index's analysis settings become part of its mapping. |
+| [586 Data stream retention, passthrough objects and built-in components](586-production-templates.md) | Retention is two internal settings of the write index. |
+| [590 Compiler options](590-compiler-options.md) | Less inlining saves 9 to 29% of the CPU of a new JVM. |
+| [591 S3 repositories and scheduled snapshots](591-s3-repositories.md) | One blob store interface for directories and buckets, with a lock against concurrent deletions. |
+| [592 Ingest pipelines](592-ingest-pipelines.md) | Processors run on the coordinating node, within its memory budget. |
+| [593 Slices, automatic intervals and queries on all fields](593-slices-and-automatic-intervals.md) | Sliced scrolls, `auto_date_histogram` and `index_filter`. |
 | [594 Mixed traffic on 40 and 400 nodes](594-mixed-traffic-at-scale.md) | The new formats and scheduling were no worse than 0.1.0 on 40 nodes, and are much worse on 400. |
-| [595 A check of sealing and of commits on the shard loop](595-check-of-sealing-and-commits.md) | Not on main; the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses. |
+| [595 A check of sealing and of commits on the shard loop](595-check-of-sealing-and-commits.md) | Only in commit 3c681986. |
 | [596 A differential check of the search encodings](596-check-of-search-encodings.md) | The differential tests use shards that are too small for hashed keywords and most templates. |
 | [597 Check of pipelines, backup and retention](597-check-of-pipelines-and-backup.md) | The documents of the new API features were followed on a secured cluster of three nodes, before their port to 0.4.0. |
-| [600 Dropping feature level 1](600-dropping-feature-level-1.md) | Release 0.4.0 runs at levels 2 and 3. |
-| [610 Dynamic numbers keep their values](610-dynamic-numbers.md) | After `{"seconds": 0}`, 0.5 and 0.9 were indexed as 0. |
-| [611 Timestamps of logging libraries](611-timestamps-of-logging-libraries.md) | `"@timestamp": "2027-01-05 10:00:00"` got 201, and no time range matched it. |
-| [612 Microseconds in `search`, and NUL bytes in `ingest`](612-ordinary-log-files.md) | **Order.** A `date` has milliseconds, and ties between shards fall to sequence numbers. |
+| [600 Dropping feature level 1](600-dropping-feature-level-1.md) | Six faults close by deletion, and older data opens after a stop of the whole cluster. |
+| [610 Dynamic numbers keep their values](610-dynamic-numbers.md) | Exact integers and doubles under unchanged types. |
+| [611 Timestamps of logging libraries](611-timestamps-of-logging-libraries.md) | Spellings, epoch units, and a warning for the rest. |
+| [612 Microseconds in `search`, and NUL bytes in `ingest`](612-ordinary-log-files.md) | Order by microseconds, and lines around NUL bytes. |
 
 ## Bugs of 0.3.0 and later
 

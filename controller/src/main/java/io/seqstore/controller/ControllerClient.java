@@ -16,6 +16,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.client.CatchUpTracker;
 import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.MetadataSubscription;
@@ -50,6 +51,7 @@ import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -96,6 +98,8 @@ public final class ControllerClient implements AutoCloseable {
     private volatile BooleanSupplier floodStage = () -> false;
     private volatile BooleanSupplier diskFailed = () -> false;
     private volatile BooleanSupplier shardThreadStalled = () -> false;
+    private volatile ToLongFunction<ShardId> indexBacklog = _ -> 0;
+    private volatile BooleanSupplier caughtUp = () -> false;
     private volatile boolean withholdingHeartbeats;
     private volatile double diskUsedFraction;
     private volatile long incarnation;
@@ -242,6 +246,16 @@ public final class ControllerClient implements AutoCloseable {
     /** Supplies whether a shard thread is stalled. The node then sends no heartbeat, so that its primaries are replaced. */
     public void setShardThreadStalled(BooleanSupplier stalled) {
         shardThreadStalled = stalled;
+    }
+
+    /** Supplies the backlog of a local copy that is not search-ready, as {@link CatchUpTracker} needs it. It must not block. */
+    public void setIndexBacklog(ToLongFunction<ShardId> backlog) {
+        indexBacklog = backlog;
+    }
+
+    /** Returns whether this process has registered, and {@linkplain CatchUpTracker#hasCaughtUp its copies have caught up}. */
+    public boolean hasCaughtUp() {
+        return caughtUp.getAsBoolean();
     }
 
     /** Returns whether this node withholds its heartbeats, because one of its threads is stalled. */
@@ -415,6 +429,10 @@ public final class ControllerClient implements AutoCloseable {
 
     private long adoptIncarnation(long registeredIncarnation) {
         incarnation = registeredIncarnation;
+        var tracker = new CatchUpTracker(
+                nodeName, incarnation, loop, shardRequests, shardId -> indexBacklog.applyAsLong(shardId));
+        caughtUp = tracker::hasCaughtUp;
+        subscription.addListener(tracker::followMetadata);
         heartbeatLoop.execute(this::sendHeartbeats);
         subscription
                 .waitUntil(metadata -> {

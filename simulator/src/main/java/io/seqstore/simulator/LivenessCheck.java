@@ -45,6 +45,13 @@ final class LivenessCheck {
             cluster.runUntilConverged();
             cluster.getShardIds().forEach(this::checkRequestsSucceed);
             cluster.runUntil(
+                    "every in-sync copy is search-ready",
+                    () -> cluster.getShardIds().stream()
+                            .map(cluster::getShard)
+                            .allMatch(shard -> shard.assignedCopies().stream()
+                                    .noneMatch(copy ->
+                                            copy.indexBehind() && shard.findInSyncCopy(copy.nodeName()) != null)));
+            cluster.runUntil(
                     "all history is released",
                     () -> cluster.getShardIds().stream().allMatch(this::isHistoryReleased));
         }

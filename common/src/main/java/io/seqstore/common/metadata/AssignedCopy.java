@@ -16,6 +16,8 @@ import io.seqstore.common.wire.WireWriter;
  *     copy is new, has failed or is on a replaced disk
  * @param mayBeEmpty the copy has not been in sync since it was assigned or since its disk was replaced
  * @param extra the copy substitutes for an absent one or has been moved, and is the first to go when the absent copies return
+ * @param indexBehind the copy is new, restarted or was out of sync, and its node has not reported since that its search index
+ *     has caught up. Searches are correct either way. It is set only from feature level 3.
  */
 public record AssignedCopy(
         long copyId,
@@ -26,14 +28,16 @@ public record AssignedCopy(
         long outOfSyncSinceMillis,
         boolean mayHaveMissedWrites,
         boolean mayBeEmpty,
-        boolean extra) {
+        boolean extra,
+        boolean indexBehind) {
     private static final int MISSED_WRITES_FLAG = 1;
     private static final int EMPTY_FLAG = 2;
     private static final int EXTRA_FLAG = 4;
+    private static final int INDEX_BEHIND_FLAG = 8;
 
     /** Returns the assignment of a copy that has never been in sync. */
     public static AssignedCopy of(long copyId, String nodeName) {
-        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true, false);
+        return new AssignedCopy(copyId, nodeName, 0, false, false, 0, false, true, false, false);
     }
 
     public AssignedCopy withReplacedCopyId(long newReplacedCopyId) {
@@ -46,7 +50,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withRetiring(boolean newRetiring) {
@@ -59,7 +64,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withFailed(boolean newFailed) {
@@ -72,7 +78,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withSyncState(long newOutOfSyncSinceMillis, boolean newMayHaveMissedWrites) {
@@ -85,7 +92,8 @@ public record AssignedCopy(
                 newOutOfSyncSinceMillis,
                 newMayHaveMissedWrites,
                 mayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withMayBeEmpty(boolean newMayBeEmpty) {
@@ -98,7 +106,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 newMayBeEmpty,
-                extra);
+                extra,
+                indexBehind);
     }
 
     public AssignedCopy withExtra(boolean newExtra) {
@@ -111,7 +120,22 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 mayHaveMissedWrites,
                 mayBeEmpty,
-                newExtra);
+                newExtra,
+                indexBehind);
+    }
+
+    public AssignedCopy withIndexBehind(boolean newIndexBehind) {
+        return new AssignedCopy(
+                copyId,
+                nodeName,
+                replacedCopyId,
+                retiring,
+                failed,
+                outOfSyncSinceMillis,
+                mayHaveMissedWrites,
+                mayBeEmpty,
+                extra,
+                newIndexBehind);
     }
 
     public static AssignedCopy readFrom(WireReader reader) {
@@ -135,7 +159,8 @@ public record AssignedCopy(
                 outOfSyncSinceMillis,
                 (flags & MISSED_WRITES_FLAG) != 0,
                 (flags & EMPTY_FLAG) != 0,
-                (flags & EXTRA_FLAG) != 0);
+                (flags & EXTRA_FLAG) != 0,
+                (flags & INDEX_BEHIND_FLAG) != 0);
     }
 
     public void writeTo(WireWriter writer) {
@@ -148,6 +173,7 @@ public record AssignedCopy(
         writer.writeVarLong(outOfSyncSinceMillis)
                 .writeByte((mayHaveMissedWrites ? MISSED_WRITES_FLAG : 0)
                         | (mayBeEmpty ? EMPTY_FLAG : 0)
-                        | (extra ? EXTRA_FLAG : 0));
+                        | (extra ? EXTRA_FLAG : 0)
+                        | (indexBehind ? INDEX_BEHIND_FLAG : 0));
     }
 }

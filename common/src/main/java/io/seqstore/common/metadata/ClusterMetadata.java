@@ -224,6 +224,12 @@ public final class ClusterMetadata {
         return copy != null && !copy.failed();
     }
 
+    /** Returns whether the copy is started and its search index has caught up. A shard may have no such copy. */
+    public boolean isCopySearchReady(ShardMetadata shard, String nodeName) {
+        AssignedCopy copy = shard.findAssignedCopy(nodeName);
+        return copy != null && !copy.indexBehind() && isCopyStarted(shard, nodeName);
+    }
+
     /** Returns whether the shard has a primary for which {@link #isCopyStarted} holds. */
     public boolean hasStartedPrimary(ShardMetadata shard) {
         return shard.primaryNode() != null && isCopyStarted(shard, shard.primaryNode());

@@ -47,7 +47,8 @@ public final class AllocationExplainer {
     public static String explainCopy(ClusterMetadata metadata, ShardMetadata shard, AssignedCopy copy) {
         NodeMetadata node = metadata.getNode(copy.nodeName());
         if (metadata.isCopyStarted(shard, copy.nodeName())) {
-            return copy.retiring() ? "in sync, and being retired" : "in sync";
+            return "in sync" + (copy.retiring() ? ", and being retired" : "")
+                    + (copy.indexBehind() ? "; its search index is catching up" : "");
         }
         String nodeState = node.isReachable()
                 ? (node.linksImpaired() ? "; the node's links to its peers are slow or broken" : "")

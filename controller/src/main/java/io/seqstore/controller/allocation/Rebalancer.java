@@ -147,7 +147,7 @@ public final class Rebalancer {
                     && !copy.failed()
                     && !node.isImpaired()
                     && !node.isAtFloodStage()
-                    && !ClusterMetadata.isCopyStarted(shard, node);
+                    && !metadata.isCopySearchReady(shard, node.name());
             load.copyLoad += leaving ? 0 : computeWeight(shard);
             load.relocatingCount += leaving ? 1 : 0;
             load.recoveringCount += recovering && shard.primaryNode() != null ? 1 : 0;

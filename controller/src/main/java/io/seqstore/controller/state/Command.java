@@ -62,6 +62,7 @@ public sealed interface Command {
             case 14 -> new AcceptMetadataLoss(reader.readLong());
             case 15 -> new SetLinksImpaired(reader.readString(), reader.readBoolean());
             case 16 -> new FinalizeFeatureLevel(reader.readVarInt());
+            case 17 -> new MarkSearchReady(reader.readShardId(), reader.readString(), reader.readVarLong());
             case 20 ->
                 new RecordFinalPosition(
                         reader.readString(), reader.readVarLong(), reader.readString(), reader.readLong());
@@ -186,6 +187,14 @@ public sealed interface Command {
         @Override
         public void writeFields(WireWriter writer) {
             report.writeTo(writer.writeByte(6));
+        }
+    }
+
+    /** Clears the {@code indexBehind} flag of an in-sync copy. Only that flag causes it, so it is sent only from feature level 3. */
+    record MarkSearchReady(ShardId shardId, String nodeName, long incarnation) implements Command {
+        @Override
+        public void writeFields(WireWriter writer) {
+            writer.writeByte(17).writeShardId(shardId).writeString(nodeName).writeVarLong(incarnation);
         }
     }
 

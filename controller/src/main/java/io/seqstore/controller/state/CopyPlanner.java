@@ -1,6 +1,8 @@
 package io.seqstore.controller.state;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -50,18 +52,19 @@ final class CopyPlanner {
                 .withAssignedCopies(filterCopies(shard, copy -> !copy.nodeName().equals(nodeName)));
     }
 
-    /** Ends each relocation that is complete or has lost a side. The target then is an ordinary copy. */
+    /** Ends each relocation whose target is search-ready, or that has lost a side. The target then is an ordinary copy. */
     private ShardMetadata updateRelocations(ShardMetadata shard) {
         ShardMetadata updated = shard;
         for (AssignedCopy target : filterCopies(shard, copy -> copy.replacedCopyId() != 0)) {
             List<AssignedCopy> sources =
                     filterCopies(shard, copy -> copy.copyId() == target.replacedCopyId() && isStarted(shard, copy));
-            if (!sources.isEmpty() && isStarted(shard, target)) {
+            boolean complete = editor.getMetadata().isCopySearchReady(shard, target.nodeName());
+            if (!sources.isEmpty() && complete) {
                 updated = updated.withAssignedCopy(
                         sources.getFirst().withRetiring(true).withExtra(true));
             }
             if (sources.isEmpty()
-                    || isStarted(shard, target)
+                    || complete
                     || target.failed()
                     || getNode(target).isImpaired()
                     || getNode(target).isAtFloodStage()
@@ -75,8 +78,8 @@ final class CopyPlanner {
     private ShardMetadata retireSurplusCopies(
             ShardMetadata shard, IndexSettings settings, PendingShard pending, long nowMillis) {
         int copyCount = settings.getCopyCount();
-        List<AssignedCopy> retained =
-                new ArrayList<>(filterCopies(shard, copy -> !copy.retiring() && isStarted(shard, copy)));
+        List<AssignedCopy> retained = new ArrayList<>(
+                filterCopies(shard, copy -> !copy.retiring() && copy.replacedCopyId() == 0 && isStarted(shard, copy)));
         while (retained.size() > copyCount) {
             retained.remove(selectSurplusCopy(shard, retained));
         }
@@ -127,6 +130,7 @@ final class CopyPlanner {
                         .thenComparingLong(copy -> copy.extra() ? copy.copyId() : 0)
                         .thenComparingInt(copy ->
                                 Collections.frequency(racks, getNode(copy).rack()))
+                        .thenComparing(AssignedCopy::indexBehind)
                         .thenComparing(copy -> !copy.nodeName().equals(shard.primaryNode()))
                         .thenComparingInt(copy -> editor.getPlacement()
                                 .getShardIds(copy.nodeName())
@@ -205,6 +209,8 @@ final class CopyPlanner {
     private ShardMetadata updateSyncStates(ShardMetadata shard, IndexSettings settings, long nowMillis) {
         boolean writable = shard.permitsWrites(settings.getMinInSyncCopies());
         boolean hasSurplus = shard.assignedCopies().size() > settings.getCopyCount();
+        boolean tracksIndices =
+                shard.primaryTerm() > 0 && FeatureLevels.hasLevel(editor.getMetadata(), Release.FEATURE_LEVEL_0_4_0);
         List<AssignedCopy> copies = new ArrayList<>();
         for (AssignedCopy copy : shard.assignedCopies()) {
             long sinceMillis =
@@ -217,7 +223,9 @@ final class CopyPlanner {
             AssignedCopy updated = shard.findCandidate(copy.nodeName()) != null
                     ? copy.withSyncState(sinceMillis, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
                     : copy.withFailed(rebuildFailed).withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites());
-            copies.add(updated.withExtra(copy.extra() && hasSurplus));
+            boolean catchingUp = tracksIndices
+                    && !shard.isInSync(copy.nodeName(), getNode(copy).incarnation());
+            copies.add(updated.withExtra(copy.extra() && hasSurplus).withIndexBehind(copy.indexBehind() || catchingUp));
         }
         return shard.withAssignedCopies(copies);
     }

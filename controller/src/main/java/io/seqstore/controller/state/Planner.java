@@ -174,6 +174,7 @@ public final class Planner {
                 nodes.recordActivity(report.nodeName(), report.incarnation(), 0);
                 shards.recordCopyReport(report);
             }
+            case Command.MarkSearchReady ready -> shards.markSearchReady(ready);
             case Command.MoveCopy move -> shards.moveCopy(move);
             case Command.MovePrimary move -> shards.movePrimary(move);
             case Command.PromoteStaleCopy promote -> shards.promoteStaleCopy(promote);

@@ -282,6 +282,8 @@ final class PrimarySelector {
 
     private Comparator<String> createPreferenceOrder(ShardMetadata shard) {
         return Comparator.comparing((String nodeName) -> isLeaving(shard, nodeName))
+                .thenComparing(nodeName ->
+                        requireNonNull(shard.findAssignedCopy(nodeName)).indexBehind())
                 .thenComparing(editor.getPlacement()
                         .createPrimaryCountOrder(shard.shardId().indexId()));
     }

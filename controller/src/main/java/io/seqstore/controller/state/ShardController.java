@@ -113,6 +113,14 @@ final class ShardController {
         }
     }
 
+    void markSearchReady(Command.MarkSearchReady command) {
+        ShardMetadata shard = editor.getMetadata().findShard(command.shardId());
+        AssignedCopy copy = shard == null ? null : shard.findAssignedCopy(command.nodeName());
+        if (shard != null && copy != null && shard.isInSync(command.nodeName(), command.incarnation())) {
+            editor.putShard(shard.withAssignedCopy(copy.withIndexBehind(false)));
+        }
+    }
+
     void moveCopy(Command.MoveCopy command) {
         ShardMetadata shard = editor.getMetadata().getShard(command.shardId());
         AssignedCopy source = getStartedCopy(shard, command.sourceNode());

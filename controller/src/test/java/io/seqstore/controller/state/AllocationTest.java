@@ -2,6 +2,7 @@ package io.seqstore.controller.state;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
@@ -9,6 +10,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -73,8 +75,8 @@ class AllocationTest {
                 .map(name -> cluster.createRegistration(name, "rack-3", "disk", 0))
                 .toList());
         cluster.settleShards();
-        assertThat(cluster.getEntryCount()).isEqualTo(3);
-        cluster.reportCost("removal, registration and admission");
+        assertThat(cluster.getEntryCount()).isEqualTo(4);
+        cluster.reportCost("removal, registration, admission and search readiness");
         assertGreenOnDistinctRacks(cluster);
         PlacementIndex placementAfterRestart = PlacementIndex.of(cluster.getMetadata());
         assertThat(rack)
@@ -236,6 +238,88 @@ class AllocationTest {
     }
 
     @Test
+    void primariesMoveOnlyToSearchReadyCopies() {
+        ModelCluster cluster = createSmallCluster();
+        cluster.indexingNodes.add("n0");
+        cluster.restartNode("n0", "disk", 0);
+        cluster.settleShards();
+        cluster.rebalanceShards(Map.of());
+        for (NodeState state : List.of(NodeState.STOPPING, NodeState.ABSENT)) {
+            cluster.setNodeState(state, List.of("n1"));
+            cluster.settleShards();
+            assertThat(cluster.getMetadata().getShards()).noneMatch(shard -> "n0".equals(shard.primaryNode()));
+        }
+    }
+
+    @Test
+    void drainedCopyRetiresOnceItsReplacementIsSearchReady() {
+        ModelCluster cluster = new ModelCluster(3, 3);
+        cluster.createIndex("logs", 2);
+        cluster.settleShards();
+        cluster.indexingNodes.add("added");
+        cluster.applyCommands(
+                List.of(cluster.createRegistration("added", "rack-0", "disk", 0), new Command.SetDraining("n0", true)));
+        cluster.rebalanceShards(Map.of());
+        assertThat(cluster.getMetadata().getShards())
+                .allMatch(shard -> shard.inSyncCopies().size() == 4 && !"added".equals(shard.primaryNode()));
+        cluster.indexingNodes.clear();
+        cluster.settleShards();
+        assertThat(PlacementIndex.of(cluster.getMetadata()).getShardIds("n0")).isEmpty();
+        assertGreenOnDistinctRacks(cluster);
+    }
+
+    @Test
+    void copyThatIsNotSearchReadyIsPromotedIfNoOtherRemains() {
+        ModelCluster cluster = new ModelCluster(3, 3);
+        cluster.createIndex("logs", 1);
+        cluster.settleShards();
+        cluster.indexingNodes.add("n0");
+        cluster.restartNode("n0", "disk", 0);
+        cluster.settleShards();
+
+        cluster.setNodeState(NodeState.ABSENT, List.of("n1", "n2"));
+
+        assertThat(cluster.getMetadata().getShards())
+                .allMatch(shard -> "n0".equals(shard.primaryNode())
+                        && shard.findAssignedCopy("n0").indexBehind());
+    }
+
+    @Test
+    void noCopyIsBehindUntilTheUpgradeIsFinalized() {
+        ModelCluster cluster = new ModelCluster(0, 1);
+        NodeDescriptor current =
+                cluster.createRegistration("old", "rack", "disk", 0).descriptor();
+        cluster.applyCommand(new Command.RegisterNode(
+                new NodeDescriptor(
+                        "old",
+                        "rack",
+                        "old",
+                        current.transportEndpoint(),
+                        current.httpEndpoint(),
+                        false,
+                        true,
+                        new Release("0.3.0", 1, 2)),
+                0,
+                1,
+                "disk",
+                0,
+                0));
+        List.of("n0", "n1").forEach(name -> cluster.applyCommand(cluster.createRegistration(name, name, "disk", 0)));
+        cluster.createIndex("logs", 1);
+        cluster.settleShards();
+        cluster.indexingNodes.addAll(List.of("n0", "old"));
+
+        cluster.restartNode("n0", "disk", 0);
+        assertThat(listBehindNodes(cluster)).isEmpty();
+        cluster.settleShards();
+        cluster.restartNode("old", "disk", 0);
+        cluster.applyCommand(new Command.FinalizeFeatureLevel(Release.FEATURE_LEVEL_0_4_0));
+        cluster.settleShards();
+        cluster.restartNode("n0", "disk", 0);
+        assertThat(listBehindNodes(cluster)).contains("n0");
+    }
+
+    @Test
     void returningRackTakesItsPrimariesBackGradually() {
         ModelCluster cluster = new ModelCluster(40, 10);
         IntStream.range(0, 15).forEach(number -> cluster.createIndex("logs-" + number, 40));
@@ -299,6 +383,14 @@ class AllocationTest {
         cluster.applyCommand(cluster.createRegistration("added", "rack-2", "disk", 0));
         cluster.rebalanceShards(Map.of());
         assertGreenOnDistinctRacks(cluster);
+    }
+
+    private static List<String> listBehindNodes(ModelCluster cluster) {
+        return cluster.getMetadata().getShards().stream()
+                .flatMap(shard -> shard.assignedCopies().stream())
+                .filter(AssignedCopy::indexBehind)
+                .map(AssignedCopy::nodeName)
+                .toList();
     }
 
     private static ModelCluster createSmallCluster() {

@@ -32,6 +32,9 @@ import java.util.stream.Stream;
 
 /** A state machine with idealized nodes, which answer every metadata change at once and as the protocol requires. */
 final class ModelCluster {
+    /** The nodes whose search indices do not catch up. */
+    final Set<String> indexingNodes = new HashSet<>();
+
     private final Set<Command> sentReports = new HashSet<>();
     private final Set<String> failedDiskNodes = new HashSet<>();
     private final Planner planner = new Planner(PlacementRule.DEFAULT);
@@ -182,7 +185,7 @@ final class ModelCluster {
     boolean applyNodeResponses(Predicate<ShardMetadata> shardFilter) {
         List<Command> commands = getMetadata().getShards().stream()
                 .filter(shardFilter)
-                .flatMap(this::computeResponses)
+                .flatMap(shard -> Stream.concat(computeResponses(shard), reportSearchReadyCopies(shard)))
                 .toList();
         return !commands.isEmpty() && !applyCommands(commands).isEmpty();
     }
@@ -201,6 +204,14 @@ final class ModelCluster {
             allCommands.addAll(commands);
             settleShards();
         }
+    }
+
+    private Stream<Command> reportSearchReadyCopies(ShardMetadata shard) {
+        return shard.inSyncCopies().stream()
+                .filter(copy -> !indexingNodes.contains(copy.nodeName())
+                        && getMetadata().isCopyStarted(shard, copy.nodeName())
+                        && shard.findAssignedCopy(copy.nodeName()).indexBehind())
+                .map(copy -> new Command.MarkSearchReady(shard.shardId(), copy.nodeName(), copy.incarnation()));
     }
 
     private Stream<Command> computeResponses(ShardMetadata shard) {

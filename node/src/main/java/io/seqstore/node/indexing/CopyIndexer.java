@@ -1,6 +1,7 @@
 package io.seqstore.node.indexing;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.indexing.IndexingPool.Priority;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 import org.apache.lucene.util.IORunnable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Decides when the search index of one copy is opened, extended, merged and committed. Operations accumulate until they
@@ -66,6 +68,9 @@ final class CopyIndexer implements DerivedData {
 
     private long lastCleanNanos = System.nanoTime();
 
+    /** Completes when the stable operations of an earlier {@link #advanceCatchUp} are searchable. */
+    private @Nullable CompletableFuture<?> catchUpRequest;
+
     /** Whether the latest segments were imported, so that the primary will need the same merges. */
     private volatile boolean followingPrimary;
 
@@ -95,6 +100,35 @@ final class CopyIndexer implements DerivedData {
                 throw createFailureError(e);
             }
         });
+    }
+
+    /**
+     * Returns the backlog of a copy that has joined its in-sync set, or 0 once a search would hardly wait for it. The operations
+     * that it missed keep their low priority. Then the rest is requested, since nothing else indexes less than a batch soon.
+     */
+    synchronized long advanceCatchUp() {
+        long stableSeqNo = history.getStableCheckpoint();
+        long backlog = getBacklog();
+        OpenIndex current = lifecycle.findOpenIndex();
+        if (current == null) {
+            return backlog;
+        }
+        int batchOperationCount = current.index().getBatchOperationCount();
+        if (catchUpRequest == null || catchUpRequest.isDone()) {
+            boolean wasFulfilled = catchUpRequest != null && !catchUpRequest.isCompletedExceptionally();
+            catchUpRequest = null;
+            // One batch is being indexed while the next one fills, as on every other copy.
+            if (wasFulfilled && backlog <= 2L * batchOperationCount) {
+                return 0;
+            }
+            sharing.updateRole(stableSeqNo);
+            if (backlog < batchOperationCount
+                    || !sharing.isRecovering(current.index().getIndexedSeqNo())) {
+                requestOffer(stableSeqNo, MIN_SHARED_OPERATIONS, SEARCH_OFFER_TIMEOUT);
+                catchUpRequest = waitForVisibility(stableSeqNo);
+            }
+        }
+        return Math.max(1, backlog);
     }
 
     /** Completes once no segment awaits reindexing, or the reindexing waits for a controller quorum. */
@@ -440,6 +474,7 @@ final class CopyIndexer implements DerivedData {
         if (corruption != null) {
             throw corruption;
         }
+        FaultPoints.hit("index.before_extension");
         long startNanos = System.nanoTime();
         long startSeqNo = index.getIndexedSeqNo();
         extension.run();

@@ -94,6 +94,13 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                 shardId, indexer -> indexer.awaitReindexing(minimumSeqNo).thenAccept(_ -> {}));
     }
 
+    /** See {@link CopyIndexer#advanceCatchUp}. It does not block. A copy that is not open has the largest backlog. */
+    public long advanceCatchUp(ShardId shardId) {
+        timer.recordActivity();
+        CopyIndexer indexer = indexers.get(shardId);
+        return indexer == null ? Long.MAX_VALUE : indexer.advanceCatchUp();
+    }
+
     public FieldTypeService getFieldTypes() {
         return fieldTypes;
     }

@@ -41,8 +41,8 @@ public record Preference(Set<String> shardNumbers, List<String> nodePatterns, bo
     }
 
     /**
-     * Returns the nodes to try, in order. Every coordinator computes the same order, with the primary first, so only one
-     * copy of a shard pays for frequent view renewals.
+     * Returns the nodes to try, in order. Every coordinator computes the same order, so only one copy of a shard pays for
+     * frequent view renewals: listed nodes, then search-ready copies, and the primary among equals.
      */
     public List<String> listCandidates(ClusterMetadata metadata, ShardMetadata shard) {
         return shard.assignedCopies().stream()
@@ -50,6 +50,7 @@ public record Preference(Set<String> shardNumbers, List<String> nodePatterns, bo
                 // A listed node decides itself whether it is in sync: this node's metadata may be older.
                 .filter(name -> onlyListedNodes ? isListed(name) : metadata.isCopyStarted(shard, name))
                 .sorted(Comparator.comparing((String name) -> !isListed(name))
+                        .thenComparing(name -> !metadata.isCopySearchReady(shard, name))
                         .thenComparing(name -> !name.equals(shard.primaryNode())))
                 .toList();
     }

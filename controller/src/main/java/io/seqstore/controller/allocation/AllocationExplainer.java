@@ -10,6 +10,8 @@ import io.seqstore.common.metadata.ShardMetadata;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Tells an operator why a shard is in its present state, and what stopping some nodes would do. */
 public final class AllocationExplainer {
@@ -76,24 +78,28 @@ public final class AllocationExplainer {
                 + nodeState;
     }
 
-    /** Returns the shards that have a started copy on one of {@code nodeNames} and would refuse writes without them. */
-    public static List<ShardMetadata> findShardsBlockingStop(ClusterMetadata metadata, Set<String> nodeNames) {
-        return metadata.getShards().stream()
-                .filter(shard -> {
-                    List<String> started = shard.inSyncCopies().stream()
-                            .map(InSyncCopy::nodeName)
-                            .filter(name -> metadata.isCopyStarted(shard, name))
-                            .toList();
-                    long remainingCount = started.stream()
-                            .filter(name -> !nodeNames.contains(name)
-                                    && metadata.getNode(name).isLive())
-                            .count();
-                    return started.stream().anyMatch(nodeNames::contains)
-                            && remainingCount
-                                    < metadata.getIndex(shard.shardId().indexId())
-                                            .settings()
-                                            .getMinInSyncCopies();
-                })
+    /** Returns what {@code shard} would lose if {@code nodeNames} stopped, or null if it would still serve writes and searches. */
+    public static @Nullable String findStopObstacle(
+            ClusterMetadata metadata, ShardMetadata shard, Set<String> nodeNames) {
+        List<String> started = shard.inSyncCopies().stream()
+                .map(InSyncCopy::nodeName)
+                .filter(name -> metadata.isCopyStarted(shard, name))
                 .toList();
+        List<String> stopped = started.stream().filter(nodeNames::contains).toList();
+        List<String> remaining = started.stream()
+                .filter(name ->
+                        !nodeNames.contains(name) && metadata.getNode(name).isLive())
+                .toList();
+        if (!stopped.isEmpty()
+                && remaining.size()
+                        < metadata.getIndex(shard.shardId().indexId())
+                                .settings()
+                                .getMinInSyncCopies()) {
+            return metadata.describeShard(shard.shardId()) + " would have fewer than index.min_in_sync_copies";
+        }
+        Predicate<String> isSearchReady = name -> metadata.isCopySearchReady(shard, name);
+        return stopped.stream().anyMatch(isSearchReady) && remaining.stream().noneMatch(isSearchReady)
+                ? metadata.describeShard(shard.shardId()) + " would have no search-ready copy"
+                : null;
     }
 }

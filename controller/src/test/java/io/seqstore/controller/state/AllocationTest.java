@@ -15,6 +15,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.Move;
 import io.seqstore.controller.allocation.PlacementIndex;
 import io.seqstore.controller.allocation.Rebalancer;
@@ -320,6 +321,24 @@ class AllocationTest {
     }
 
     @Test
+    void lastSearchReadyCopyIsNotSafeToStop() {
+        ModelCluster cluster = new ModelCluster(3, 3);
+        cluster.createIndex("logs", 1);
+        cluster.settleShards();
+        for (String name : List.of("n0", "n1")) {
+            assertThat(findStopObstacle(cluster, "n2")).isNull();
+            cluster.indexingNodes.add(name);
+            cluster.restartNode(name, "disk", 0);
+            cluster.settleShards();
+        }
+        assertThat(findStopObstacle(cluster, "n2")).isEqualTo("shard [logs][0] would have no search-ready copy");
+        assertThat(findStopObstacle(cluster, "n0")).isNull();
+        cluster.indexingNodes.remove("n1");
+        cluster.settleShards();
+        assertThat(findStopObstacle(cluster, "n2")).isNull();
+    }
+
+    @Test
     void returningRackTakesItsPrimariesBackGradually() {
         ModelCluster cluster = new ModelCluster(40, 10);
         IntStream.range(0, 15).forEach(number -> cluster.createIndex("logs-" + number, 40));
@@ -391,6 +410,12 @@ class AllocationTest {
                 .filter(AssignedCopy::indexBehind)
                 .map(AssignedCopy::nodeName)
                 .toList();
+    }
+
+    private static String findStopObstacle(ModelCluster cluster, String nodeName) {
+        ClusterMetadata metadata = cluster.getMetadata();
+        return AllocationExplainer.findStopObstacle(
+                metadata, metadata.getShards().iterator().next(), Set.of(nodeName));
     }
 
     private static ModelCluster createSmallCluster() {

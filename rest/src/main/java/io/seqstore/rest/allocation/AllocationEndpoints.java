@@ -25,6 +25,7 @@ import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.security.CertificateMonitor;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
@@ -207,7 +208,10 @@ public final class AllocationEndpoints {
         if (nodeNames.isEmpty()) {
             throw StoreException.ofIllegalArgument("one of the parameters [nodes] and [rack] is required");
         }
-        List<ShardMetadata> blockingShards = AllocationExplainer.findShardsBlockingStop(metadata, nodeNames);
+        List<String> obstacles = metadata.getShards().stream()
+                .map(shard -> AllocationExplainer.findStopObstacle(metadata, shard, nodeNames))
+                .filter(Objects::nonNull)
+                .toList();
         List<NodeAddress> voters = membership.voters();
         List<String> activeNames = membership.listActiveVoters(metadata);
         int remainingVoterCount = controller
@@ -220,19 +224,16 @@ public final class AllocationEndpoints {
         List<String> rejoinObstacles = certificates.listRejoinObstacles(metadata, nodeNames);
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
-                .put("safe", keepsQuorum && blockingShards.isEmpty() && rejoinObstacles.isEmpty());
+                .put("safe", keepsQuorum && obstacles.isEmpty() && rejoinObstacles.isEmpty());
         nodeNames.forEach(body.putArray("nodes")::add);
         ArrayNode reasons = body.put("keeps_controller_quorum", keepsQuorum)
-                .put("blocking_shard_count", blockingShards.size())
+                .put("blocking_shard_count", obstacles.size())
                 .putArray("reasons");
         rejoinObstacles.forEach(reasons::add);
         if (!keepsQuorum) {
             reasons.add("only " + remainingVoterCount + " of " + voters.size() + " controllers would remain connected");
         }
-        blockingShards.stream()
-                .limit(MAX_LISTED_SHARDS)
-                .forEach(shard -> reasons.add(
-                        metadata.describeShard(shard.shardId()) + " would have fewer than index.min_in_sync_copies"));
+        obstacles.stream().limit(MAX_LISTED_SHARDS).forEach(reasons::add);
         return body;
     }
 

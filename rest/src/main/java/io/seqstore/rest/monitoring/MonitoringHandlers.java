@@ -67,9 +67,12 @@ public final class MonitoringHandlers {
         if (node.getController().isStalled()) {
             return RestResponse.ofText(503, "not ready: a thread is stalled\n");
         }
-        return metadataAccess.checkQuorum()
+        if (!metadataAccess.checkQuorum()) {
+            return RestResponse.ofText(503, "not ready: no controller quorum\n");
+        }
+        return node.getController().hasCaughtUp()
                 ? RestResponse.ofText(200, "ready\n")
-                : RestResponse.ofText(503, "not ready: no controller quorum\n");
+                : RestResponse.ofText(503, "not ready: its copies are catching up\n");
     }
 
     private static void registerHeapGauge(Node node) {

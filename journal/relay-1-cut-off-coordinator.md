@@ -27,6 +27,6 @@ read. So `Peers` relays every request of the two lanes, through one node per sil
 The message goes only to nodes that know it, and the receiver sees an ordinary request, so no feature level is needed.
 
 **Cost.** An idle or busy cluster sends nothing new. A request that draws no bytes for 0.5 to 1.5 s causes one ping. A long request, such as a shard's snapshot, now fails after about 2 s
-of a broken link instead of 8 s. Credential announcements do not go through `Peers`, and are not relayed.
+of a broken link instead of 8 s. Credential announcements and snapshot tasks do not use the node's `Peers`, and are not relayed.
 
 **Tests.** `SilenceMonitorTest`, `SilentPrimarySelectionTest`, `CutOffCoordinatorIT`. The effect under overload follows from the unit tests of a slow and a paused peer, and was not measured.

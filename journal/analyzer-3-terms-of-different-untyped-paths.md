@@ -36,6 +36,29 @@ The common fields answered the words without such a scan, and a range needed 1 K
 **Wrong guesses.** The filter first built the text's query only beside a keyword, which has a term for any operand, and so missed the `zero_terms_query` of a text that drops it.
 It also requested the kinds of each `.keyword`, with which 8,000 matching paths exceeded the test's 10 MB.
 
-**Cost.** As a query that names a path always did, a query on all fields reads a path by the current templates. It no longer finds a value by the analyzer of a replaced template.
-
 **Tests.** `FieldLimitPropertyTest`, of which 35 of 36 seeds failed before, and `KeyedFieldsTest.allFieldsMatchOnlyWhatSomeUntypedPathMatches`.
+
+## Replaced templates
+
+The fix first read every path by the current templates, as a query that names a path always had. After `PUT _mapping` replaced an analyzer, normalizer or date format, it missed
+the older values, which the common fields had found.
+
+| Option | Verdict |
+|---|---|
+| Keep the definition of a path's first value, as within the limit | It needs state for each path in the cluster metadata, which is what the limit prevents. |
+| Index the older values again under the new template | It rewrites an index for each update, and changes what old queries find. |
+| Query each path with the union of its definitions | It matches a value by another analyzer's terms. A stop word stays required if any definition keeps it, even that of an empty version 0. |
+| Build the whole query once for each `RuleRange`, and filter it by the documents' mapping version | Chosen. Documents already store that version, so no format changes. A query on typed fields alone is built once. |
+
+In a range, a path has only the values that an equal definition indexed. So a definition without values keeps no stop word, and a template for other paths changes no result.
+A shard builds the query even for a range in which it has no documents, because other shards depend on what it reports.
+A node of 0.3.0 still reads named paths by the current templates.
+
+## Results that depended on the shard
+
+- `zero_terms_query: all` matched all documents only in the shards that had the path. They now report that. They do so while the query is built, because a rewrite can remove
+  `UntypedPathsQuery` before it has a weight.
+- A short `passthrough` name meant the first candidate path that the shard had, and any typed one before that. Shards now report the candidates that they have (`QueryContext.resolveVariants`),
+  and patterns list the short names of untyped members. `exists` on a pattern stays one automaton over any number of paths, so it ignores precedence.
+
+**Tests.** `ReplacedTemplateTest`, of which 12 of 13 cases failed before, and the extended `FieldLimitPropertyTest` (31 of 36).

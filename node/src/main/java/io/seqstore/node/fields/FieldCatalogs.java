@@ -6,6 +6,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.fields.FieldEntries.IndexEntry;
 import io.seqstore.search.mapping.AnalysisSettings;
@@ -139,6 +140,14 @@ public final class FieldCatalogs {
     }
 
     private static FieldCatalog createCatalog(IndexMetadata index, DynamicFields fields, int fieldLimit) {
-        return new FieldCatalog(getMapping(index, index.getMappingVersion()), fields, fieldLimit);
+        // The catalog must not refer to index, which is its weak key.
+        List<MappingVersion> versions = index.mappings();
+        return new FieldCatalog(
+                getMapping(index, index.getMappingVersion()),
+                () -> versions.stream()
+                        .map(version -> MAPPINGS.get(version.mappingJson()))
+                        .toList(),
+                fields,
+                fieldLimit);
     }
 }

@@ -1,13 +1,16 @@
 package io.seqstore.search.index;
 
+import io.seqstore.common.Cancellation;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.RuleRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Terms;
@@ -15,6 +18,7 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.StringHelper;
+import org.jspecify.annotations.Nullable;
 
 /** The terms of one of the {@link KeyedFields} in some segments, those of deleted documents included. */
 record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
@@ -38,20 +42,34 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
 
     /** Returns whether a live document has a term with {@code prefix}. */
     boolean hasLiveDocument(BytesRef prefix) {
-        return hasLiveDocument(prefix, term -> StringHelper.startsWith(term, prefix));
+        return hasDocument(prefix, term -> StringHelper.startsWith(term, prefix), SegmentLeaf::getLiveDocs);
+    }
+
+    /** As {@link #hasLiveDocument(BytesRef)}, for the documents that were written in {@code ranges}. */
+    boolean hasLiveDocument(BytesRef prefix, List<RuleRange> ranges) {
+        List<SegmentLeaf> candidates = segments.stream()
+                .filter(segment -> ranges.stream().anyMatch(range -> DocumentVersions.mayHaveDocuments(segment, range)))
+                .toList();
+        return new PathDictionary(candidates, field)
+                .hasDocument(
+                        prefix,
+                        term -> StringHelper.startsWith(term, prefix),
+                        segment -> DocumentVersions.selectLiveDocuments(segment, ranges));
     }
 
     boolean hasLivePath(String path) {
         BytesRef term = new BytesRef(path);
-        return hasLiveDocument(term, term::equals);
+        return hasDocument(term, term::equals, SegmentLeaf::getLiveDocs);
     }
 
     /** Visits the consecutive terms from {@code start} that {@code filter} accepts. */
-    private boolean hasLiveDocument(BytesRef start, Predicate<BytesRef> filter) {
+    private boolean hasDocument(
+            BytesRef start, Predicate<BytesRef> filter, Function<SegmentLeaf, @Nullable Bits> selector) {
         return segments.stream()
                 .anyMatch(segment -> new PathDictionary(List.of(segment), field).searchTerms(start, terms -> {
-                    Bits liveDocuments = segment.getLiveDocs();
+                    Bits liveDocuments = selector.apply(segment);
                     for (BytesRef term = terms.term(); term != null && filter.test(term); term = terms.next()) {
+                        Cancellation.recordWork(terms.docFreq());
                         PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
                         while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
                             if (liveDocuments == null || liveDocuments.get(postings.docID())) {

@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.RuleRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Collection;
@@ -41,9 +42,21 @@ public final class SearchView implements AutoCloseable {
         searcher.setQueryCache(null);
     }
 
+    private SearchView(SearchView base, ViewFields fields) {
+        this.fields = fields;
+        searcher = base.searcher;
+        maxSeqNo = base.maxSeqNo;
+        idResolver = base.idResolver;
+    }
+
     /** Call before the view is shared with other threads. */
     public void setIdResolver(Function<Collection<String>, long[]> resolver) {
         idResolver = resolver;
+    }
+
+    /** Returns this view as {@link ViewFields#withRuleRange} reads it. Do not close the result. */
+    public SearchView withRuleRange(RuleRange range) {
+        return new SearchView(this, fields.withRuleRange(range));
     }
 
     public IndexSearcher getSearcher() {

@@ -109,7 +109,7 @@ final class TypeVerifier {
             }
         }
         foundUnsettledSegment = !unsettledSegments.isEmpty();
-        return new ViewFields(catalog, snapshot.segments, untypedSegments, unsettledSegments, unknownNames);
+        return new ViewFields(catalog, snapshot.segments, untypedSegments, unsettledSegments, unknownNames, null);
     }
 
     private boolean hasSettledValues(SegmentLeaf segment, State state, FieldCatalog catalog) {

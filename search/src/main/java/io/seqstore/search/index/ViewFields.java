@@ -1,5 +1,6 @@
 package io.seqstore.search.index;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -10,6 +11,7 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.mapping.RuleRange;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -18,22 +20,52 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves field names in one view: through the catalog, and else through the {@link KeyedFields} of its segments. A name
  * or pattern whose values are in an unsettled segment, as {@link TypeVerifier} defines that, throws status 503.
  *
  * @param unknownNames the fields that segments have and the catalog lacks
+ * @param ruleRange see {@link #withRuleRange}; null to read all untyped values by the latest rules
  */
 public record ViewFields(
         FieldCatalog catalog,
         List<SegmentLeaf> segments,
         List<SegmentLeaf> untypedSegments,
         List<SegmentLeaf> unsettledSegments,
-        Set<String> unknownNames) {
+        Set<String> unknownNames,
+        @Nullable RuleRange ruleRange) {
     public static final String UNDECIDED_ERROR_TYPE = "field_type_undecided_exception";
+
+    /** Reads untyped paths by the rules of {@code range}. A path has only the values that were indexed by an equal definition. */
+    public ViewFields withRuleRange(RuleRange range) {
+        return new ViewFields(catalog, segments, untypedSegments, unsettledSegments, unknownNames, range);
+    }
+
+    public DynamicRules getRules() {
+        return ruleRange == null ? catalog.getMapping().getDynamicRules() : ruleRange.rules();
+    }
+
+    /** Returns the ranges that define the untyped {@code name} as {@link #ruleRange} does, or null if all of them do. */
+    public @Nullable List<RuleRange> findEquivalentRanges(String name) {
+        if (ruleRange == null) {
+            return null;
+        }
+        Set<JsonNode> definitions = collectDefinitions(name);
+        List<RuleRange> ranges = catalog.getRuleRanges().stream()
+                .filter(range -> range.equals(ruleRange)
+                        || withRuleRange(range).collectDefinitions(name).equals(definitions))
+                .toList();
+        return ranges.size() == catalog.getRuleRanges().size() ? null : ranges;
+    }
+
+    private Set<JsonNode> collectDefinitions(String name) {
+        return streamDefinitions(name).map(FieldMapping::definition).collect(Collectors.toSet());
+    }
 
     /** Returns the variants of a field, multi-field, alias, flattened key or untyped path. The first is its type. */
     public List<SearchField> getVariants(String name) {
@@ -53,6 +85,11 @@ public record ViewFields(
             }
         }
         return List.of();
+    }
+
+    /** As {@link #getVariants}, for a full path, which is no alias or short name. */
+    public List<SearchField> getPathVariants(String path) {
+        return getPathVariants(path, path);
     }
 
     private List<SearchField> getPathVariants(String name, String path) {
@@ -75,7 +112,9 @@ public record ViewFields(
         if (!untypedSegments.isEmpty()
                 && catalog.isPastLimit(path)
                 && (untypedPaths.hasPath(path) || untypedPaths.hasPath(Mapping.getParentPath(path)))) {
-            variants.addAll(createUntypedVariants(path, kind -> hasUntypedValues(createDefaultField(path, kind))));
+            List<RuleRange> ranges = findEquivalentRanges(path);
+            variants.addAll(
+                    createUntypedVariants(path, kind -> hasUntypedValues(createDefaultField(path, kind), ranges)));
         }
         return variants;
     }
@@ -122,6 +161,14 @@ public record ViewFields(
             }
         }
         forEachUntypedPath(prefix, path -> listUntypedNames(path).forEach(filter));
+        for (String objectPath : catalog.getMapping().getPassthroughPaths()) {
+            String objectPrefix = objectPath + ".";
+            forEachUntypedPath(objectPrefix + prefix, path -> {
+                if (path.startsWith(objectPrefix)) {
+                    listUntypedNames(path).forEach(name -> filter.accept(name.substring(objectPrefix.length())));
+                }
+            });
+        }
     }
 
     /** Passes the matching multi-fields of the untyped paths that do not match themselves, possibly more than once. */
@@ -232,16 +279,17 @@ public record ViewFields(
     }
 
     /** Deleted documents do not count, because merges remove them at different times on each copy. */
-    private boolean hasUntypedValues(FieldMapping field) {
-        return new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field))
-                .hasLiveDocument(new BytesRef(KeyedFields.computePresencePrefix(field)));
+    private boolean hasUntypedValues(FieldMapping field, @Nullable List<RuleRange> ranges) {
+        PathDictionary terms = new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field));
+        BytesRef prefix = new BytesRef(KeyedFields.computePresencePrefix(field));
+        return ranges == null ? terms.hasLiveDocument(prefix) : terms.hasLiveDocument(prefix, ranges);
     }
 
     private static FieldMapping createDefaultField(String path, FieldKind kind) {
         return FieldCatalog.createField(path, kind.name().toLowerCase(Locale.ROOT));
     }
 
-    /** The dynamic templates may have changed since a value was indexed, so {@code kindFilter} receives every kind. */
+    /** A value can have a kind that the rules do not define, such as a wider one, so {@code kindFilter} receives every kind. */
     public List<SearchField> createUntypedVariants(String path, Predicate<FieldKind> kindFilter) {
         List<SearchField> variants = new ArrayList<>();
         Map<FieldKind, FieldMapping> candidates = new EnumMap<>(FieldKind.class);
@@ -250,15 +298,14 @@ public record ViewFields(
                 candidates.put(kind, createDefaultField(path, kind));
             }
         }
-        Stream.concat(
-                        streamCandidates(Mapping.getParentPath(path)),
-                        streamCandidates(path).map(FieldMapping::asDynamic))
-                .filter(field -> field.name().equals(path))
-                .toList()
-                .reversed()
-                .forEach(field -> candidates.replace(field.kind(), field));
+        streamDefinitions(path).toList().reversed().forEach(field -> candidates.replace(field.kind(), field));
         for (FieldMapping field : candidates.values()) {
-            ObjectNode definition = field.definition().deepCopy();
+            // A query adds only the latest formats of date detection.
+            ObjectNode definition = (ruleRange != null && field.kind().isDate()
+                            ? getRules().addDateFormats(field)
+                            : field)
+                    .definition()
+                    .deepCopy();
             FieldMapping variant =
                     FieldMapping.parse(path, definition.put("index", true).put("doc_values", false));
             // Only a multi-field keeps the precision of a float.
@@ -267,9 +314,16 @@ public record ViewFields(
         return variants;
     }
 
+    private Stream<FieldMapping> streamDefinitions(String name) {
+        return Stream.concat(
+                        streamCandidates(Mapping.getParentPath(name)),
+                        streamCandidates(name).map(FieldMapping::asDynamic))
+                .filter(field -> field.name().equals(name));
+    }
+
     /** Returns the fields and multi-fields that the dynamic rules can give to values at {@code path}. */
     public Stream<FieldMapping> streamCandidates(String path) {
-        DynamicRules rules = catalog.getMapping().getDynamicRules();
+        DynamicRules rules = getRules();
         return rules.listValueTypes().stream()
                 .map(type -> rules.createField(path, type))
                 .flatMap(field -> Stream.concat(Stream.of(field), field.multiFields().stream()));

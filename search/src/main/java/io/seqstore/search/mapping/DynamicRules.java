@@ -37,12 +37,16 @@ public final class DynamicRules {
     private record Template(
             Predicate<String> valueType, Predicate<String> name, Predicate<String> path, ObjectNode mapping) {}
 
+    private final List<JsonNode> parameters;
     private final boolean numericDetection;
     private final List<DateFormat> dateFormats;
     private final List<Template> templates = new ArrayList<>();
     private final Set<String> multiFieldNames = new HashSet<>(Set.of("keyword"));
 
     DynamicRules(JsonNode root) {
+        parameters = Stream.of("numeric_detection", "date_detection", "dynamic_date_formats", "dynamic_templates")
+                .map(root::path)
+                .toList();
         numericDetection = root.path("numeric_detection").asBoolean(false);
         if (!root.path("date_detection").asBoolean(true)) {
             dateFormats = List.of();
@@ -72,6 +76,10 @@ public final class DynamicRules {
         ValueType(String name, @Nullable DateFormat dateFormat) {
             this(name, dateFormat, false);
         }
+    }
+
+    boolean hasEqualParameters(DynamicRules other) {
+        return parameters.equals(other.parameters);
     }
 
     /** Returns every type that a scalar can be detected as. */

@@ -9,6 +9,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,10 +42,22 @@ public final class FieldCatalog {
     private final Mapping mapping;
     private final DynamicFields dynamicFields;
     private final int fieldLimit;
+    private final Supplier<List<Mapping>> versions;
+    private volatile @Nullable List<RuleRange> ruleRanges;
 
-    /** @param fieldLimit the number of dynamic paths at which no further one gets a type */
+    /** For an index with one mapping version. */
     public FieldCatalog(Mapping explicitMapping, DynamicFields dynamicFields, int fieldLimit) {
+        this(explicitMapping, () -> List.of(explicitMapping), dynamicFields, fieldLimit);
+    }
+
+    /**
+     * @param versions returns every version of {@code explicitMapping}, from 0; only searches past the field limit need them
+     * @param fieldLimit the number of dynamic paths at which no further one gets a type
+     */
+    public FieldCatalog(
+            Mapping explicitMapping, Supplier<List<Mapping>> versions, DynamicFields dynamicFields, int fieldLimit) {
         this.explicitMapping = explicitMapping;
+        this.versions = versions;
         mapping = explicitMapping.withContainers(dynamicFields.getContainers());
         this.dynamicFields = dynamicFields;
         this.fieldLimit = fieldLimit;
@@ -73,6 +86,16 @@ public final class FieldCatalog {
     /** Returns the explicit mapping with the containers that dynamic templates defined. */
     public Mapping getMapping() {
         return mapping;
+    }
+
+    /** Returns the dynamic rules of all mapping versions, in order. An untyped value follows those of its document. */
+    public List<RuleRange> getRuleRanges() {
+        List<RuleRange> ranges = ruleRanges;
+        if (ranges == null) {
+            ranges = RuleRange.groupVersions(versions.get());
+            ruleRanges = ranges;
+        }
+        return ranges;
     }
 
     public DynamicFields getDynamicFields() {
@@ -153,6 +176,11 @@ public final class FieldCatalog {
         return Stream.concat(mapping.getAliases().keySet().stream(), shortNames)
                 .filter(name -> !getVariants(name).isEmpty())
                 .toList();
+    }
+
+    /** Returns whether the listed {@code name} stands for a member of a passthrough object. */
+    public boolean isShortName(String name) {
+        return listCandidatePaths(name).size() > 1 && collectVariants(name).isEmpty();
     }
 
     /** Returns the paths that {@code name} can refer to, by descending precedence. */

@@ -1,5 +1,6 @@
 package io.seqstore.search.query;
 
+import io.seqstore.search.mapping.RuleRange;
 import org.apache.lucene.search.Query;
 import org.jspecify.annotations.Nullable;
 
@@ -16,27 +17,29 @@ enum ClauseOutcome {
 
     /**
      * Returns the outcome for the whole index, given this one of its typed fields. Each shard has other untyped paths, so
-     * it reports its {@code localOutcome} to the others.
+     * it reports its {@code localOutcome} to the others. A path keeps the clause only for the rule ranges with its definition.
      */
-    ClauseOutcome mergeUntypedOutcomes(FieldTypes types, String clause, ClauseOutcome localOutcome) {
+    ClauseOutcome mergeUntypedOutcomes(QueryContext context, String clause, ClauseOutcome localOutcome) {
+        FieldTypes types = context.getFieldTypes();
         if (this == KEPT) {
             return KEPT;
         }
         if (localOutcome != NO_FIELD) {
-            types.recordPresence(localOutcome.formatName(clause));
+            types.recordPresence(localOutcome.formatName(context, clause));
         }
         if (localOutcome == KEPT) {
             return KEPT;
         }
         // NO_FIELD and KEPT give a shard without fields the same query, so telling them apart would only repeat the
         // search.
-        if (this == NO_FIELD && !types.isPresent(DROPPED.formatName(clause))) {
+        if (this == NO_FIELD && !types.isPresent(DROPPED.formatName(context, clause))) {
             return NO_FIELD;
         }
-        return types.isPresent(KEPT.formatName(clause)) ? KEPT : DROPPED;
+        return types.isPresent(KEPT.formatName(context, clause)) ? KEPT : DROPPED;
     }
 
-    private String formatName(String clause) {
-        return "_untyped_clause#" + name() + "#" + clause;
+    private String formatName(QueryContext context, String clause) {
+        RuleRange range = context.getView().getFields().ruleRange();
+        return "_untyped_clause#" + name() + (this == KEPT && range != null ? range.firstVersion() : "") + "#" + clause;
     }
 }

@@ -33,7 +33,12 @@ record FieldPatterns(List<String> patterns) {
         for (String pattern : resolvePatterns(context)) {
             String[] parts = pattern.split("\\^", 2);
             for (String name : context.expandFieldPattern(parts[0])) {
-                SearchField field = context.getView().getField(name);
+                // All fields include the full path of each short name.
+                if (isAllFields(pattern) && context.getView().getCatalog().isShortName(name)) {
+                    continue;
+                }
+                List<SearchField> variants = context.resolveVariants(name);
+                SearchField field = variants.isEmpty() ? null : variants.getFirst();
                 if (field == null
                         ? FieldQueries.isVirtualField(name)
                         : (field.getMapping().isSearchable() || name.equals(parts[0]))) {
@@ -63,12 +68,27 @@ record FieldPatterns(List<String> patterns) {
     @Nullable
     Query combineFields(
             QueryContext context, float tieBreaker, String operand, Function<FieldVariants, @Nullable Query> factory) {
+        return combineFields(context, tieBreaker, operand, false, factory);
+    }
+
+    /** @param matchesAllWithoutTerms whether a field for which {@code termsFactory} returns null matches all documents */
+    @Nullable
+    Query combineFields(
+            QueryContext context,
+            float tieBreaker,
+            String operand,
+            boolean matchesAllWithoutTerms,
+            Function<FieldVariants, @Nullable Query> termsFactory) {
+        Function<FieldVariants, @Nullable Query> factory = matchesAllWithoutTerms
+                ? variants -> Objects.requireNonNullElse(termsFactory.apply(variants), Queries.ALL)
+                : termsFactory;
+        boolean matchesAll = false;
         List<Query> queries = new ArrayList<>();
         boolean selectsAllFields = selectsAllFields(context);
         ClauseOutcome typedOutcome = ClauseOutcome.NO_FIELD;
         ClauseOutcome untypedOutcome = ClauseOutcome.NO_FIELD;
         for (Map.Entry<String, Float> entry : resolveBoosts(context).entrySet()) {
-            List<SearchField> fields = context.getView().getFieldVariants(entry.getKey());
+            List<SearchField> fields = context.resolveVariants(entry.getKey());
             Supplier<@Nullable Query> builder = () -> factory.apply(FieldVariants.resolve(context, entry.getKey()));
             Query query =
                     selectsAllFields && !hasValues(context, fields) ? reduceQuery(context, builder) : builder.get();
@@ -77,6 +97,7 @@ record FieldPatterns(List<String> patterns) {
             } else {
                 typedOutcome = typedOutcome.addQuery(query);
             }
+            matchesAll |= Queries.ALL.equals(query);
             // Two queries make a disjunction, to which minimum_should_match does not apply, whatever a shard's values.
             if (query != null && (queries.size() < 2 || !query.equals(Queries.NONE))) {
                 queries.add(Queries.applyBoost(query, entry.getValue()));
@@ -85,8 +106,10 @@ record FieldPatterns(List<String> patterns) {
         ClauseOutcome outcome = typedOutcome;
         if (context.getView().getCatalog().isLimitReached()) {
             String clause = context.getIndex().name() + "#" + patterns + "#" + operand;
+            boolean hasMatchAllPath = matchesAll;
             if (selectsAllFields) {
-                UntypedPathsQuery query = new UntypedPathsQuery(context, clause, tieBreaker, factory);
+                UntypedPathsQuery query = new UntypedPathsQuery(context, tieBreaker, factory);
+                hasMatchAllPath = matchesAll || (matchesAllWithoutTerms && query.findMatchAllPath());
                 for (String pattern : resolvePatterns(context)) {
                     if (isAllFields(pattern)) {
                         queries.add(Queries.applyBoost(query, parseBoost(pattern)));
@@ -97,7 +120,12 @@ record FieldPatterns(List<String> patterns) {
                         ? ClauseOutcome.KEPT
                         : query.findOutcome();
             }
-            outcome = outcome.mergeUntypedOutcomes(context.getFieldTypes(), clause, untypedOutcome);
+            if (matchesAllWithoutTerms
+                    && context.getFieldTypes().mergePresence("_untyped_match_all#" + clause, hasMatchAllPath)
+                    && !matchesAll) {
+                queries.add(Queries.ALL);
+            }
+            outcome = outcome.mergeUntypedOutcomes(context, clause, untypedOutcome);
         }
         return outcome == ClauseOutcome.DROPPED
                 ? null

@@ -75,9 +75,12 @@ public final class FieldQueries {
             return Queries.ALL;
         }
         rejectUnindexedMetadata(context, pattern);
+        context.recordQueriedName(pattern);
         ViewFields fields = context.getView().getFields();
         List<Query> queries = Stream.concat(
-                        streamFields(fields, pattern),
+                        (Wildcards.isPattern(pattern)
+                                ? streamFields(fields, pattern)
+                                : context.resolveVariants(pattern).stream()),
                         streamFields(fields, pattern + ".*")
                                 .filter(field -> !fields.catalog().isMultiField(field.getMapping())
                                         && !Wildcards.matches(pattern, field.getName())))
@@ -90,23 +93,25 @@ public final class FieldQueries {
             fields.forEachUntypedMultiField(pattern, name -> {
                 if (names.add(name)) {
                     context.countClauses(1);
-                    fields.getVariants(name).forEach(field -> queries.add(field.newExistsQuery()));
+                    fields.getPathVariants(name).forEach(field -> queries.add(field.newExistsQuery()));
                 }
             });
         }
         for (SearchField paths : fields.listPathFields()) {
-            String escaped = TermPatterns.escapeWildcard(pattern).replace("\\*", "*");
-            for (String pathPattern :
-                    Wildcards.isPattern(pattern) ? List.of(escaped, escaped + ".*") : List.of(escaped + ".*")) {
-                queries.add(matchPattern(context, paths, "exists", TermPatterns.compileWildcard(pathPattern, false)));
+            for (String fullPattern : fields.catalog().listPassthroughPaths(pattern)) {
+                String escaped = TermPatterns.escapeWildcard(fullPattern).replace("\\*", "*");
+                for (String pathPattern :
+                        Wildcards.isPattern(pattern) ? List.of(escaped, escaped + ".*") : List.of(escaped + ".*")) {
+                    queries.add(
+                            matchPattern(context, paths, "exists", TermPatterns.compileWildcard(pathPattern, false)));
+                }
             }
         }
         return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
     }
 
     private static Stream<SearchField> streamFields(ViewFields fields, String pattern) {
-        return (Wildcards.isPattern(pattern) ? fields.expandPattern(pattern) : List.of(pattern))
-                .stream().flatMap(name -> fields.getVariants(name).stream());
+        return fields.expandPattern(pattern).stream().flatMap(name -> fields.getVariants(name).stream());
     }
 
     static Query createTermQuery(QueryContext context, String name, JsonNode value) {

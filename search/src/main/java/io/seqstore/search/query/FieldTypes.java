@@ -93,6 +93,14 @@ public final class FieldTypes {
         return false;
     }
 
+    /** Records {@code name} if {@code isLocal}, and returns whether any shard {@link #isPresent has} it. */
+    boolean mergePresence(String name, boolean isLocal) {
+        if (isLocal) {
+            recordPresence(name);
+        }
+        return isPresent(name);
+    }
+
     /** Returns the recorded names that start with {@code prefix}. */
     List<String> listNames(String prefix) {
         return formatsByField.keySet().stream()

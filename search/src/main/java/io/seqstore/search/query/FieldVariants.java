@@ -28,8 +28,8 @@ record FieldVariants(QueryContext context, String name, List<SearchField> fields
     /** An untyped path also gets the kinds that it has in other shards, so that every shard reads the query alike. */
     static FieldVariants resolve(QueryContext context, String name) {
         context.countClauses(1);
-        FieldVariants variants =
-                new FieldVariants(context, name, context.getView().getFieldVariants(name), false);
+        context.recordQueriedName(name);
+        FieldVariants variants = new FieldVariants(context, name, context.resolveVariants(name), false);
         return variants.isUntyped()
                 ? ofUntypedPath(
                         context,

@@ -151,7 +151,8 @@ final class NumericStringsQuery extends MultiTermQuery {
         return Stream.concat(
                         Stream.of(field),
                         field.getMapping().multiFields().stream()
-                                .flatMap(multiField -> context.getView().getFieldVariants(multiField.name()).stream()))
+                                .flatMap(multiField ->
+                                        context.getView().getFields().getPathVariants(multiField.name()).stream()))
                 .filter(keyword -> keyword.getKind() == FieldKind.KEYWORD
                         && keyword.getMapping().isSearchable())
                 .findFirst()

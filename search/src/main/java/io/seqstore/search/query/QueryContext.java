@@ -3,20 +3,27 @@ package io.seqstore.search.query;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.search.index.DocumentVersions;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.mapping.RuleRange;
 import java.io.IOException;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.automaton.TooComplexToDeterminizeException;
 import org.jspecify.annotations.Nullable;
 
@@ -30,12 +37,16 @@ public final class QueryContext implements AutoCloseable {
         IndexSearcher.setMaxClauseCount(Queries.MAX_CLAUSE_COUNT);
     }
 
-    private final SearchView view;
     private final IndexMetadata index;
     private final Supplier<List<String>> indexNames;
     private final long nowMillis;
     private final SearchTask task;
     private final FieldErrors fieldErrors = new FieldErrors();
+
+    /** Has one rule range while {@link #createWeight} builds the query for it. */
+    private SearchView view;
+
+    private boolean readsUntypedPaths;
     private FieldTypes fieldTypes = new FieldTypes();
     private FieldTypes nodeTypes = fieldTypes;
     private int clauseCount;
@@ -168,8 +179,27 @@ public final class QueryContext implements AutoCloseable {
         return scratchBatch;
     }
 
+    /** As {@link SearchView#getFieldVariants}, but an untyped path of any shard has its precedence for a short name. */
+    List<SearchField> resolveVariants(String name) {
+        FieldCatalog catalog = view.getCatalog();
+        List<String> paths = catalog.listCandidatePaths(name);
+        if (paths.size() == 1 || !catalog.isLimitReached() || FieldCatalog.isMetadataName(name)) {
+            return view.getFieldVariants(name);
+        }
+        for (String path : paths) {
+            List<SearchField> variants = view.getFields().getPathVariants(path);
+            if ((!variants.isEmpty() && !variants.getFirst().isUntyped())
+                    || path.equals(paths.getLast())
+                    || fieldTypes.mergePresence("_untyped_path#" + index.name() + "#" + path, !variants.isEmpty())) {
+                return variants;
+            }
+        }
+        return List.of();
+    }
+
     /** Returns the fields that match a pattern. A name without a wildcard is returned even if it is unmapped. */
     public List<String> expandFieldPattern(String pattern) {
+        recordQueriedName(pattern);
         if (!Wildcards.isPattern(pattern)) {
             return List.of(pattern);
         }
@@ -207,15 +237,65 @@ public final class QueryContext implements AutoCloseable {
         }
     }
 
+    /** Records a field name or pattern of the query that is being built. */
+    void recordQueriedName(String name) {
+        readsUntypedPaths = readsUntypedPaths
+                || (view.getFields().ruleRange() != null
+                        && view.getCatalog().getVariants(name).isEmpty());
+    }
+
+    /** If the dynamic rules have changed, a query on untyped paths is built for each document's own rules. */
     public Weight createWeight(QueryDefinition definition, ScoreMode scoreMode) throws IOException {
+        FieldCatalog catalog = view.getCatalog();
+        if (!catalog.isLimitReached() || catalog.getRuleRanges().size() == 1) {
+            return buildWeight(buildQuery(definition), scoreMode);
+        }
+        SearchView wholeView = view;
+        Map<RuleRange, Weight> weights = new LinkedHashMap<>();
+        readsUntypedPaths = false;
         try {
-            clauseCount = 0;
-            Query query = definition.toQuery(this);
-            return getSearcher()
-                    .createWeight(
-                            getSearcher().rewrite(scoreMode.needsScores() ? query : new ConstantScoreQuery(query)),
-                            scoreMode,
-                            1);
+            for (RuleRange range : catalog.getRuleRanges().reversed()) {
+                view = wholeView.withRuleRange(range);
+                long previousBytes = usedBytes;
+                // Even without documents in this range, the shard reports its paths for those of other shards.
+                Query query = buildQuery(definition);
+                if (!readsUntypedPaths) {
+                    return buildWeight(query, scoreMode);
+                }
+                if (mayHaveDocuments(range)) {
+                    weights.put(range, buildWeight(query, scoreMode));
+                } else {
+                    usedBytes = previousBytes;
+                }
+            }
+        } finally {
+            view = wholeView;
+        }
+        weights.values().removeIf(weight -> weight.getQuery() instanceof MatchNoDocsQuery);
+        return buildWeight(RuleRangeQuery.combineWeights(weights), scoreMode);
+    }
+
+    private boolean mayHaveDocuments(RuleRange range) {
+        return view.getFields().segments().stream()
+                .anyMatch(segment -> DocumentVersions.mayHaveDocuments(segment, range));
+    }
+
+    private Query buildQuery(QueryDefinition definition) throws IOException {
+        clauseCount = 0;
+        return translateErrors(() -> definition.toQuery(this));
+    }
+
+    private Weight buildWeight(Query query, ScoreMode scoreMode) throws IOException {
+        return translateErrors(() -> getSearcher()
+                .createWeight(
+                        getSearcher().rewrite(scoreMode.needsScores() ? query : new ConstantScoreQuery(query)),
+                        scoreMode,
+                        1));
+    }
+
+    private static <T> T translateErrors(IOSupplier<T> action) throws IOException {
+        try {
+            return action.get();
         } catch (IndexSearcher.TooManyClauses e) {
             throw QueryParser.createClauseLimitError(e);
         } catch (IllegalArgumentException | TooComplexToDeterminizeException e) {

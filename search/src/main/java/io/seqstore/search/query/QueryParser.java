@@ -3,8 +3,6 @@ package io.seqstore.search.query;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.index.SearchField;
-import io.seqstore.search.mapping.FieldCatalog;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -107,12 +105,7 @@ public final class QueryParser {
     private static QueryDefinition parseMappingVersion(JsonFields fields) {
         int first = fields.getInt("gte", 0, 0);
         int last = fields.getInt("lte", Integer.MAX_VALUE, 0);
-        SearchField versions = new SearchField(FieldCatalog.MAPPING_VERSION);
-        return _ -> first > last
-                ? Queries.NONE
-                : first == 0
-                        ? new ConstantScoreQuery(Queries.negate(versions.newLongRangeQuery(last + 1L, Long.MAX_VALUE)))
-                        : versions.newLongRangeQuery(first, last);
+        return _ -> RuleRangeQuery.matchVersions(first, last);
     }
 
     private List<QueryDefinition> parseClauses(JsonFields fields, String key) {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
@@ -44,8 +45,30 @@ final class TextQueries {
         MatchOptions options = MatchOptions.parse(fields, type.equals("match_phrase"), _ -> false);
         fields.rejectKeys(options.isPhrase() ? List.of("operator", "minimum_should_match") : List.of("slop"));
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
-        return context -> Objects.requireNonNullElse(
-                createMatchQuery(FieldVariants.resolve(context, name), text, options), zeroTermsQuery);
+        return applyZeroTermsQuery(
+                name,
+                options.describeOperand(text),
+                zeroTermsQuery,
+                variants -> createMatchQuery(variants, text, options));
+    }
+
+    /** A shard without the untyped path {@code name} learns from the others whether {@code operand} has terms. */
+    private static QueryDefinition applyZeroTermsQuery(
+            String name, String operand, Query zeroTermsQuery, Function<FieldVariants, @Nullable Query> factory) {
+        return context -> {
+            FieldVariants variants = FieldVariants.resolve(context, name);
+            Query query = factory.apply(variants);
+            if (zeroTermsQuery.equals(Queries.ALL)
+                    && (variants.fields().isEmpty() || variants.isUntyped())
+                    && context.getView().getCatalog().isLimitReached()) {
+                ClauseOutcome outcome = ClauseOutcome.NO_FIELD.mergeUntypedOutcomes(
+                        context,
+                        context.getIndex().name() + "#" + name + "#" + operand,
+                        variants.isUntyped() ? ClauseOutcome.NO_FIELD.addQuery(query) : ClauseOutcome.NO_FIELD);
+                query = outcome == ClauseOutcome.DROPPED ? null : query;
+            }
+            return Objects.requireNonNullElse(query, zeroTermsQuery);
+        };
     }
 
     /** The last term is a prefix of any number of terms; {@code max_expansions} would make the result depend on the shards. */
@@ -54,10 +77,12 @@ final class TextQueries {
         int slop = fields.getInt("slop", 0, 0);
         Fuzziness.validateExpansionLimit(fields, "max_expansions", true);
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
-        return context -> Objects.requireNonNullElse(
-                FieldVariants.resolve(context, name)
-                        .combineQueries("prefix" + text, false, field -> matchPhrasePrefix(context, field, text, slop)),
-                zeroTermsQuery);
+        return applyZeroTermsQuery(
+                name,
+                "prefix" + text,
+                zeroTermsQuery,
+                variants -> variants.combineQueries(
+                        "prefix" + text, false, field -> matchPhrasePrefix(variants.context(), field, text, slop)));
     }
 
     private static @Nullable Query matchPhrasePrefix(QueryContext context, SearchField field, String text, int slop) {
@@ -115,10 +140,11 @@ final class TextQueries {
         Query zeroTermsQuery = parseZeroTermsQuery(fields);
         return context -> Objects.requireNonNullElse(
                 patterns.combineFields(
-                        context, tieBreaker, options.describeOperand(text) + zeroTermsQuery, variants -> {
-                            Query query = createMatchQuery(variants, text, options);
-                            return query == null && zeroTermsQuery.equals(Queries.ALL) ? zeroTermsQuery : query;
-                        }),
+                        context,
+                        tieBreaker,
+                        options.describeOperand(text) + zeroTermsQuery,
+                        zeroTermsQuery.equals(Queries.ALL),
+                        variants -> createMatchQuery(variants, text, options)),
                 zeroTermsQuery);
     }
 

@@ -4,8 +4,10 @@ import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.UntypedPathCursor;
 import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.RuleRange;
 import java.util.List;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Exchanges the kinds of untyped paths among the shards of an index, through the {@link FieldTypes} of a search. They decide
@@ -16,7 +18,11 @@ final class UntypedKinds {
 
     /** Reports the kinds of {@code localFields}, and returns a test of whether any shard has a kind at their path. */
     static Predicate<FieldKind> mergeKinds(QueryContext context, List<SearchField> localFields) {
-        String name = formatPrefix(context) + localFields.getFirst().getName();
+        String path = localFields.getFirst().getName();
+        List<RuleRange> ranges = context.hasPreviousRelease()
+                ? null
+                : context.getView().getFields().findEquivalentRanges(path);
+        String name = formatPrefix(context, ranges == null ? null : ranges.getFirst()) + path;
         int localKinds = context.getFieldTypes().getFlags(name);
         for (SearchField field : localFields) {
             localKinds |= field.getKind().toFlag();
@@ -35,11 +41,16 @@ final class UntypedKinds {
     /** Every shard calls this before {@link #requestKinds}. It reports the paths that an earlier query phase requested. */
     static void reportRequestedPaths(QueryContext context) {
         if (context.getFieldTypes().isPresent(formatRequestName(context))) {
-            String prefix = formatPrefix(context);
-            context.getFieldTypes()
-                    .listNames(prefix)
-                    .forEach(name -> reportName(context, name.substring(prefix.length())));
+            reportNames(context, formatPrefix(context, null));
+            context.getView()
+                    .getCatalog()
+                    .getRuleRanges()
+                    .forEach(range -> reportNames(context, formatPrefix(context, range)));
         }
+    }
+
+    private static void reportNames(QueryContext context, String prefix) {
+        context.getFieldTypes().listNames(prefix).forEach(name -> reportName(context, name.substring(prefix.length())));
     }
 
     /** For a range of numbers or dates on all fields, for which a node of release 0.3.0 requests nothing. */
@@ -53,14 +64,16 @@ final class UntypedKinds {
 
     private static void reportName(QueryContext context, String name) {
         context.getTask().checkActive();
-        List<SearchField> fields = context.getView().getFieldVariants(name);
+        List<SearchField> fields = context.getView().getFields().getPathVariants(name);
         if (!fields.isEmpty() && fields.getFirst().isUntyped()) {
             var _ = mergeKinds(context, fields);
         }
     }
 
-    private static String formatPrefix(QueryContext context) {
-        return "_untyped#" + context.getIndex().name() + "#";
+    /** @param range the first with the path's definition, or null if that has never changed */
+    private static String formatPrefix(QueryContext context, @Nullable RuleRange range) {
+        return "_untyped" + (range == null ? "" : range.firstVersion()) + "#"
+                + context.getIndex().name() + "#";
     }
 
     private static String formatRequestName(QueryContext context) {

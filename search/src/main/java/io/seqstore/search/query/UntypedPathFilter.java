@@ -60,7 +60,7 @@ final class UntypedPathFilter {
     private final Set<String> kindDependentSuffixes = new HashSet<>();
 
     UntypedPathFilter(QueryContext context, String samplePath, Function<FieldVariants, @Nullable Query> factory) {
-        // The path itself can have any kind, if its template was replaced.
+        // The path itself can have a kind that the rules do not define, such as a wider one.
         Map<String, Set<FieldKind>> kindsByName =
                 new LinkedHashMap<>(Map.of(samplePath, EnumSet.allOf(FieldKind.class)));
         context.getView()
@@ -108,6 +108,10 @@ final class UntypedPathFilter {
     /** @param suffix empty for the path itself, or a dot and the name of a multi-field */
     boolean dependsOnKinds(String suffix) {
         return kindDependentSuffixes.contains(suffix);
+    }
+
+    boolean acceptsAllPaths() {
+        return acceptsAllPaths;
     }
 
     /** Returns false only if the query on the current path of {@code paths} matches no document. */

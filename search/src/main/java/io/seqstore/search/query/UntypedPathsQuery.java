@@ -28,19 +28,17 @@ final class UntypedPathsQuery extends Query {
 
     private final QueryContext context;
     private final ViewFields fields;
-    private final String matchAllName;
     private final float tieBreaker;
     private final Function<FieldVariants, @Nullable Query> factory;
+    private final Map<BitSet, UntypedPathFilter> filters = new HashMap<>();
+    private boolean hasMatchAllPath;
     private ClauseOutcome outcome = ClauseOutcome.NO_FIELD;
 
-    /** @param clause tells this query from others of the search, alike on every shard of the index */
-    UntypedPathsQuery(
-            QueryContext context, String clause, float tieBreaker, Function<FieldVariants, @Nullable Query> factory) {
+    UntypedPathsQuery(QueryContext context, float tieBreaker, Function<FieldVariants, @Nullable Query> factory) {
         this.context = context;
         this.tieBreaker = tieBreaker;
         this.factory = factory;
         fields = context.getView().getFields();
-        matchAllName = "_untyped_match_all#" + clause;
         context.countClauses(1);
         // A rewrite can remove this query before it has a weight.
         UntypedKinds.reportRequestedPaths(context);
@@ -50,9 +48,23 @@ final class UntypedPathsQuery extends Query {
     ClauseOutcome findOutcome() {
         UntypedPathCursor paths = new UntypedPathCursor(fields);
         while (outcome != ClauseOutcome.KEPT && paths.nextPath()) {
+            context.getTask().checkActive();
             forEachQuery(paths.getPath(), _ -> false, query -> outcome = outcome.addQuery(query));
         }
         return outcome;
+    }
+
+    /** Returns whether the query of some path of this shard is {@link Queries#ALL}, which this query omits. */
+    boolean findMatchAllPath() {
+        UntypedPathCursor paths = new UntypedPathCursor(fields);
+        while (!hasMatchAllPath && paths.nextPath()) {
+            context.getTask().checkActive();
+            UntypedPathFilter filter = findFilter(paths.getPath());
+            if (filter == null || filter.acceptsAllPaths()) {
+                forEachQuery(paths.getPath(), _ -> false, query -> hasMatchAllPath |= Queries.ALL.equals(query));
+            }
+        }
+        return hasMatchAllPath;
     }
 
     /** Passes the query on the untyped {@code field} to {@code visitor}. */
@@ -68,30 +80,24 @@ final class UntypedPathsQuery extends Query {
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
         AccumulatedMatches matches = new AccumulatedMatches(context, scoreMode.needsScores(), tieBreaker);
-        Map<BitSet, UntypedPathFilter> filters = new HashMap<>();
         UntypedPathCursor paths = new UntypedPathCursor(fields);
         while (paths.nextPath()) {
             context.getTask().checkActive();
-            UntypedPathFilter filter = findFilter(paths.getPath(), filters);
+            UntypedPathFilter filter = findFilter(paths.getPath());
             if (filter == null || filter.acceptsPath(paths)) {
                 forEachQuery(paths.getPath(), suffix -> filter == null || filter.dependsOnKinds(suffix), query -> {
-                    if (Queries.ALL.equals(query)) {
-                        context.getFieldTypes().recordPresence(matchAllName);
-                    } else if (query != null) {
+                    if (query != null && !query.equals(Queries.ALL)) {
                         matches.addMatches(query);
                     }
                 });
                 matches.reserveAllocatedBytes();
             }
         }
-        // With zero_terms_query, a path of any shard can make the clause match all documents.
-        return context.getFieldTypes().isPresent(matchAllName)
-                ? Queries.ALL.createWeight(searcher, scoreMode, boost)
-                : matches.createWeight(this, boost);
+        return matches.createWeight(this, boost);
     }
 
-    private @Nullable UntypedPathFilter findFilter(String path, Map<BitSet, UntypedPathFilter> filters) {
-        BitSet pathClass = fields.catalog().getMapping().getDynamicRules().classifyPath(path);
+    private @Nullable UntypedPathFilter findFilter(String path) {
+        BitSet pathClass = fields.getRules().classifyPath(path);
         if (filters.size() > MAX_CACHED_FILTER_COUNT) {
             filters.clear();
         }
@@ -103,7 +109,7 @@ final class UntypedPathsQuery extends Query {
     /** Passes the queries on {@code path} and its multi-fields, apart from those of the catalog and those without values. */
     private void forEachQuery(String path, Predicate<String> dependsOnKinds, Consumer<@Nullable Query> consumer) {
         for (String name : fields.listUntypedNames(path)) {
-            List<SearchField> localFields = fields.getVariants(name);
+            List<SearchField> localFields = fields.getPathVariants(name);
             if (!localFields.isEmpty() && localFields.getFirst().isUntyped()) {
                 Predicate<FieldKind> kinds = dependsOnKinds.test(name.substring(path.length()))
                                 && localFields.stream().anyMatch(FieldQueries::isString)

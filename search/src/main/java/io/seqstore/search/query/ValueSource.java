@@ -36,7 +36,7 @@ public final class ValueSource {
      * Throws status 400 if the field has no doc values.
      */
     public static ValueSource resolve(QueryContext context, String name, ValueType unmappedType) {
-        List<SearchField> allVariants = context.getView().getFieldVariants(name);
+        List<SearchField> allVariants = context.resolveVariants(name);
         FieldTypes types = context.getFieldTypes();
         if (name.equals("_index")) {
             return ofConstant(context, name, context.getIndex().name());

@@ -10,8 +10,11 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -46,16 +49,10 @@ class FieldLimitPropertyTest extends LocalSearchTestBase {
         random = new Random(new SplittableRandom(seed).nextLong());
         // Only an index in which nearly all paths drop stop words can drop a clause.
         boolean dropsStopWords = seed % 3 == 0;
-        String mapping = IntStream.range(0, TEXT_PATH_COUNT)
-                .mapToObj(number -> "{'t%d':{'match':'t%d','mapping':{%s}}}"
-                        .formatted(
-                                number,
-                                number,
-                                pickElement(
-                                        dropsStopWords && (number > 0 || seed % 2 == 0)
-                                                ? DEFINITIONS.subList(0, 3)
-                                                : DEFINITIONS)))
-                .collect(Collectors.joining(",", "{'dynamic_templates':[", "]}"));
+        String mapping = createMapping(IntStream.range(0, TEXT_PATH_COUNT)
+                .mapToObj(number -> pickElement(
+                        dropsStopWords && (number > 0 || seed % 2 == 0) ? DEFINITIONS.subList(0, 3) : DEFINITIONS))
+                .toList());
         List<String> documents = new ArrayList<>();
         if (!dropsStopWords) {
             documents.add("{'number':1,'day':'2027-01-08','flag':true}");
@@ -63,6 +60,86 @@ class FieldLimitPropertyTest extends LocalSearchTestBase {
         while (documents.size() < DOCUMENT_COUNT) {
             documents.add(createDocument(dropsStopWords));
         }
+        assertEqualHits(mapping, documents, this::createQuery);
+    }
+
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void shortNamesHaveEqualHitsAtAnyFieldLimitAndShardCount(int seed) throws IOException {
+        random = new Random(new SplittableRandom(seed).nextLong());
+        String mapping =
+                "{'properties':{'low':{'type':'passthrough','priority':1},'high':{'type':'passthrough','priority':2}}}";
+        List<String> documents = Stream.generate(() -> "{'%st%d':'%s'}"
+                        .formatted(
+                                pickElement(List.of("", "high.", "low.", "low.")),
+                                random.nextInt(TEXT_PATH_COUNT),
+                                createText()))
+                .limit(DOCUMENT_COUNT)
+                .toList();
+
+        assertEqualHits(mapping, documents, () -> {
+            String name = "t" + random.nextInt(TEXT_PATH_COUNT);
+            return pickElement(List.of(
+                    "{'exists':{'field':'" + name + "'}}",
+                    "{'prefix':{'" + name + ".keyword':'d'}}",
+                    createQuery(List.of("*", "t*"), name)));
+        });
+    }
+
+    /** The expected hits of a mapping version are those of typed fields that have only its definitions. */
+    @ParameterizedTest
+    @MethodSource("listSeeds")
+    void eachValueIsQueriedByTheTemplateThatIndexedIt(int seed) throws IOException {
+        random = new Random(new SplittableRandom(seed).nextLong());
+        List<String> choices = seed % 3 == 0 ? DEFINITIONS.subList(0, 4) : DEFINITIONS;
+        List<List<TestIndex>> indices = List.of(createIndex("{}", List.of(), 0, 1), createIndex("{}", List.of(), 0, 5));
+        List<List<TestIndex>> expectedIndices = new ArrayList<>();
+        List<String> history = new ArrayList<>();
+        for (int version = 0; version < 3; version++) {
+            String mapping = createMapping(Stream.generate(() -> pickElement(choices))
+                    .limit(TEXT_PATH_COUNT)
+                    .toList());
+            // Each definition has values, in documents of different shards.
+            List<String> documents = IntStream.range(0, TEXT_PATH_COUNT)
+                    .mapToObj(number -> "{'o':{'t%d':'%s'}}".formatted(number, createText()))
+                    .collect(Collectors.toCollection(ArrayList::new));
+            documents.add(createDocument(true));
+            documents.add("{}");
+            expectedIndices.add(createIndex(mapping, documents, 1000, 1));
+            indices.forEach(index -> indexDocuments(index, mapping, documents));
+            history.add(mapping + documents);
+        }
+
+        int versionDocumentCount = TEXT_PATH_COUNT + 2;
+        for (int count = 0; count < QUERY_COUNT; count++) {
+            String query = createQuery();
+            nodeCount = 1 + random.nextInt(3);
+            Set<Long> expected = new TreeSet<>();
+            for (int version = 0; version < expectedIndices.size(); version++) {
+                long offset = (long) version * versionDocumentCount;
+                findMatches(query, expectedIndices.get(version)).forEach(number -> expected.add(offset + number));
+            }
+            // The empty document matches if a field has no terms, and then those of every version do.
+            if (query.startsWith("{'multi_match'")
+                    && expected.stream().anyMatch(number -> (number + 1) % versionDocumentCount == 0)) {
+                LongStream.range(0, 3L * versionDocumentCount).forEach(expected::add);
+            }
+            for (List<TestIndex> index : indices) {
+                assertThat(findMatches(query, index))
+                        .as("%s on %d shards of %s", query, index.size(), history)
+                        .isEqualTo(expected);
+            }
+        }
+    }
+
+    private static String createMapping(List<String> definitions) {
+        return IntStream.range(0, definitions.size())
+                .mapToObj(number ->
+                        "{'t%d':{'match':'t%d','mapping':{%s}}}".formatted(number, number, definitions.get(number)))
+                .collect(Collectors.joining(",", "{'dynamic_templates':[", "]}"));
+    }
+
+    private void assertEqualHits(String mapping, List<String> documents, Supplier<String> queries) throws IOException {
         List<TestIndex> expectedIndex = createIndex(mapping, documents, 1000, 1);
         List<List<TestIndex>> indices = List.of(
                 createIndex(mapping, documents, 0, 1),
@@ -71,9 +148,9 @@ class FieldLimitPropertyTest extends LocalSearchTestBase {
 
         int matchingQueryCount = 0;
         for (int count = 0; count < QUERY_COUNT; count++) {
-            String query = createQuery();
+            String query = queries.get();
             nodeCount = 1 + random.nextInt(3);
-            Set<String> expected = findMatches(query, expectedIndex);
+            Set<Long> expected = findMatches(query, expectedIndex);
             matchingQueryCount += expected.isEmpty() ? 0 : 1;
             for (List<TestIndex> index : indices) {
                 assertThat(findMatches(query, index))
@@ -106,7 +183,11 @@ class FieldLimitPropertyTest extends LocalSearchTestBase {
     }
 
     private String createQuery() {
-        String fields = pickElement(List.of("*", "*", "*", "*^2", "o.*", "o.t1"));
+        return createQuery(List.of("*", "*", "*", "*^2", "o.*"), "o.t1");
+    }
+
+    private String createQuery(List<String> patterns, String name) {
+        String fields = random.nextInt(5) == 0 ? name : pickElement(patterns);
         String first = pickElement(random.nextInt(4) == 0 ? OTHER_OPERANDS : WORDS);
         String second = pickElement(WORDS);
         String text = random.nextInt(4) == 0 ? first : first + " " + second;
@@ -116,7 +197,12 @@ class FieldLimitPropertyTest extends LocalSearchTestBase {
                 multiMatch.formatted("'operator':'and'"),
                 multiMatch.formatted("'type':'most_fields','minimum_should_match':2"),
                 multiMatch.formatted("'type':'phrase','slop':" + pickElement(List.of(0, 0, 1, 3, 200))),
-                multiMatch.formatted("'zero_terms_query':'all'").replace("['" + fields + "']", "['*']"),
+                multiMatch.formatted("'zero_terms_query':'all'"),
+                "{'%s':{'%s':{'query':'%s','zero_terms_query':'all'}}}"
+                        .formatted(
+                                pickElement(List.of("match", "match_phrase", "match_phrase_prefix")),
+                                name,
+                                pickElement(List.of("the", "!", "disk", "500"))),
                 queryString.formatted("\\\"" + first + "\\\" AND \\\"" + second + "\\\""),
                 queryString.formatted("NOT \\\"" + first + "\\\""),
                 queryString.formatted(
@@ -132,25 +218,33 @@ class FieldLimitPropertyTest extends LocalSearchTestBase {
         List<TestIndex> index = new ArrayList<>();
         while (index.size() < shardCount) {
             TestIndex shard = addShard();
-            shard.getHistory().addMapping(Mapping.parse(mapping.replace('\'', '"')));
             shard.getHistory().setFieldLimit(fieldLimit);
             index.add(shard);
         }
-        for (int number = 0; number < documents.size(); number++) {
-            index.get(number % shardCount)
-                    .index("id-" + number, documents.get(number).replace('\'', '"'));
-        }
+        indexDocuments(index, mapping, documents);
         return index;
     }
 
-    /** Returns the ids of the matching documents. */
-    private Set<String> findMatches(String query, List<TestIndex> index) throws IOException {
+    /** Adds a mapping version, and continues to distribute the documents round-robin. */
+    private static void indexDocuments(List<TestIndex> index, String mapping, List<String> documents) {
+        index.forEach(shard -> shard.getHistory().addMapping(Mapping.parse(mapping.replace('\'', '"'))));
+        int number = index.stream()
+                .mapToInt(shard -> (int) shard.getHistory().getMaxSeqNo() + 1)
+                .sum();
+        for (String document : documents) {
+            index.get(number % index.size()).index("id-" + number, document.replace('\'', '"'));
+            number++;
+        }
+    }
+
+    /** Returns the numbers of the matching documents, in the order of indexing. */
+    private Set<Long> findMatches(String query, List<TestIndex> index) throws IOException {
         List<TestIndex> allShards = List.copyOf(shards);
         shards.retainAll(index);
         try {
             return runSearch("{'size':100,'sort':'_seq_no','query':" + query + "}").getHits().stream()
-                    .map(hit -> "id-" + (hit.sortValues()[0].number() * index.size() + hit.shardIndex()))
-                    .collect(Collectors.toSet());
+                    .map(hit -> hit.sortValues()[0].number() * index.size() + hit.shardIndex())
+                    .collect(Collectors.toCollection(TreeSet::new));
         } finally {
             shards.clear();
             shards.addAll(allShards);

@@ -54,7 +54,8 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     public void setDynamicFields(DynamicFields fields) {
-        catalog = new FieldCatalog(mappings.getLast(), fields, fieldLimit);
+        List<Mapping> versions = List.copyOf(mappings);
+        catalog = new FieldCatalog(versions.getLast(), () -> versions, fields, fieldLimit);
     }
 
     /** Without a quorum, no field is decided. */

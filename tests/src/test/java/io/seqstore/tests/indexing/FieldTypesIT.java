@@ -82,6 +82,25 @@ class FieldTypesIT {
     }
 
     @Test
+    void findsUntypedValuesByTheAnalyzerOfAReplacedTemplate() {
+        client.put("/replaced", toJson("{'settings':{'number_of_shards':6,'mapping.total_fields.limit':0}}"))
+                .requireSuccess();
+        cluster.waitForGreen();
+        for (String analyzer : List.of("whitespace", "english")) {
+            String template = "{'all':{'match':'*','mapping':{'type':'text','analyzer':'" + analyzer + "'}}}";
+            client.put("/replaced/_mapping", toJson("{'dynamic_templates':[" + template + "]}"))
+                    .requireSuccess();
+            client.put("/replaced/_doc/" + analyzer + "?refresh=true", toJson("{'state':'Running'}"))
+                    .requireSuccess();
+        }
+
+        assertThat(countHits("replaced", "{'query_string':{'query':'Running'}}"))
+                .isEqualTo(2);
+        assertThat(countHits("replaced", "{'match':{'state':'Running'}}")).isEqualTo(2);
+        assertThat(countHits("replaced", "{'match':{'state':'runs'}}")).isOne();
+    }
+
+    @Test
     void keepsDynamicFieldsDynamicInACopy() {
         String document = "{'status':'timeout','app':'web','app.name':'shop','items':{'size':1}}";
         createIndex("original", "{'properties':{'items':{'type':'nested'}}}");

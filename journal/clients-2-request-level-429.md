@@ -39,6 +39,10 @@ node that is cut off. A node that stops waits for its held bulks until its drain
 **Missed at first.** A node that has not joined, or has lost its credential lease, answered 503 before it read the body. With security, the loss of two nodes of three would thus still have stopped pino.
 `HeldBulkFilter` repeats that check. It passed with the real clients through 70 s without a cluster, which exceeds `http.transfer_timeout`; the test keeps 20 s.
 
+**Found by the independent test.** Only a resend checked the memory of held bulks, and a request with an unknown outcome is never resent. With the primary of an index without replicas paused,
+110 bulks of 500 KB were held where the share admits 55, and the next 140 got 429. Such a request now ends at its ordinary timeout unless it fits the share (`HeldBulkMemoryIT`).
+Ending it at once was rejected, since it would then fail sooner than that of any other client.
+
 **Before the fix,** after 35 s of full disks, the Java ingester had stored 6 of 1,401 lines and pino 1,391. While one shard of three refused writes, syslog-ng lost 128 of 401 lines, and the ingester had not stored 136 after 25 s.
 
 **Remains.** A node holds nothing while it is down or has no request memory.

@@ -310,7 +310,6 @@ final class RequestWriter {
     }
 
     private CompletableFuture<BulkResults> executeBulk(WriteItems items, Duration shardTimeout) {
-        // A held shard request that is certainly not applied returns early, to be resent.
         boolean isHeld = !holdTimeout.isZero();
         RequestTrace trace = request.getTrace();
         long startNanos = trace.getElapsedNanos();
@@ -318,7 +317,10 @@ final class RequestWriter {
             trace.recordSpan("prepare", startNanos - trace.getSpanNanos("receive"));
         }
         BulkWrite bulk = items.toBulkWrite(
-                failedShards, mayHaveExecuted -> request.isDisconnected() || (isHeld && !mayHaveExecuted), isBulk);
+                failedShards,
+                mayHaveExecuted -> request.isDisconnected()
+                        || (isHeld && shouldEndHeldRequest(mayHaveExecuted, startNanos, shardTimeout)),
+                isBulk);
         CompletableFuture<BulkResults> results =
                 services.writeService.executeBulk(bulk, isHeld ? getHeldShardTimeout() : shardTimeout);
         request.getBody().reserveOverhead(Math.min(0, bulk.getShardRequestBytes() - estimatedBytes));
@@ -327,6 +329,16 @@ final class RequestWriter {
             recordWrite(items, completed, trace.getElapsedNanos() - startNanos);
             return completed;
         });
+    }
+
+    /**
+     * A held shard request that is certainly not applied returns early, to be resent. Any other one outlasts {@code shardTimeout} only
+     * within the memory of held bulks.
+     */
+    private boolean shouldEndHeldRequest(boolean mayHaveExecuted, long startNanos, Duration shardTimeout) {
+        Duration elapsed = Duration.ofNanos(request.getTrace().getElapsedNanos() - startNanos);
+        return !mayHaveExecuted
+                || (elapsed.compareTo(shardTimeout) >= 0 && !request.getBody().tryHoldMemory());
     }
 
     private void recordWrite(WriteItems items, BulkResults results, long durationNanos) {

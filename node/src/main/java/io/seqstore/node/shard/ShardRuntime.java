@@ -60,6 +60,7 @@ public final class ShardRuntime implements Closeable {
     private final ControllerClient controller;
     private final NodeStorage storage;
     private final LogPositionRecord positionRecord;
+    private final FinalPositionFile finalPositionFile;
     private final StorageThreads storageThreads;
     private final PressureMonitor pressure;
     private final ShardLoops loops;
@@ -94,6 +95,7 @@ public final class ShardRuntime implements Closeable {
                 settings.get(ControllerSettings.PATH_RUNTIME),
                 peers.getLocalNodeName(),
                 settings.get(NodeSettings.PATH_DATA));
+        finalPositionFile = new FinalPositionFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA));
         FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, storage, pressure);
         storageThreads = StorageThreads.start(
                 storage,
@@ -129,6 +131,9 @@ public final class ShardRuntime implements Closeable {
     /** Tells the controllers where the log of the previous process ended, if that is known. It must precede the registration. */
     public CompletableFuture<?> reportPreviousProcess() {
         Command command = positionRecord.readFinalPosition();
+        if (command == null) {
+            command = finalPositionFile.readPosition(peers.getLocalNodeName());
+        }
         return command == null ? CompletableFuture.completedFuture(null) : commitWithRetries(command);
     }
 
@@ -246,20 +251,22 @@ public final class ShardRuntime implements Closeable {
         if (startedIncarnation == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        return controller
-                .executeCommand(new Command.RecordFinalPosition(
-                        peers.getLocalNodeName(),
-                        startedIncarnation,
-                        Long.toHexString(storage.getDiskId()),
-                        storage.getDurablePosition()))
+        var position = new Command.RecordFinalPosition(
+                peers.getLocalNodeName(),
+                startedIncarnation,
+                Long.toHexString(storage.getDiskId()),
+                storage.getDurablePosition());
+        CompletableFuture<?> commit = controller
+                .executeCommand(position)
                 .orTimeout(FINAL_POSITION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .handle((_, failure) -> {
                     if (failure != null) {
-                        LOG.info(
-                                "no controller quorum recorded the shutdown, so after a reboot this node's copies wait for the others");
+                        LOG.info("no controller quorum recorded the shutdown, so the next start reports it");
                     }
                     return null;
                 });
+        finalPositionFile.writePosition(position);
+        return commit;
     }
 
     private Map<ShardId, Long> collectWriteCounters() {

@@ -68,8 +68,9 @@ interface KeyFilter {
         for (JsonNode value : values) {
             context.reserveBytes(128L + value.asText().length());
             try {
+                // An integer type would drop a fraction, and then match the key of another value.
                 keys.add(
-                        source.hasSeveralTypes()
+                        source.hasSeveralTypes() || source.getType().isInteger()
                                 ? ValueFormat.parseExactNumber(value)
                                 : format.parseUnclampedValue(value, context.getNowMillis()));
             } catch (StoreException _) {

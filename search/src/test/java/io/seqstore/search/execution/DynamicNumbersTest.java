@@ -11,6 +11,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,18 @@ class DynamicNumbersTest extends LocalSearchTestBase {
         addShard("{'n':0}", "{'n':0.1}", "{'n':0.1000000001}").getHistory().setFieldLimit(0);
 
         assertThat(countMatches("{'range':{'n':{'gt':0.1}}}")).isOne();
+    }
+
+    @Test
+    void filtersNoIntegerKeyByAFraction() throws IOException {
+        addShard("{'n':0}", "{'n':2}");
+        addShard("{'n':0}", "{'n':0.5}");
+        nodeCount = 2;
+
+        assertThat(countBuckets(ALL, "{'terms':{'field':'n','exclude':[0.5,2.0]}}"))
+                .isEqualTo(Map.of("0.0", 2L));
+        assertThat(countBuckets(ALL, "{'terms':{'field':'n','include':['0.5',2.0]}}"))
+                .isEqualTo(Map.of("0.5", 1L, "2.0", 1L));
     }
 
     @Test

@@ -108,6 +108,6 @@ record CompositeSource(
     }
 
     private ValueFormat createFormat(ValueType type) {
-        return options.createFormat(FieldFormat.ofType(type));
+        return options.createKeyFormat(FieldFormat.ofType(type));
     }
 }

@@ -2,6 +2,7 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.mapping.DateFormat.Leniency;
 import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
@@ -38,7 +39,14 @@ record FieldOptions(
                 fields.getTimeZone());
     }
 
+    /** Without a {@code format}, the result reads the spellings of dates that a range query on the field reads. */
     ValueFormat createFormat(FieldFormat fieldFormat) {
+        Leniency leniency = pattern == null ? Leniency.ofField(field, fieldFormat.datePattern()) : Leniency.NONE;
+        return new ValueFormat(fieldFormat, pattern, zone, leniency);
+    }
+
+    /** Returns a format that reads the keys of buckets, in which a number of any length is epoch milliseconds. */
+    ValueFormat createKeyFormat(FieldFormat fieldFormat) {
         return new ValueFormat(fieldFormat, pattern, zone);
     }
 

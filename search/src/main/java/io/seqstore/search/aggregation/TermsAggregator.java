@@ -57,7 +57,7 @@ final class TermsAggregator extends BucketAggregator {
                         : aggregation.shardSize);
         this.aggregation = aggregation;
         this.source = aggregation.options.resolveValues(context);
-        ValueFormat format = aggregation.options.createFormat(source.getFormat());
+        ValueFormat format = aggregation.options.createKeyFormat(source.getFormat());
         this.include = aggregation.include == null
                 ? _ -> true
                 : aggregation.include.createPredicate(source, format, context.getShard());

@@ -54,7 +54,15 @@ public final class DateFormat {
         /** The texts of logging libraries, if no alternative accepts them. */
         LOG_TEXTS,
         /** As {@link #LOG_TEXTS}, and {@code epoch_millis} takes the unit of a number from its length. */
-        TIMESTAMP
+        TIMESTAMP;
+
+        /** Returns the leniency of the date field {@code name}, whose format is {@code pattern}. */
+        public static Leniency ofField(String name, @Nullable String pattern) {
+            if (name.equals(FieldMapping.TIMESTAMP_NAME)) {
+                return TIMESTAMP;
+            }
+            return DEFAULT.pattern.equals(pattern) || DEFAULT_NANOS.pattern.equals(pattern) ? LOG_TEXTS : NONE;
+        }
     }
 
     private final String pattern;

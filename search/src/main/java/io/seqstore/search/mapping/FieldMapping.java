@@ -55,17 +55,14 @@ public record FieldMapping(
         if (kind != FieldKind.UNINDEXED) {
             Mapping.validateParameters(definition, PARAMETERS, "field [" + name + "]");
         }
-        DateFormat defaultFormat = kind == FieldKind.DATE_NANOS ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT;
-        DateFormat dateFormat = defaultFormat;
+        DateFormat dateFormat = kind == FieldKind.DATE_NANOS ? DateFormat.DEFAULT_NANOS : DateFormat.DEFAULT;
         if (definition.has("format") || definition.has("locale")) {
             dateFormat = DateFormat.forPattern(
                     definition.path("format").asText(dateFormat.getPattern()),
                     DateFormat.parseLocale(definition.path("locale").asText("")));
         }
-        if (kind.isDate() && name.equals(TIMESTAMP_NAME)) {
-            dateFormat = dateFormat.withLeniency(DateFormat.Leniency.TIMESTAMP);
-        } else if (kind.isDate() && dateFormat.getPattern().equals(defaultFormat.getPattern())) {
-            dateFormat = dateFormat.withLeniency(DateFormat.Leniency.LOG_TEXTS);
+        if (kind.isDate()) {
+            dateFormat = dateFormat.withLeniency(DateFormat.Leniency.ofField(name, dateFormat.getPattern()));
         }
         List<FieldMapping> multiFields = new ArrayList<>();
         definition.path("fields").forEachEntry((key, value) -> multiFields.add(parse(name + "." + key, value)));

@@ -44,7 +44,7 @@ public final class ValueFormat {
         this(field, pattern, zone, DateFormat.Leniency.NONE);
     }
 
-    private ValueFormat(FieldFormat field, @Nullable String pattern, ZoneId zone, DateFormat.Leniency leniency) {
+    public ValueFormat(FieldFormat field, @Nullable String pattern, ZoneId zone, DateFormat.Leniency leniency) {
         this.type = field.type();
         this.zone = zone;
         String datePattern = pattern != null ? pattern : field.datePattern();

@@ -12,12 +12,14 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A time filter finds every log line, or the response says that it cannot. */
 class TimestampFieldTest extends LocalSearchTestBase {
     private static final String DATA_STREAM_MAPPING = "{'properties':{'@timestamp':{'type':'date'}}}";
+    private static final String ALL = "{'match_all':{}}";
     private static final String DAY = "{'range':{'@timestamp':{'gte':'2027-01-05','lt':'2027-01-06'}}}";
     private static final List<String> SPELLINGS = List.of(
             "'2027-01-05T10:00:00Z'",
@@ -56,6 +58,41 @@ class TimestampFieldTest extends LocalSearchTestBase {
             assertThat(result.getTotalHits()).as(query).isEqualTo(4L * values.size());
             assertThat(result.getFieldTypes().listWarnings()).isEmpty();
         }
+    }
+
+    @ParameterizedTest
+    @FieldSource("SPELLINGS")
+    void readsEachSpellingInAnAggregation(String spelling) throws IOException {
+        addValues("{}", "@timestamp", List.of("'2027-01-05T09:59:59Z'", "'2027-01-05T10:00:00Z'"));
+        addShard("{'other':1}");
+        nodeCount = 2;
+
+        assertThat(countBuckets(ALL, "{'date_range':{'field':'@timestamp','ranges':[{'from':" + spelling + "}]}}"))
+                .isEqualTo(Map.of("2027-01-05T10:00:00.000Z-*", 1L));
+        assertThat(countBuckets(
+                        ALL,
+                        "{'date_histogram':{'field':'@timestamp','fixed_interval':'1s','missing':" + spelling
+                                + ",'hard_bounds':{'min':'" + spelling.replace("'", "") + "'}}}"))
+                .isEqualTo(Map.of("1799143200000", 2L));
+    }
+
+    /** The milliseconds of late January 1970 have as many digits as the seconds of today. */
+    @Test
+    void readsTheKeyOfABucketAsMilliseconds() throws IOException {
+        addValues("{}", "@timestamp", List.of("'1970-01-20'", "'1970-01-21'"));
+
+        assertThat(countBuckets(ALL, "{'terms':{'field':'@timestamp','exclude':[1641600000]}}"))
+                .isEqualTo(Map.of("1728000000", 1L));
+        assertThat(countBuckets(
+                        ALL,
+                        "{'date_histogram':{'field':'@timestamp','fixed_interval':'1d','hard_bounds':{'min':1728000000}}}"))
+                .isEqualTo(Map.of("1728000000", 1L));
+        assertThat(runAggregation(
+                                ALL,
+                                "{'composite':{'sources':[{'time':{'terms':{'field':'@timestamp'}}}],'after':{'time':1641600000}}}")
+                        .get("buckets")
+                        .findValuesAsText("time"))
+                .containsExactly("1728000000");
     }
 
     @ParameterizedTest

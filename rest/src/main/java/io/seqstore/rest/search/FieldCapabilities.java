@@ -91,9 +91,8 @@ final class FieldCapabilities {
             List<FieldMapping> fields = new ArrayList<>(mapping.getFields());
             for (DynamicField field : catalogs.get(number).getDynamicFields().getFields()) {
                 FieldMapping explicitField = mapping.getField(field.getPath());
-                boolean isDynamicTimestamp =
-                        explicitField == null && field.getType().isTimestamp();
-                for (FieldMapping variant : isDynamicTimestamp ? field.listIndexedVariants() : field.variants()) {
+                for (FieldMapping variant :
+                        field.getType().isTimestamp() ? field.listIndexedVariants() : field.variants()) {
                     if (explicitField == null || explicitField.kind() != variant.kind()) {
                         fields.add(variant);
                     }

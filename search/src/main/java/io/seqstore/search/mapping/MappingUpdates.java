@@ -54,11 +54,18 @@ public final class MappingUpdates {
             definableFields.removeIf(
                     field -> !field.isContainer() && requested.isObject(field.name()) && listedFields.contains(field));
         }
+        Set<String> decimalPaths = dynamicFields.stream()
+                .filter(field -> field.asDynamic().kind() == FieldKind.DOUBLE)
+                .map(FieldMapping::name)
+                .collect(Collectors.toSet());
         List<FieldMapping> redefinedFields = requested.omitScalarsAtObjects(definableFields).stream()
                 .filter(field -> requested.isDefined(field.name())
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
                         || needsDefinition(requested, field.name())
                         || isAliasTarget(field, aliasTargets))
+                .map(field -> requested.isDefined(field.name())
+                        ? field
+                        : createLosslessField(field, decimalPaths.contains(field.name())))
                 .toList();
         Mapping merged = Mapping.parse(current.toJson(redefinedFields)).merge(update);
         // Only the first variant of a path can make it a container.
@@ -114,6 +121,17 @@ public final class MappingUpdates {
             }
         }
         return addedFields;
+    }
+
+    /** Returns the explicit form of a dynamic field for which the update names no type. It indexes values as before. */
+    private static FieldMapping createLosslessField(FieldMapping field, boolean hasDecimals) {
+        if (field.isTimestamp()) {
+            return field.asDynamic();
+        }
+        return hasDecimals && (field.kind().isInteger() || field.typeName().equals("float"))
+                ? FieldMapping.parse(
+                        field.name(), field.definition().<ObjectNode>deepCopy().put("type", "double"))
+                : field;
     }
 
     private static List<FieldMapping> parseListedFields(JsonNode update) {

@@ -4,8 +4,12 @@ import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Json;
+import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
+import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.mapping.MappingUpdates;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.ArrayList;
@@ -17,6 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A dynamic field keeps the value of each number, whichever came first. */
 class DynamicNumbersTest extends LocalSearchTestBase {
@@ -138,6 +143,27 @@ class DynamicNumbersTest extends LocalSearchTestBase {
         shard.index("later", "{\"n\":0.1}");
 
         assertThat(countMatches("{'term':{'n':0.1}}")).isEqualTo(2);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'dynamic':false}",
+                "{'properties':{'a':{'type':'alias','path':'integer_first'},'b':{'type':'alias','path':'decimal'}}}"
+            })
+    void keepsLaterFractionsIfAnUpdateNamesNoType(String update) throws IOException {
+        TestIndex shard = addShard("{'integer_first':0}", "{'integer_first':0.1,'decimal':0.1}");
+        List<FieldMapping> dynamicFields;
+        try (SearchView view = shard.acquireView()) {
+            dynamicFields = view.getCatalog().getDynamicFields().listVariants();
+        }
+        shard.getHistory()
+                .addMapping(MappingUpdates.applyUpdate(
+                        Mapping.EMPTY, dynamicFields, Json.MAPPER.readTree(update.replace('\'', '"'))));
+        shard.index("later", "{\"integer_first\":0.1,\"decimal\":0.1}");
+
+        assertThat(countBuckets(ALL, "{'terms':{'field':'integer_first'}}")).isEqualTo(Map.of("0.0", 1L, "0.1", 2L));
+        assertThat(countBuckets(ALL, "{'terms':{'field':'decimal'}}")).isEqualTo(Map.of("0.1", 2L));
     }
 
     private double computeSum(String field) throws IOException {

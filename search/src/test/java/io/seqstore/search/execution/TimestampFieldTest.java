@@ -83,9 +83,10 @@ class TimestampFieldTest extends LocalSearchTestBase {
 
         assertThat(countBuckets(ALL, "{'terms':{'field':'@timestamp','exclude':[1641600000]}}"))
                 .isEqualTo(Map.of("1728000000", 1L));
-        assertThat(countBuckets(
-                        ALL,
-                        "{'date_histogram':{'field':'@timestamp','fixed_interval':'1d','hard_bounds':{'min':1728000000}}}"))
+        assertThat(
+                        countBuckets(
+                                ALL,
+                                "{'date_histogram':{'field':'@timestamp','fixed_interval':'1d','hard_bounds':{'min':1728000000}}}"))
                 .isEqualTo(Map.of("1728000000", 1L));
         assertThat(runAggregation(
                                 ALL,

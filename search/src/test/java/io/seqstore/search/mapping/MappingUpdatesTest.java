@@ -23,6 +23,16 @@ class MappingUpdatesTest {
     }
 
     @ParameterizedTest
+    @CsvSource({"@timestamp,text,date", "@timestamp,long,date", "@timestamp,float,date", "count,long,long"})
+    void definesAFieldAsItIsIndexedWhenDynamicMappingIsDisabled(String path, String recordedType, String expectedType) {
+        Mapping updated = MappingUpdates.applyUpdate(
+                Mapping.EMPTY,
+                List.of(FieldCatalog.createField(path, recordedType)),
+                Json.MAPPER.createObjectNode().put("dynamic", false));
+        assertThat(updated.getFields()).extracting(FieldMapping::typeName).containsExactly(expectedType);
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"http.status", "http.status.keyword"})
     void acceptsAnAliasOfADynamicField(String target) {
         FieldMapping field = Mapping.EMPTY.getDynamicRules().createField("http.status", DynamicRules.ValueType.STRING);

@@ -36,6 +36,18 @@ One shard of 1,000,000 documents, an average over 90% of them, on three cores of
 The later builds also have the changes of [581](581-search-kinds-on-the-new-formats.md). The search index, with those two fields and four others, grew from 9.0 to 15.4 MB: random decimals now take all 64 bits.
 Storing them as scaled integers would recover that, and was not built.
 
+## Finds of an independent test
+
+Both were seen on a cluster of three nodes.
+
+| Find | Cause | Fix |
+|---|---|---|
+| `terms` with `"exclude": [0.25]` over two indices counted 1 document for the key 0 instead of 2, and `include` added that key. | In the index that had only integers, the filter's value was truncated. | An integer field compares the exact value, as a `term` query does. |
+| After `"dynamic": false`, a field with 0, 0.5 and 0.9 indexed 0.8 as 0. A decimal field showed 0.9 as two buckets. | The update made each field explicit under its recorded `long` or `float`. An `alias` does the same to its target. | Such a field becomes a `double`, and an `@timestamp` that 0.3.0 recorded as a text or number becomes a `date`. |
+
+Keeping the variants for such a field was rejected, because an explicit mapping would then need a mark that 0.3.0 cannot read. The cost of the fix: later integers from 2^53 are rounded in a field that has decimals,
+and an update that restates the old type gets 400. A field that has held only integers becomes a `long`, and truncates.
+
 ## Tests
 
 `DynamicNumbersTest` failed in 33 of 34 cases before the change; the other pins explicit behavior. `SearchUpgradeIT` covers an index of 0.3.0.

@@ -14,6 +14,11 @@
 
 The warning travels as a name in `FieldTypes`, which a coordinator of 0.3.0 ignores. Zone names come from a short table, because java.time resolves `CST` and `IST` to one of several zones without saying so.
 
+## Aggregations
+
+An independent test found that `date_range` counted 0 for epoch seconds that a `range` query matched, and refused the texts. The coordinator has no mapping, so both sides derive the leniency from the field's name and format.
+Keys keep their unit: `after`, `include`, `exclude` and the numeric bounds of a histogram. Clients copy them from responses, and a device without a clock writes January 1970, whose milliseconds have 10 digits.
+
 ## Tests
 
 `LogTimestampsTest` has the spellings. `TimestampFieldTest` failed in 14 of 15 cases before the change. `SearchUpgradeIT` covers an index of 0.3.0.

@@ -35,7 +35,7 @@ The figures above are from the original commit. Reading it for the port showed t
 
 | Gap | Change |
 |---|---|
-| A node of 0.3.0 cannot parse a binding. | `MappingLevels` checks every catalog transaction below level 3, so a restore and a rollover are covered like a client's request. |
+| A node of 0.3.0 cannot parse a binding. | `CatalogLevels` checks every catalog transaction below level 3, so a restore and a rollover are covered like a client's request. |
 | An `ngram` of 3 to 10 characters gives 8 terms per character, and nothing counted them. One large value could exhaust the heap of every copy. | The terms of n-grams, paths and replacements count towards the limit of a document's values. Those analyzers therefore run twice. A constant factor per analyzer would not, but for `path_hierarchy` it would be 128 where ordinary paths need about 5. |
 | Four `mapping` filters could multiply a text by 60^4, and one match of a replacement by 32. | The char filters together, and each replacement, have a bound on their output. |
 | Each field copied its definition before any size limit applied. | Binding stops at the size of a metadata transaction. |

@@ -130,7 +130,7 @@ final class CatalogTransaction {
         if (planned.isEmpty()) {
             return metadata;
         }
-        MappingLevels.requireFeatureLevel(metadata, planned);
+        CatalogLevels.requireFeatureLevel(metadata, planned);
         // The locks come first, so that an outdated plan fails with a conflict, and not with an error of its changes.
         List<MetadataChange> changes = new ArrayList<>(createLockChanges(metadata, planned));
         changes.addAll(planned);

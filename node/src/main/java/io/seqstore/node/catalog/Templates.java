@@ -260,7 +260,7 @@ public final class Templates {
         return patterns;
     }
 
-    private static List<String> readStrings(JsonNode template, String key) {
+    static List<String> readStrings(JsonNode template, String key) {
         return new JsonFields("template", template).getStrings(key);
     }
 

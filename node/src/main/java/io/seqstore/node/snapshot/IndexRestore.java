@@ -24,7 +24,10 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
      * @param progressPlanner extends each transaction that creates indices, and learns whether that is the last
      */
     ClusterMetadata createMetadata(BiConsumer<IndexPlanner, Boolean> progressPlanner) {
-        catalog.checkPlan(planner -> plan.addChanges(planner, Long.MAX_VALUE));
+        catalog.checkPlan(planner -> {
+            plan.addChanges(planner, Long.MAX_VALUE);
+            plan.requireFeatureLevel(planner.getMetadata());
+        });
         plan.planGlobalState()
                 .forEach(changes -> catalog.getMetadataAccess().commitChanges(current -> {
                     plan.checkGlobalState(current);

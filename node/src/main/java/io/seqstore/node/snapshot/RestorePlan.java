@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.node.catalog.CatalogLevels;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +168,17 @@ public record RestorePlan(
             Templates.rejectConflictsWithStored(
                     metadata, snapshot.globalEntries().getOrDefault(Templates.COMPOSABLE.getKind(), Map.of()));
         }
+    }
+
+    /** Throws status 400 if any transaction of the restore needs a higher feature level, so that none of them commits. */
+    void requireFeatureLevel(ClusterMetadata metadata) {
+        CatalogLevels.requireFeatureLevel(
+                metadata, planGlobalState().stream().flatMap(List::stream).toList());
+        selectIndices()
+                .forEach(
+                        (name, index) -> Stream.concat(index.earlierMappings().stream(), Stream.of(index.mappingJson()))
+                                .map(mappingJson -> new MetadataChange.CreateIndex(name, index.settings(), mappingJson))
+                                .forEach(change -> CatalogLevels.requireFeatureLevel(metadata, List.of(change))));
     }
 
     /** Returns the transactions that restore the templates and policies, if the request includes them. */

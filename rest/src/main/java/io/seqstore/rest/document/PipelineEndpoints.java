@@ -7,11 +7,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
-import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.MetadataAccess;
@@ -64,10 +62,7 @@ record PipelineEndpoints(MetadataAccess metadataAccess) {
         }
         ObjectNode definition = request.parseJsonBody();
         var _ = new Pipeline(definition);
-        metadataAccess.commitChanges(metadata -> {
-            FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "an ingest pipeline");
-            return List.of(Pipeline.ENTRIES.createChange(metadata, name, definition));
-        });
+        metadataAccess.commitChanges(metadata -> List.of(Pipeline.ENTRIES.createChange(metadata, name, definition)));
         return RestResponse.ofAcknowledged();
     }
 

@@ -13,6 +13,9 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.search.query.JsonFields;
 import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -111,10 +114,49 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
         planner.addChange(createChange(source, Map.of()));
     }
 
-    /** Returns a change that gives {@code index} the lifecycle in {@code settings}, or none. */
-    private static MetadataChange createChange(IndexMetadata index, Map<String, String> settings) {
+    /**
+     * Returns the lifecycle settings of a restored index, which can become the write index of {@code streamName}. Of the
+     * lifecycles of that stream and of the snapshot, it gets the one that deletes later.
+     *
+     * @param snapshotSettings null unless the index is the write index of its snapshot, since others can have outdated ones
+     */
+    public static Map<String, String> selectRestoredSettings(
+            ClusterMetadata metadata, String streamName, @Nullable Map<String, String> snapshotSettings) {
+        List<Map<String, String>> candidates = new ArrayList<>();
+        IndexGroup stream = IndexGroup.ENTRIES.findValue(metadata, streamName);
+        if (stream != null && stream.isDataStream()) {
+            Map<String, String> settings =
+                    getWriteIndex(metadata, streamName).settings().getValues();
+            // A stream of only earlier generations has no lifecycle because they carry none, and not by a user's
+            // choice.
+            if (readFrom(settings) != null || stream.members().getLast().origin() != IndexGroup.Origin.RESTORED) {
+                candidates.add(settings);
+            }
+        }
+        if (snapshotSettings != null) {
+            candidates.add(snapshotSettings);
+        }
+        return selectLifecycleKeys(candidates.stream()
+                .max(Comparator.comparing(DataStreamLifecycle::getDeleteAge))
+                .orElse(Map.of()));
+    }
+
+    private static Duration getDeleteAge(Map<String, String> settings) {
+        DataStreamLifecycle lifecycle = readFrom(settings);
+        return lifecycle == null || !lifecycle.isEnabled || lifecycle.retention.isEmpty()
+                ? ChronoUnit.FOREVER.getDuration()
+                : Quantities.parseDuration(lifecycle.retention);
+    }
+
+    private static Map<String, String> selectLifecycleKeys(Map<String, String> settings) {
         Map<String, String> values = new TreeMap<>(settings);
         values.keySet().retainAll(SETTING_KEYS);
+        return values;
+    }
+
+    /** Returns a change that gives {@code index} the lifecycle in {@code settings}, or none. */
+    private static MetadataChange createChange(IndexMetadata index, Map<String, String> settings) {
+        Map<String, String> values = selectLifecycleKeys(settings);
         return new MetadataChange.UpdateSettings(
                 index.indexId(),
                 values,

@@ -11,6 +11,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.catalog.CatalogLevels;
+import io.seqstore.node.catalog.DataStreamLifecycle;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
@@ -312,9 +313,16 @@ public record RestorePlan(
         // The index id in this setting can belong to an unrelated index of this cluster.
         settings.remove(RolloverService.SOURCE_INDEX_ID_KEY);
         settings.putAll(planner.createDateSettings(LifecyclePolicy.START_DATE));
+        DataStreamLifecycle.SETTING_KEYS.forEach(settings::remove);
         if (precedesWriteIndex(planner.getMetadata(), targetName)) {
             // The stream has another write index, and a policy deletes only an index that has rolled over.
             planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE).forEach(settings::putIfAbsent);
+        } else if (isBackingIndex(targetName)) {
+            IndexGroup source = snapshot.groups().get(IndexNames.getResourceName(index.name()));
+            settings.putAll(DataStreamLifecycle.selectRestoredSettings(
+                    planner.getMetadata(),
+                    IndexNames.getResourceName(targetName),
+                    source != null && source.hasWriteIndex(index.name()) ? index.settings() : null));
         }
         if (!targetName.equals(index.name())) {
             if (isBackingIndex(index.name()) && !isBackingIndex(targetName)) {

@@ -62,3 +62,21 @@ A node of 0.3.0 still reads named paths by the current templates.
   and patterns list the short names of untyped members. `exists` on a pattern stays one automaton over any number of paths, so it ignores precedence.
 
 **Tests.** `ReplacedTemplateTest`, of which 12 of 13 cases failed before, and the extended `FieldLimitPropertyTest` (31 of 36).
+
+## Time for each path
+
+A profile over 100,000 paths (a quarter numbers, the others strings; one shard, four refreshes) showed 77% of a number query in `TermCursor.seekCeil`. The prefix was a hash of path and kind,
+so each of nine kinds took a seek to another block. The kind is now the last byte of the prefix, and `SeekCachingTermsEnum` answers the absent kinds from the seek before.
+That leaves 77 bits of hash instead of 84. A matching path also looks for its kinds only in the segments that have it.
+
+Three alternating processes of three runs each, on three cores of a machine with a load average of about 30:
+
+| Query on all fields | Before, ms | After, ms | Which change applies |
+|---|---|---|---|
+| `full`, one match | 323-631 | 354-919 | Neither: its three seeks have three prefixes. The first run of each process is the slowest, more so after the change. |
+| `12` | 2,039-2,865 | 654-1,381 | Adjacent kinds |
+| `[10 TO 19]` | 1,678-2,085 | 505-1,169 | Adjacent kinds |
+| `v3`, which 10,700 paths have | 2,228-3,626 | 1,295-2,682 | Both; they were not measured apart. |
+
+With a timeout of 100 ms, `full`, `12` and `v3` ended after 100 to 102 ms, before and after. `UntypedPathsQueryTest` checks the cancellation.
+What remains is the decoding of half a term block for each seek; a dictionary from values to paths would avoid it.

@@ -13,6 +13,7 @@ import java.util.Queue;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
 
 /** Visits each untyped path of a view once, those of deleted documents included, with no heap per path. Not thread-safe. */
 public final class UntypedPathCursor {
@@ -25,10 +26,10 @@ public final class UntypedPathCursor {
         SegmentCursor(SegmentLeaf segment) throws IOException {
             paths = Terms.getTerms(segment, KeyedFields.UNTYPED_PATHS.getIndexedName())
                     .iterator();
-            tokens =
-                    Terms.getTerms(segment, KeyedFields.TOKENS.getIndexedName()).iterator();
-            values =
-                    Terms.getTerms(segment, KeyedFields.VALUES.getIndexedName()).iterator();
+            tokens = new SeekCachingTermsEnum(
+                    Terms.getTerms(segment, KeyedFields.TOKENS.getIndexedName()).iterator());
+            values = new SeekCachingTermsEnum(
+                    Terms.getTerms(segment, KeyedFields.VALUES.getIndexedName()).iterator());
         }
     }
 
@@ -38,6 +39,10 @@ public final class UntypedPathCursor {
     private final List<SegmentCursor> currentSegments = new ArrayList<>();
 
     private String path = "";
+
+    // The last name that was hashed for the current path.
+    private @Nullable String hashedSuffix;
+    private byte[] nameHash = new byte[0];
 
     public UntypedPathCursor(ViewFields fields) {
         try {
@@ -71,6 +76,7 @@ public final class UntypedPathCursor {
             currentSegments.add(laterSegments.remove());
         }
         path = first.utf8ToString();
+        hashedSuffix = null;
         return true;
     }
 
@@ -80,12 +86,16 @@ public final class UntypedPathCursor {
 
     /**
      * Returns, for each segment with the current path, the terms of one of its fields without their prefix. They share
-     * their cursors with the results of later calls.
+     * their cursors with the results of later calls. Calls in the order of suffix and kind save most seeks.
      *
-     * @param suffix what follows the path in the indexed name of the field
+     * @param suffix empty for the path itself, or a dot and the name of a multi-field
      */
     public List<Terms> getTerms(String suffix, FieldKind kind) {
-        BytesRef prefix = new BytesRef(KeyedFields.hashName(path + suffix));
+        if (!suffix.equals(hashedSuffix)) {
+            hashedSuffix = suffix;
+            nameHash = KeyedFields.hashName(path + suffix);
+        }
+        BytesRef prefix = new BytesRef(KeyedFields.withKind(nameHash, kind));
         List<Terms> terms = new ArrayList<>(currentSegments.size());
         for (SegmentCursor cursor : currentSegments) {
             terms.add(new UnprefixedTerms(kind == FieldKind.TEXT ? cursor.tokens : cursor.values, prefix));

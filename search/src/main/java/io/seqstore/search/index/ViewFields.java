@@ -108,13 +108,18 @@ public record ViewFields(
         if (flattened != null && variants.isEmpty()) {
             variants.add(SearchField.ofFlattenedKey(FieldCatalog.createKeyField(flattened, path)));
         }
-        PathDictionary untypedPaths = PathDictionary.ofUntypedPaths(untypedSegments);
-        if (!untypedSegments.isEmpty()
-                && catalog.isPastLimit(path)
-                && (untypedPaths.hasPath(path) || untypedPaths.hasPath(Mapping.getParentPath(path)))) {
-            List<RuleRange> ranges = findEquivalentRanges(path);
-            variants.addAll(
-                    createUntypedVariants(path, kind -> hasUntypedValues(createDefaultField(path, kind), ranges)));
+        if (!untypedSegments.isEmpty() && catalog.isPastLimit(path)) {
+            List<SegmentLeaf> pathSegments = untypedSegments.stream()
+                    .filter(segment -> {
+                        PathDictionary paths = PathDictionary.ofUntypedPaths(List.of(segment));
+                        return paths.hasPath(path) || paths.hasPath(Mapping.getParentPath(path));
+                    })
+                    .toList();
+            if (!pathSegments.isEmpty()) {
+                List<RuleRange> ranges = findEquivalentRanges(path);
+                variants.addAll(createUntypedVariants(
+                        path, kind -> hasUntypedValues(pathSegments, createDefaultField(path, kind), ranges)));
+            }
         }
         return variants;
     }
@@ -279,8 +284,9 @@ public record ViewFields(
     }
 
     /** Deleted documents do not count, because merges remove them at different times on each copy. */
-    private boolean hasUntypedValues(FieldMapping field, @Nullable List<RuleRange> ranges) {
-        PathDictionary terms = new PathDictionary(untypedSegments, KeyedFields.getSegmentField(field));
+    private static boolean hasUntypedValues(
+            List<SegmentLeaf> pathSegments, FieldMapping field, @Nullable List<RuleRange> ranges) {
+        PathDictionary terms = new PathDictionary(pathSegments, KeyedFields.getSegmentField(field));
         BytesRef prefix = new BytesRef(KeyedFields.computePresencePrefix(field));
         return ranges == null ? terms.hasLiveDocument(prefix) : terms.hasLiveDocument(prefix, ranges);
     }

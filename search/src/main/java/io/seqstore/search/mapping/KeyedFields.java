@@ -6,15 +6,15 @@ import org.apache.lucene.util.StringHelper;
 
 /**
  * The fixed set of segment fields that holds the values of any number of paths: the keys of flattened fields, and
- * <em>untyped</em> paths, which are past the field limit or whose type is undecided. A term is a hash of the path and the
- * kind, followed by the value. A number is encoded as {@code NumericUtils.longToSortableBytes} does.
+ * <em>untyped</em> paths, which are past the field limit or whose type is undecided. A term is a hash of the path, the
+ * kind and the value, so the kinds of a path are adjacent. A number is encoded as {@code NumericUtils.longToSortableBytes} does.
  */
 public final class KeyedFields {
     static final String FLATTENED_PATHS_NAME = "_flattened_paths";
     static final String VALUES_NAME = "_keyed_values";
     static final String UNTYPED_NAME = "_untyped";
 
-    /** 84 bits of hash, so that a collision among a billion paths has a probability below 10^-7. */
+    /** 77 bits of hash and the kind. A collision among 100 million paths has a probability below 10^-7. */
     public static final int PREFIX_BYTES = 12;
 
     /** The full path of each key of a flattened field. */
@@ -36,7 +36,7 @@ public final class KeyedFields {
 
     /** Returns the prefix of the terms of {@code field}. It is ASCII, so a term with a UTF-8 value is valid UTF-8. */
     public static byte[] computePrefix(FieldMapping field) {
-        return hashName(field.getIndexedName());
+        return withKind(hashName(field.name()), field.kind());
     }
 
     /**
@@ -44,14 +44,23 @@ public final class KeyedFields {
      * position of its start and of each stop word, and that no query on its tokens can match.
      */
     public static byte[] computePresencePrefix(FieldMapping field) {
-        return field.kind() == FieldKind.TEXT ? hashName(field.getIndexedName() + "#") : computePrefix(field);
+        return field.kind() == FieldKind.TEXT
+                ? withKind(hashName(field.getIndexedName()), FieldKind.UNINDEXED)
+                : computePrefix(field);
     }
 
-    /** Returns the prefix for a {@link FieldMapping#getIndexedName}. */
+    /** Returns a copy of the result of {@link #hashName} as the prefix of the values of {@code kind}. */
+    public static byte[] withKind(byte[] nameHash, FieldKind kind) {
+        byte[] prefix = nameHash.clone();
+        prefix[PREFIX_BYTES - 1] = (byte) kind.ordinal();
+        return prefix;
+    }
+
+    /** The last byte is 0. */
     public static byte[] hashName(String name) {
         long[] hash = StringHelper.murmurhash3_x64_128(new BytesRef(name));
         byte[] prefix = new byte[PREFIX_BYTES];
-        for (int index = 0; index < PREFIX_BYTES; index++) {
+        for (int index = 0; index < PREFIX_BYTES - 1; index++) {
             prefix[index] = (byte) ((hash[index % 2] >>> (7 * (index / 2))) & 0x7F);
         }
         return prefix;

@@ -6,6 +6,7 @@ import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -53,7 +54,11 @@ final class UntypedPathFilter {
 
     private record FieldCondition(String suffix, FieldKind kind, TermCondition condition) {}
 
-    private final Set<FieldCondition> conditions = new LinkedHashSet<>();
+    private final Set<FieldCondition> foundConditions = new LinkedHashSet<>();
+
+    /** In the order that {@link UntypedPathCursor#getTerms} prefers. */
+    private final List<FieldCondition> conditions;
+
     private boolean acceptsAllPaths;
 
     /** What follows the path in the names whose string queries change if the name has other kinds too. */
@@ -95,6 +100,9 @@ final class UntypedPathFilter {
                 }
             }
         });
+        conditions = foundConditions.stream()
+                .sorted(Comparator.comparing(FieldCondition::suffix).thenComparing(FieldCondition::kind))
+                .toList();
     }
 
     private static Collection<Query> listDisjuncts(@Nullable Query query) {
@@ -160,8 +168,9 @@ final class UntypedPathFilter {
         private void addCondition(String indexedName, TermCondition condition) {
             fields.stream()
                     .filter(field -> field.getIndexedName().equals(indexedName))
-                    .forEach(field -> conditions.add(new FieldCondition(
-                            indexedName.substring(samplePath.length()), field.getKind(), condition)));
+                    .map(field -> new FieldCondition(
+                            field.getName().substring(samplePath.length()), field.getKind(), condition))
+                    .forEach(foundConditions::add);
         }
     }
 }

@@ -2,6 +2,7 @@ package io.seqstore.rest.security;
 
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
@@ -59,8 +60,11 @@ public final class CertificateMonitor implements AutoCloseable {
                             computeRemainingTime(directory.getIdentity().expiration())
                                     .toSeconds()))
                     .register(node.getMetricsRegistry());
-            var _ = scheduler.scheduleWithFixedDelay(
-                    () -> checkDirectory(directory), 0, RELOAD_INTERVAL_SECONDS, TimeUnit.SECONDS);
+            var _ = PeriodicTasks.scheduleTask(
+                    scheduler,
+                    Duration.ZERO,
+                    Duration.ofSeconds(RELOAD_INTERVAL_SECONDS),
+                    () -> checkDirectory(directory));
         }
     }
 

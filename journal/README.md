@@ -168,6 +168,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [610 Dynamic numbers keep their values](610-dynamic-numbers.md) | Exact integers and doubles under unchanged types. |
 | [611 Timestamps of logging libraries](611-timestamps-of-logging-libraries.md) | Spellings, epoch units, and a warning for the rest. |
 | [612 Microseconds in `search`, and NUL bytes in `ingest`](612-ordinary-log-files.md) | Order by microseconds, and lines around NUL bytes. |
+| [570 Search-ready copies, returning nodes and added nodes](570-search-ready-copies-and-new-nodes.md) | The metadata says which copies have a current search index, and moves, handoffs, `safe_to_stop` and readiness wait for it; a new index is spread as if an added node were as full as the others. |
+| [620 Scenarios for restarts and slow nodes](620-disturbance-scenarios.md) | Search readiness shortens the search tail of a rolling restart, but every target for restarts is still missed by far. |
 
 ## Bugs of 0.3.0 and later
 
@@ -182,6 +184,9 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 - [An erased controller was elected by the votes for its earlier process](simulator-950492100-vote-for-an-earlier-process.md)
 - [A create through a moved alias got 409 from the former index](simulator-950744925-conflict-through-a-moved-alias.md)
 - [Slow readers got the requests of other clients refused](slow-readers.md)
+- [A restore brought features of level 3 into a cluster at level 2](ports-1-restore-before-the-finalization.md)
+- [A restore changed the retention of a data stream](ports-2-retention-after-a-restore.md)
+- [An orderly shutdown of a cluster counted as a power loss](shutdown-without-a-quorum.md)
 
 ## Bugs of 0.2.0
 

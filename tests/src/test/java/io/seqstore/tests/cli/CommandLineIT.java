@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.contentOf;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.monitoring.AlertRules;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -231,14 +231,11 @@ class CommandLineIT {
 
     @Test
     void metricsIncludeEverySeriesOfTheAlertRules() throws Exception {
-        List<String> seriesNames = Pattern.compile("seqstore_\\w+")
-                .matcher(Files.readString(CommandResult.HOME.resolve("config/prometheus-alerts.yml")))
-                .results()
-                .map(match -> "\n" + match.group())
+        List<String> seriesNames = AlertRules.listSeriesPrefixes(/* isPerPolicy= */ false).stream()
                 // It has a series only while a node is absent, which HealthReportingIT covers.
                 .filter(name -> !name.endsWith("_absent_node"))
-                // These have a series per policy, which SnapshotPolicyIT covers.
-                .filter(name -> !name.contains("_snapshot_policy_"))
+                // Only a secured node has it, and CertificateRenewalIT evaluates its alerts.
+                .filter(name -> !name.endsWith("_certificate_remaining_seconds"))
                 .toList();
         assertThat(client.get("/metrics").text()).contains(seriesNames);
         assertThat(client.get("/_health/ready").text()).isEqualTo("ready\n");

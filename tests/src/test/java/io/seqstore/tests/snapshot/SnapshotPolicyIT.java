@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.monitoring.AlertRules;
 import java.nio.file.Path;
 import java.util.Collections;
 import java.util.Map;
@@ -61,9 +62,7 @@ class SnapshotPolicyIT {
                     .contains("absent");
             assertThat(client.get("/metrics").text())
                     .containsPattern("seqstore_snapshot_policy_failures\\{policy=\"failing\"} [1-9]")
-                    .contains(
-                            "seqstore_snapshot_policy_overdue_seconds{",
-                            "seqstore_snapshot_policy_retention_failures{");
+                    .contains(AlertRules.listSeriesPrefixes(/* isPerPolicy= */ true));
 
             client.put("/_slm/policy/often", POLICY.formatted("100d", "logs")).requireSuccess();
             String name = Polling.retryUntilSuccess(

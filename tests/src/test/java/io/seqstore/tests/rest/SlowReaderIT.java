@@ -2,6 +2,7 @@ package io.seqstore.tests.rest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
@@ -66,18 +67,32 @@ class SlowReaderIT {
 
     @Test
     void unreadDocumentsRefuseNoGet() {
-        checkReadersAreAdmitted("/large/_mget", "{\"ids\":[\"0\",\"1\",\"2\",\"3\",\"4\",\"5\"]}");
+        checkReadersAreAdmittedAndEvicted("/large/_mget", "{\"ids\":[\"0\",\"1\",\"2\",\"3\",\"4\",\"5\"]}");
     }
 
     @Test
     void unreadHitsRefuseNoSearch() {
-        checkReadersAreAdmitted("/large/_search", "{}");
+        checkReadersAreAdmittedAndEvicted("/large/_search", "{}");
+    }
+
+    /** The responses together exceed their own memory limit, so the node must close a connection. */
+    private void checkReadersAreAdmittedAndEvicted(String path, String body) {
+        long initialEvictionCount = countEvictions();
+        checkReadersAreAdmitted(path, body);
+        Polling.waitUntil("an unread response is evicted", () -> countEvictions() > initialEvictionCount);
     }
 
     private void checkReadersAreAdmitted(String path, String body) {
         for (int count = 0; count < READER_COUNT; count++) {
             Polling.waitUntil("reader " + count + " is admitted", () -> startRequest(path, body));
         }
+    }
+
+    private static long countEvictions() {
+        return assertDoesNotThrow(() -> cluster.readLog("node-1"))
+                .lines()
+                .filter(line -> line.contains("unread responses exceed their memory"))
+                .count();
     }
 
     /** Reads only the start of the response, and returns whether it is a large one with status 200. */

@@ -346,12 +346,16 @@ class CopySalvageTest {
 
     @Test
     void damagedSectorIsReportedAndLosesOnlyItsOwnBatches() throws IOException {
+        TestStorage firstFlush = new TestStorage(1);
+        firstFlush.writeStableBatches(3);
+        int firstBlockOperationCount = (int) firstFlush.model.checkpoint + 1;
         invertBytes(test.findFiles(".seg").getFirst(), 10, 50);
 
         List<String> operations = salvageOperations();
 
         assertThat(damageReports).isNotEmpty();
-        assertThat(operations).isNotEqualTo(expectedOperations).endsWith(expectedOperations.getLast());
+        assertThat(operations)
+                .isEqualTo(expectedOperations.subList(firstBlockOperationCount, expectedOperations.size()));
     }
 
     @Test

@@ -619,7 +619,7 @@ class RaftGroupTest {
         assertThat(successor.appliedIndex).isLessThan(committedIndex);
     }
 
-    /** Expected to fail: known-34. */
+    /** A stated limit: known-34. */
     @Test
     void oneLostAndOneRebootedVoterOfThreeElectNoLeader() {
         SimulatedGroup group = createGroup(1, 3);

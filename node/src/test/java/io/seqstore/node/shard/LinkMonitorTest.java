@@ -47,6 +47,9 @@ class LinkMonitorTest {
             answerPings(2, 250);
             answerPings(1, 100);
             assertThat(pings.getLast()).isNotDone();
+            if (round >= 3) {
+                assertThat(monitor.getRoundTripsMillis().get("peer")).isBetween(190L, 200L);
+            }
             assertThat(monitor.getImpairedPeers()).hasSize(round < 6 ? 0 : 1);
         }
     }

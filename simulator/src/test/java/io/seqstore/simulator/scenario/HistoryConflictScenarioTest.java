@@ -149,6 +149,7 @@ class HistoryConflictScenarioTest extends Scenario {
 
         repairs.forEach(Runnable::run);
         cluster.runUntil("the void is stable", () -> getStatus(replicaA).globalCheckpoint() > 0);
+        assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);
         List.of(primary, replicaA).forEach(SimulatedNode::eraseDisk);
         scheduler.runFor(70_000);
         network.unblockAllLinks();

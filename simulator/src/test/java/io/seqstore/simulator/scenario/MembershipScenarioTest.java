@@ -203,11 +203,11 @@ class MembershipScenarioTest extends Scenario {
 
     @Test
     void replicaWithAnImpairedLinkStaysOutOfSyncUntilTheLinkRecovers() {
+        writeContinuously(600);
+        assertThat(drainLaggingNodes()).isEmpty();
         writeWithDelayedDelivery(300, 2);
-        Set<String> laggingNodes = new HashSet<>();
-        primary.getProcess().runOnHost(host -> laggingNodes.addAll(host.drainLaggingNodes()));
-        scheduler.runFor(50);
-        assertThat(laggingNodes).containsOnly(replicaA.getName(), replicaB.getName());
+        // The other replica's link is measured for the comparison.
+        assertThat(drainLaggingNodes()).containsOnly(replicaA.getName(), replicaB.getName());
 
         long inSyncVersion = getShard().inSyncVersion();
         impairLinks(primary, replicaA);
@@ -300,6 +300,13 @@ class MembershipScenarioTest extends Scenario {
         scheduler.runFor(60_000);
         assertThat(getShard().primaryTerm()).isBetween(2L, 4L);
         assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
+    }
+
+    private Set<String> drainLaggingNodes() {
+        Set<String> laggingNodes = new HashSet<>();
+        primary.getProcess().runOnHost(host -> laggingNodes.addAll(host.drainLaggingNodes()));
+        scheduler.runFor(50);
+        return laggingNodes;
     }
 
     private void impairLinks(SimulatedNode node, SimulatedNode... peers) {

@@ -20,6 +20,8 @@ import java.util.Map;
 import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Two of three controllers lose their disks, so committed metadata may be in no Raft log. */
 class MetadataLossIT {
@@ -148,8 +150,9 @@ class MetadataLossIT {
         }
     }
 
-    @Test
-    void acceptedLossRevivesNoRevokedCredential(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void acceptedLossRevivesNoRevokedCredential(boolean isDataNodeLate, @TempDir Path directory) throws Exception {
         Path securityDirectory = directory.resolve("security");
         runSeqstore(
                         "security",
@@ -192,21 +195,26 @@ class MetadataLossIT {
             cluster.killNodes("node-1", "controller-1", "controller-2");
             replaceMachines(cluster, "controller-1", "controller-2");
             cluster.startNodes("controller-1", "controller-2", "controller-3");
+            if (!isDataNodeLate) {
+                cluster.startNodes("node-1");
+            }
 
             acceptLoss(cluster);
 
-            Polling.waitUntil(
-                    "the metadata is recovered",
-                    () -> clients.connectAdmin("controller-3")
-                            .get("/_security/user/deleted")
-                            .isSuccessful());
-            for (String name : names) {
-                JsonResponse refusal =
-                        clients.connectUser("controller-3", name + ":password").get("/");
-                assertThat(refusal.status()).isEqualTo(503);
-                assertThat(refusal.text()).contains("start or remove the nodes [node-1]");
+            if (isDataNodeLate) {
+                Polling.waitUntil(
+                        "the metadata is recovered",
+                        () -> clients.connectAdmin("controller-3")
+                                .get("/_security/user/deleted")
+                                .isSuccessful());
+                for (String name : names) {
+                    JsonResponse refusal = clients.connectUser("controller-3", name + ":password")
+                            .get("/");
+                    assertThat(refusal.status()).isEqualTo(503);
+                    assertThat(refusal.text()).contains("start or remove the nodes [node-1]");
+                }
+                cluster.startNodes("node-1");
             }
-            cluster.startNodes("node-1");
             Polling.waitUntil(
                     "only the unchanged user is accepted",
                     () -> names.stream()

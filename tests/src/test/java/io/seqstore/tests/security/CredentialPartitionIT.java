@@ -73,6 +73,11 @@ class CredentialPartitionIT {
             // Together, node-2 and node-3 could renew their leases.
             network.blockOneWay("node-1", "node-3");
             assertThat(admin.delete("/_security/user/new").text()).contains("the change is stored, but nodes");
+            // A repetition and a replacement wait for the same confirmation. A new entry revokes nothing.
+            assertThat(admin.delete("/_security/user/new").text()).contains("the change is stored, but nodes");
+            admin.put("/_security/role/reduced", Map.of("cluster", List.of("monitor")))
+                    .requireSuccess();
+            assertThat(admin.put("/_security/role/reduced", "{}").text()).contains("the change is stored, but nodes");
         }
     }
 

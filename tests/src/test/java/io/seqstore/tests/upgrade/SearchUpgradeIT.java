@@ -33,6 +33,8 @@ class SearchUpgradeIT {
                                         {'term':{'code.keyword':'none'}},{'match':{'code':'none'}}]}},
              'aggs':{'codes':{'terms':{'field':'code'},'aggs':{'sum':{'sum':{'field':'size'}}}}}}""";
 
+    private static final String TRUNCATED_VALUE_SEARCH = "{'query':{'term':{'code':500}}}";
+
     private final Set<String> upgradedNodes = new HashSet<>();
     private TestCluster cluster;
     private int documentCount;
@@ -49,6 +51,11 @@ class SearchUpgradeIT {
                     {'settings':{'number_of_shards':2,'number_of_replicas':2,'index.mapping.total_fields.limit':2}}""").requireSuccess();
             cluster.waitForGreen();
             writeAndVerify();
+            // Release 0.3.0 indexes this value as the integer 500.
+            sendRequest("node-1", "PUT", "/logs/_doc/fraction?refresh=true", "{'code':500.5}")
+                    .requireSuccess();
+            assertThat(searchCopy("node-1", "node-1", TRUNCATED_VALUE_SEARCH).at("/hits/hits"))
+                    .hasSize(1);
 
             for (String build : List.of(CURRENT_BUILD, previousBuild, CURRENT_BUILD)) {
                 for (String nodeName : NODES) {
@@ -262,6 +269,11 @@ class SearchUpgradeIT {
                         .as(description)
                         .isEqualTo(2 * documentCount);
             }
+        }
+        for (String copyNode : upgradedNodes) {
+            assertThat(searchCopy(copyNode, copyNode, TRUNCATED_VALUE_SEARCH).at("/hits/hits"))
+                    .as("documents that the previous release indexed, on %s", copyNode)
+                    .isEmpty();
         }
     }
 

@@ -129,7 +129,7 @@ class SnapshotUpgradeIT {
             // The previous release has to start with the progress entry, and keep it.
             restartNode(previousBuild);
             cluster.getClient().delete("/audit/_doc/1").requireSuccess();
-            restartNode(CURRENT_BUILD);
+            restartNodeWithIncompleteIndex(CURRENT_BUILD);
             JsonResponse response = cluster.getClient().post(restorePath, Map.of());
 
             assertThat(response.status()).as(response.text()).isEqualTo(200);
@@ -177,6 +177,12 @@ class SnapshotUpgradeIT {
     }
 
     private void restartNode(String build) throws Exception {
+        restartNodeWithIncompleteIndex(build);
+        cluster.waitForGreen();
+    }
+
+    /** The health of an incomplete index is never green. */
+    private void restartNodeWithIncompleteIndex(String build) throws Exception {
         cluster.stopNodes("node-1");
         cluster.setClassPath("node-1", build);
         cluster.startNodes("node-1");

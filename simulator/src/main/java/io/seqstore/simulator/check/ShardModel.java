@@ -1,6 +1,7 @@
 package io.seqstore.simulator.check;
 
 import static io.seqstore.simulator.check.InvariantViolation.checkRule;
+import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.VersionType;
@@ -43,6 +44,9 @@ public final class ShardModel {
 
     private boolean abandoned;
 
+    /** The history that this one replaced, if the promoted copy held every acknowledged write. */
+    private @Nullable ShardModel preservedHistory;
+
     private record TermDocument(long term, String id) {}
 
     /** With {@code tombstonesExpire}, a write may treat a deleted document as one that never existed. */
@@ -54,6 +58,36 @@ public final class ShardModel {
     /** Ends all checks, because an operator accepted data loss. */
     public void abandonHistory() {
         abandoned = true;
+    }
+
+    /** Records that an operator started this history from an intact candidate of {@code previous}, so no acknowledged write may be lost. */
+    public void preserveHistory(ShardModel previous) {
+        preservedHistory = previous;
+    }
+
+    /** Must be called once the shard has converged. */
+    public void checkPreservedWrites() {
+        for (ShardModel previous = preservedHistory;
+                previous != null && !abandoned;
+                previous = previous.preservedHistory) {
+            for (long seqNo : previous.acknowledgedSeqNos) {
+                OperationRecord operation = requireNonNull(previous.findStamped(seqNo));
+                boolean mayBeCompacted =
+                        seqNo <= inheritedCheckpoint && (operation.deleted() || wasSuperseded(operation));
+                checkRule(
+                        operation.equals(committedBySeqNo.get(seqNo)) || mayBeCompacted,
+                        "P1: the promotion of an intact candidate lost an acknowledged write",
+                        operation);
+            }
+        }
+    }
+
+    /** Returns whether a preserved history had committed a later version of the document. */
+    private boolean wasSuperseded(OperationRecord operation) {
+        return preservedHistory != null
+                && (preservedHistory.getCommittedVersions(operation.id()).stream()
+                                .anyMatch(version -> version.seqNo() > operation.seqNo())
+                        || preservedHistory.wasSuperseded(operation));
     }
 
     public boolean isAbandoned() {

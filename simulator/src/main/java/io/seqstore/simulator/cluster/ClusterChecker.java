@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The invariants that compare several copies with the controller's metadata. */
 public final class ClusterChecker {
@@ -133,6 +134,7 @@ public final class ClusterChecker {
                 model.isAbandoned() || model.getHighestAcknowledgedSeqNo() <= model.getCommittedCheckpoint(),
                 "P6: an acknowledged write never became stable",
                 shard);
+        model.checkPreservedWrites();
         List<CheckedStore> stores = List.copyOf(findRunningInSyncCopies(shard).values());
         stores.forEach(CheckedStore::checkStableHistory);
         Set<String> ids = new LinkedHashSet<>(model.getCommittedIds());
@@ -220,7 +222,11 @@ public final class ClusterChecker {
         }
         if (shard.historyId() != previous.historyId()) {
             cluster.getCoverage().countState(Coverage.State.FORCED_PROMOTION);
-            cluster.getModel(shard.shardId(), previous.historyId()).abandonHistory();
+            ShardModel previousModel = cluster.getModel(shard.shardId(), previous.historyId());
+            if (!previousModel.isAbandoned() && isIntactCandidate(previous, shard.primaryNode())) {
+                cluster.getModel(shard.shardId(), shard.historyId()).preserveHistory(previousModel);
+            }
+            previousModel.abandonHistory();
             intactCopies.removeIf(key -> key.shardId().equals(shard.shardId()));
             checkpointsAtDiskLoss.keySet().removeIf(key -> key.shardId().equals(shard.shardId()));
         } else if (shard.primaryNode() != null && shard.primaryTerm() > previous.primaryTerm()) {
@@ -256,6 +262,15 @@ public final class ClusterChecker {
         if (previous.primaryTerm() > 0 && shard.primaryTerm() > previous.primaryTerm()) {
             countPromotion(previous, shard);
         }
+    }
+
+    private boolean isIntactCandidate(ShardMetadata shard, @Nullable String nodeName) {
+        return streamCandidates(shard)
+                .anyMatch(member -> member.nodeName().equals(nodeName)
+                        && hasSurvived(member)
+                        && member.incarnation()
+                                > corruptIncarnations.getOrDefault(new CopyKey(shard.shardId(), member.nodeName()), 0L)
+                        && !cluster.getNode(member.nodeName()).isMediaDamaged());
     }
 
     /** One log entry can hold a primary's resignation, its absence and the removal of its node. */

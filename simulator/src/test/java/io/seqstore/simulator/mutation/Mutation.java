@@ -262,6 +262,10 @@ enum Mutation {
             "|| contradictsRecord",
             "",
             "HistoryConflictScenarioTest#voidsThatAnAbortedTermRecordedDropNoAcknowledgedWrite"),
+    DROP_TAIL_AT_FORCED_PROMOTION(
+            "primary/PrimaryRole",
+            "summary.voidedSlots()",
+            "RangeSet.of(log.getGlobalCheckpoint() + 1, log.getMaxSeqNo())"),
     KEEP_ORIGINAL_WITH_RETRY(
             "primary/PrimaryRole",
             "log.findRetriedSlots().forEachRange(heldSlots::removeRange);",

@@ -99,3 +99,35 @@ Each addition fails without that part of the fix. The additions have had no furt
 | shard-2 | `CatchUpSharesTest` passed if no host activated its share. | `HostContextTest` |
 | clients-2 | pino-elasticsearch passed the case with status 503, which failed only whole requests. | A case with items of status 503, where it loses 42 of 2,500 lines. |
 | request-7 | No test ran the documented script between two seqstore clusters. | `ExternalClientsIT.documentedMigrationKeepsDynamicFieldsDynamic` |
+
+## Changes since release 0.3.0
+
+The verdicts are model-labelled. This reader wrote none of the changes, and read each changed line of the tests and the simulator. Its own repairs have had no further reader, and exposed no product bug.
+
+| File | Verdict |
+|---|---|
+| `LivenessCheck` | Weaker: its operator now accepts the last rebooted copy (209 of 8,000 seeds), which ended the comparison with the acknowledged writes. `ShardModel` now requires them in the new history whenever an intact candidate is forced. The mutation `DROP_TAIL_AT_FORCED_PROMOTION` fails that rule. |
+| `ClusterChecker` | Stricter: the new rule reports an image that is promoted without a comparison, and the exemption of 14737144 lets a run's checks continue. |
+| `Mutation`, `mutation-seeds.properties` | As strict: four mutations name new scenarios, their texts are unchanged, and all 132 are caught. |
+| `SearchMemoryIT` | Weaker: no test of a node bounded the memory of unread responses any more. `SlowReaderIT` now requires an eviction. The refused scroll page is asserted as before. |
+| `SearchUpgradeIT` | Weaker: the rolling upgrade lost the value that shows a rebuilt index. A fraction that 0.3.0 truncates replaces it. |
+| `CredentialPartitionIT` | The deleted test needed feature level 1, but was the only one of a repeated deletion and of a replaced role without confirmation. Both are asserted again. |
+| `MetadataLossIT` | The late data node follows known-49, but replaced the run in which it is present at the recovery. Both now run. |
+| `SnapshotUpgradeIT` | Weaker: every restart accepted yellow. Now only the one with an incomplete index does. |
+| `CommandLineIT` | Weaker: a misspelled policy series in a rule passed. `SnapshotPolicyIT` now reads those names from the rules. The certificate series, which only a secured node has, failed the test; `CertificateRenewalIT` evaluates its alerts. |
+| `CopySalvageTest` | The assertion of known-7 accepted any loss but that of the last operation. It now names the exact loss. |
+| `LinkMonitorTest`, `MembershipScenarioTest` | They follow resign-2, but lost the mean of a link with jitter, and could not tell a lagging replica from a healthy one. Both are asserted again. |
+| `HistoryConflictScenarioTest` | It follows known-23 and known-1. One dropped read is restored. |
+| `RestoreIT`, `SnapshotFaultIT` | As strict: they wait for all copies only where an index is incomplete, and new tests assert that it is yellow. |
+| `OpenSearchDifferentialIT`, `MappingDifferentialIT` | They follow the decision on fractions, with the same data and requests. OpenSearch is no reference for a fraction in a dynamic integer field; `DynamicNumbersTest` covers that. |
+| `ExternalClientsIT`, `LostResponseIT`, `MappingLevelsTest`, `VoterLinksTest` | The deleted cases needed feature level 1, or have successors with real outages in `ShipperOutageIT`. |
+| `FloodStageIT` | As strict: its new `timeout` only bounds the hold of the bulk. |
+| `InterruptedSearchIT`, `ReplacedHistoryIT` | Stricter: the old hits instead of 404, which other assertions still cover. |
+| The other scenarios, and the former expected failures | Each follows its decision and asserts the fixed or the stated behavior. No limit, timing, workload or seed was loosened. |
+| The other expected values, feature levels and signatures | They follow the fixes, or are stricter. |
+
+The refusal to promote a last unproven copy could have masked unchanged tests of the detection of images. With the comparison of log positions removed, 6 tests of the scenarios and the controller's state failed.
+Removing the refusal too added none but the 9 that fail for that alone.
+
+Wrong guesses: the new rule first took a copy that had reported a corruption for intact (seeds 2829 and 6587), and missed a compaction before two forced promotions in a row (seed 45). Seeds 0 to 10,999 then passed.
+The 8 unread bulk responses of `SlowReaderIT` cause no eviction, so only its gets and searches require one.

@@ -9,7 +9,9 @@ import java.io.IOException;
 import java.net.ConnectException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 
 /** The nodes under test, with the administrative requests of a run. */
@@ -58,14 +60,14 @@ final class BenchCluster {
 
     /** Sends the request to the first node that accepts a connection. Throws unless its status is 2xx. */
     private JsonNode sendToAnyNode(String method, String path, Object body) throws IOException {
-        for (int attempt = 1; ; attempt++) {
+        Set<LoadBalancer.Endpoint> triedEndpoints = new HashSet<>();
+        while (true) {
+            LoadBalancer.Endpoint endpoint = loadBalancer.selectEndpointExcept(triedEndpoints);
+            triedEndpoints.add(endpoint);
             try {
-                return loadBalancer
-                        .selectEndpoint()
-                        .requestSuccess(method, path, body, IDLE_TIMEOUT)
-                        .parseJson();
+                return endpoint.requestSuccess(method, path, body, IDLE_TIMEOUT).parseJson();
             } catch (ConnectException e) {
-                if (attempt == loadBalancer.getEndpointCount()) {
+                if (triedEndpoints.size() == loadBalancer.getEndpointCount()) {
                     throw e;
                 }
             }

@@ -9,8 +9,10 @@ import java.net.ConnectException;
 import java.net.SocketTimeoutException;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
@@ -121,14 +123,19 @@ final class LoadBalancer implements AutoCloseable {
         return endpoints.size();
     }
 
-    /** Returns the next ready node in round-robin order, or any node if none is ready. */
+    /** Returns the next ready node in round-robin order, or the next of all nodes if none is ready. */
     Endpoint selectEndpoint() {
-        for (int attempt = 1; ; attempt++) {
-            Endpoint endpoint = endpoints.get(Math.floorMod(nextEndpointIndex.getAndIncrement(), endpoints.size()));
-            if (endpoint.ready || attempt >= endpoints.size()) {
-                return endpoint;
-            }
-        }
+        return selectEndpointExcept(Set.of());
+    }
+
+    /** As {@link #selectEndpoint()}, among the nodes that are not in {@code excludedEndpoints}. At least one must remain. */
+    Endpoint selectEndpointExcept(Set<Endpoint> excludedEndpoints) {
+        List<Endpoint> candidates = new ArrayList<>(endpoints);
+        candidates.removeAll(excludedEndpoints);
+        List<Endpoint> readyCandidates = new ArrayList<>(candidates);
+        readyCandidates.removeIf(endpoint -> !endpoint.ready);
+        List<Endpoint> choices = readyCandidates.isEmpty() ? candidates : readyCandidates;
+        return choices.get(Math.floorMod(nextEndpointIndex.getAndIncrement(), choices.size()));
     }
 
     /** With health checks a writer stays with one node while that is ready, so an unreachable node blocks only its own writers. */

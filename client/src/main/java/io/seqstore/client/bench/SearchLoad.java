@@ -14,10 +14,12 @@ import java.util.ArrayDeque;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.EnumMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ThreadLocalRandom;
@@ -97,8 +99,10 @@ final class SearchLoad {
         }
         String body = createBody(kind, visibleDocumentNumber, text, random);
         RunLedger ledger = context.ledger();
-        for (int attempt = 1; ; attempt++) {
-            LoadBalancer.Endpoint endpoint = context.loadBalancer().selectEndpoint();
+        Set<LoadBalancer.Endpoint> triedEndpoints = new HashSet<>();
+        while (true) {
+            LoadBalancer.Endpoint endpoint = context.loadBalancer().selectEndpointExcept(triedEndpoints);
+            triedEndpoints.add(endpoint);
             try {
                 ClientResponse response = endpoint.requestSuccess(
                         "POST",
@@ -110,7 +114,7 @@ final class SearchLoad {
                 return;
             } catch (IOException e) {
                 if (!(e instanceof ConnectException)
-                        || attempt == context.loadBalancer().getEndpointCount()) {
+                        || triedEndpoints.size() == context.loadBalancer().getEndpointCount()) {
                     RequestOutcome outcome = RequestOutcome.fromFailure(e);
                     recordSearch(kind, intendedNanos, outcome, endpoint, "");
                     ledger.recordFailure(

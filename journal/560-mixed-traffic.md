@@ -27,3 +27,27 @@ It now aborts them after 2 s without an answer, whatever the error.
 On 40 nodes the slow searches were not waiting for the network or the coordinator, but for `indexing`, and a quarter of their requests were hedges. See [hedging](561-hedged-searches.md).
 
 A bulk's trace does not divide the time on its primary into flow control, replication and fsync, and does not name the slowest replica.
+
+## Failed searches while no node was ready
+
+`rolling-restart` reported 7, 4 and 1 failed searches, and none with the servers of 0.3.0. The suspects were the copy selection, the relay and the handoffs.
+A reproduction had 10 failures within 0.45 s. Each was a `ConnectException` from the node that had just stopped, so no server saw those searches.
+
+The scenario stops the next node at green, while the restarted ones still fail `/_health/ready` ([entry 570](570-search-ready-copies-and-new-nodes.md)). So no node is ready when the third stops.
+Each selection then advanced the round-robin index by the node count, and all three attempts of a search went to one node.
+
+| Option | Outcome |
+|---|---|
+| Advance the index by one more | Rejected: writers share the index, so a retry can still select the node that refused. |
+| Select among the ready nodes, or else all, and exclude those that the search has tried | Chosen. `LoadBalancerTest` failed with the same exception before. |
+
+These are single runs, with three nodes of two cores on a busy machine. Each run measures its own peak, so the rates differ.
+
+| Servers | Load generator | Documents/s | Failed searches | Unreachable | Disturbed search p99 | Disturbed bulk p99 |
+|---|---|---|---|---|---|---|
+| 0.4.0 | Before | 119,401 | 10 (connection refused) | 221 | 16.2 s | 9.9 s |
+| 0.3.0 | Before | 99,199 | 418 (timeouts of 60 s) | 88 | 60.1 s | 2.1 s |
+| 0.4.0 | After | 96,954 | 0 | 7 | 19.5 s | 6.2 s |
+| 0.4.0, waiting for `safe_to_stop` too | After | 106,845 | 0 | 13 | 26.0 s | 6.9 s |
+
+In both of the last two runs, one readiness sample (taken every 0.3 s) found no ready node. `safe_to_stop` requires a search-ready copy of each shard, not a ready node.

@@ -1,6 +1,6 @@
 # Search-ready copies, returning nodes and added nodes
 
-The metadata says which copies have a current search index, and moves, handoffs, `safe_to_stop` and readiness wait for it; a new index is spread as if an added node were as full as the others.
+The metadata says which copies have a current search index, and moves, handoffs and `safe_to_stop` wait for it; a new index is spread as if an added node were as full as the others.
 
 ## Where readiness is kept
 
@@ -24,9 +24,13 @@ second build has other changes too.
 
 ## A returning node
 
-`/_health/ready` waits until no local copy is behind a search-ready copy elsewhere. Waiting for all local copies was the first idea. After
+In commit 99338038, `/_health/ready` waited until no local copy is behind a search-ready copy elsewhere. Waiting for all local copies was the first idea. After
 a restart of the whole cluster no node would then be ready, and after an upgrade that rebuilds the indices a load balancer would refuse writes for
-hours. A node with a new disk coordinates well while it is refilled, so the wait also ends after 30 s.
+hours. A node with a new disk coordinates well while it is refilled, so the wait also ended after 30 s.
+
+**That wait is reverted.** Neither green nor `safe_to_stop` knew of it, so a rolling restart of three nodes by the manual stopped the last ready node, and a load balancer had none.
+Bulk p99 during the restart was also worse than in 0.3.0 in three single runs (6.2 to 9.9 s against 2.1 s), perhaps because all writers went to the one ready node.
+A second design must make `safe_to_stop` count ready nodes, and must not withhold a node from writers because of its search index.
 
 I suspected that the 1,150 handoffs after a rack's return went back and forth. In `ModelCluster`, with 400 nodes and 6,000 shards, they do not: 600
 primaries have to return, and 9 moved during the absence. What hurt was their rate.

@@ -23,6 +23,9 @@ The scenarios wait for green, not for `safe_to_stop`. Each run measures its own 
 
 The steady search p99 was 31 to 441 ms. No answer was wrong and no document failed. Searches failed in `rolling-restart` on the candidate (7, 4 and 1), and in `disk-replacement` on 0.3.0 (9, 0 and 1).
 
+Those failures of the candidate were [a bug of the load generator](560-mixed-traffic.md) while no node was ready. It and the wait of readiness, which is now reverted, also affect the
+candidate's other figures, so measure again before a comparison.
+
 ## Wrong guess
 
 Search readiness was expected to help `disk-replacement` most. Green does not include it, so an operator who waits only for green still replaces the last searchable copy.

@@ -168,7 +168,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [610 Dynamic numbers keep their values](610-dynamic-numbers.md) | Exact integers and doubles under unchanged types. |
 | [611 Timestamps of logging libraries](611-timestamps-of-logging-libraries.md) | Spellings, epoch units, and a warning for the rest. |
 | [612 Microseconds in `search`, and NUL bytes in `ingest`](612-ordinary-log-files.md) | Order by microseconds, and lines around NUL bytes. |
-| [570 Search-ready copies, returning nodes and added nodes](570-search-ready-copies-and-new-nodes.md) | The metadata says which copies have a current search index, and moves, handoffs, `safe_to_stop` and readiness wait for it; a new index is spread as if an added node were as full as the others. |
+| [570 Search-ready copies, returning nodes and added nodes](570-search-ready-copies-and-new-nodes.md) | The metadata says which copies have a current search index, and moves, handoffs and `safe_to_stop` wait for it; a new index is spread as if an added node were as full as the others. |
 | [620 Scenarios for restarts and slow nodes](620-disturbance-scenarios.md) | Search readiness shortens the search tail of a rolling restart, but every target for restarts is still missed by far. |
 
 ## Bugs of 0.3.0 and later

@@ -99,7 +99,6 @@ public final class ControllerClient implements AutoCloseable {
     private volatile BooleanSupplier diskFailed = () -> false;
     private volatile BooleanSupplier shardThreadStalled = () -> false;
     private volatile ToLongFunction<ShardId> indexBacklog = _ -> 0;
-    private volatile BooleanSupplier caughtUp = () -> false;
     private volatile boolean withholdingHeartbeats;
     private volatile double diskUsedFraction;
     private volatile long incarnation;
@@ -251,11 +250,6 @@ public final class ControllerClient implements AutoCloseable {
     /** Supplies the backlog of a local copy that is not search-ready, as {@link CatchUpTracker} needs it. It must not block. */
     public void setIndexBacklog(ToLongFunction<ShardId> backlog) {
         indexBacklog = backlog;
-    }
-
-    /** Returns whether this process has registered, and {@linkplain CatchUpTracker#hasCaughtUp its copies have caught up}. */
-    public boolean hasCaughtUp() {
-        return caughtUp.getAsBoolean();
     }
 
     /** Returns whether this node withholds its heartbeats, because one of its threads is stalled. */
@@ -431,7 +425,6 @@ public final class ControllerClient implements AutoCloseable {
         incarnation = registeredIncarnation;
         var tracker = new CatchUpTracker(
                 nodeName, incarnation, loop, shardRequests, shardId -> indexBacklog.applyAsLong(shardId));
-        caughtUp = tracker::hasCaughtUp;
         subscription.addListener(tracker::followMetadata);
         heartbeatLoop.execute(this::sendHeartbeats);
         subscription

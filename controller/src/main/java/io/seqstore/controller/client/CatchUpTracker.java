@@ -24,9 +24,6 @@ public final class CatchUpTracker {
     /** Far above one indexing task plus the pause of indexing while the node's other copies catch up. */
     private static final long STALL_TIMEOUT_MILLIS = 120_000;
 
-    /** A copy may take hours to rebuild, or never be admitted, while its node coordinates requests well. */
-    private static final long READINESS_TIMEOUT_MILLIS = 30_000;
-
     /** Since the copy's admission. Polls are counted, so a pause of this process is no stall. */
     private static final class Progress {
         long minBacklog = Long.MAX_VALUE;
@@ -45,7 +42,6 @@ public final class CatchUpTracker {
     private final Map<ShardId, Progress> progressByShard = new TreeMap<>();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private boolean polling;
-    private volatile boolean caughtUp;
 
     /** {@code indexBacklog} returns the operations that the search index of an in-sync copy lacks, or 0 once it has caught up. */
     public CatchUpTracker(
@@ -59,12 +55,6 @@ public final class CatchUpTracker {
         this.loop = loop;
         this.requests = requests;
         this.indexBacklog = indexBacklog;
-        loop.schedule(READINESS_TIMEOUT_MILLIS, () -> caughtUp = true);
-    }
-
-    /** Returns whether at some time no local copy was behind a search-ready one, or the timeout has passed. Thread-safe. */
-    public boolean hasCaughtUp() {
-        return caughtUp;
     }
 
     public void followMetadata(ClusterMetadata updated, MetadataDelta delta) {
@@ -84,9 +74,6 @@ public final class CatchUpTracker {
                 (shardId, progress) -> metadata.getShard(shardId).isInSync(nodeName, incarnation)
                         ? pollCopy(shardId, progress)
                         : new Progress());
-        if (!caughtUp && progressByShard.keySet().stream().noneMatch(this::hasSearchReadyCopy)) {
-            caughtUp = true;
-        }
         polling = !progressByShard.isEmpty();
         if (polling) {
             loop.schedule(POLL_INTERVAL_MILLIS, this::pollCopies);
@@ -111,11 +98,6 @@ public final class CatchUpTracker {
             requests.submitCommand(shardId, new Command.MarkSearchReady(shardId, nodeName, incarnation));
         }
         return progress;
-    }
-
-    private boolean hasSearchReadyCopy(ShardId shardId) {
-        ShardMetadata shard = metadata.getShard(shardId);
-        return shard.inSyncCopies().stream().anyMatch(copy -> metadata.isCopySearchReady(shard, copy.nodeName()));
     }
 
     private boolean isBehind(ShardId shardId) {

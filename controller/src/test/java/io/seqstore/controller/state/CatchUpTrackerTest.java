@@ -50,34 +50,16 @@ class CatchUpTrackerTest {
     }
 
     @Test
-    void nodeCatchesUpOnceItsCopiesAreInSyncAndIndexed() {
+    void copiesAreSearchReadyOnceTheyAreInSyncAndIndexed() {
         runFor(1_000);
         cluster.settleShards();
         runFor(1_000);
-        assertThat(tracker.hasCaughtUp()).isFalse();
+        assertThat(followed.getShards()).noneMatch(shard -> followed.isCopySearchReady(shard, "n0"));
         indexBacklog = () -> 0;
         runFor(1_000);
-        assertThat(tracker.hasCaughtUp()).isTrue();
         assertThat(followed.getShards()).allMatch(shard -> followed.isCopySearchReady(shard, "n0"));
         runFor(30_000);
         assertThat(events).isEmpty();
-    }
-
-    @Test
-    void copyThatIsNeverAdmittedDelaysItsNodeOnlyUntilTheTimeout() {
-        indexBacklog = () -> 0;
-        runFor(29_000);
-        assertThat(tracker.hasCaughtUp()).isFalse();
-        runFor(2_000);
-        assertThat(tracker.hasCaughtUp()).isTrue();
-    }
-
-    @Test
-    void nodeDoesNotWaitAfterARestartOfTheWholeCluster() {
-        cluster.restartNode("n1", "disk", 0);
-        cluster.restartNode("n2", "disk", 0);
-        runFor(0);
-        assertThat(tracker.hasCaughtUp()).isTrue();
     }
 
     @Test

@@ -67,12 +67,9 @@ public final class MonitoringHandlers {
         if (node.getController().isStalled()) {
             return RestResponse.ofText(503, "not ready: a thread is stalled\n");
         }
-        if (!metadataAccess.checkQuorum()) {
-            return RestResponse.ofText(503, "not ready: no controller quorum\n");
-        }
-        return node.getController().hasCaughtUp()
+        return metadataAccess.checkQuorum()
                 ? RestResponse.ofText(200, "ready\n")
-                : RestResponse.ofText(503, "not ready: its copies are catching up\n");
+                : RestResponse.ofText(503, "not ready: no controller quorum\n");
     }
 
     private static void registerHeapGauge(Node node) {

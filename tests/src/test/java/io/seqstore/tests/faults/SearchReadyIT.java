@@ -93,26 +93,6 @@ class SearchReadyIT {
         }
     }
 
-    @Test
-    void returningNodeIsReadyOnceItsCopiesHaveCaughtUp() throws Exception {
-        try (FaultScenario scenario = FaultScenario.start()) {
-            String name = scenario.findPrimaryNode();
-            JsonClient client = scenario.cluster.getClient(name);
-            scenario.killNodes(name);
-            scenario.waitForWrites();
-            scenario.injectFault(BLOCKED_INDEXING, name);
-            scenario.launchNodes(name);
-            waitUntil(
-                    "the node waits for its copies",
-                    () -> client.get("/_health/ready").text().contains("catching up"));
-
-            scenario.injectFault(new Fault.None(), name);
-            waitUntil("the node is ready", () -> client.get("/_health/ready").isSuccessful());
-            scenario.recoverCluster();
-            scenario.checkPromises();
-        }
-    }
-
     /** A search that tries a blocked copy first always takes 3 s, and on a busy machine any search may. */
     private static void assertAllDocumentsAreFound(FaultScenario scenario, int expectedCount) {
         for (String name : scenario.getDataNodesExcept()) {

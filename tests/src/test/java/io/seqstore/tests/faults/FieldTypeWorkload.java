@@ -246,26 +246,27 @@ final class FieldTypeWorkload implements AutoCloseable {
                         counts.getOrDefault("word", 0L));
     }
 
+    /** Numbers are compared by value, because keys are decimals once any document of the index has had a fraction. */
     private static Map<String, Long> readBuckets(JsonNode aggregation) {
         return aggregation
                 .get("buckets")
                 .valueStream()
                 .collect(Collectors.toMap(
-                        bucket -> bucket.get("key").asText(),
+                        bucket -> bucket.get("key").isNumber()
+                                ? Double.toString(bucket.get("key").asDouble())
+                                : bucket.get("key").asText(),
                         bucket -> bucket.get("doc_count").asLong()));
     }
 
     private static Map<String, Long> countValues(List<Document> documents, @Nullable String type) {
         return countKeys(documents, value -> {
             if (value instanceof Boolean) {
-                return "boolean".equals(type) ? "1" : null;
+                return "boolean".equals(type) ? "1.0" : null;
             }
-            Double number = value.equals("word") ? null : Double.valueOf(value.toString());
-            return number == null
-                    ? null
-                    : "long".equals(type)
-                            ? Long.toString(number.longValue())
-                            : "float".equals(type) ? number.toString() : null;
+            boolean isNumeric = "long".equals(type) || "float".equals(type);
+            return isNumeric && !value.equals("word")
+                    ? Double.valueOf(value.toString()).toString()
+                    : null;
         });
     }
 

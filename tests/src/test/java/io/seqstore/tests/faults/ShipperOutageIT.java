@@ -64,6 +64,13 @@ class ShipperOutageIT {
                 .withJvmOption("-javaagent:" + directory.resolve("agent.jar") + "=" + directory.resolve("{node}.fault"))
                 .start();
         client = cluster.getClient("node-1");
+        // Until then, every new shard would go to a node whose disk still counts as normal.
+        waitUntil(
+                "the controllers know every disk",
+                () -> client.get("/_cluster/overview")
+                        .getJson()
+                        .findValuesAsText("disk")
+                        .equals(Collections.nCopies(3, "above_high_watermark")));
     }
 
     @AfterEach

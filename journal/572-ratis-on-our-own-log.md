@@ -2,7 +2,7 @@
 
 **Not on main;** the code is in commit 3c681986. An experiment that changed nothing.
 
-Ratis 3.2.2 has no extension point for its log, term file, clock or threads, so the alternative that [310](310-microraft.md) left open cannot be built on public API. MicroRaft stays, and a test fails without each of its work-arounds.
+Ratis 3.2.2 has no extension point for its log, term file, clock or threads, so the alternative that [310](310-raft-library.md) left open cannot be built on public API. MicroRaft stays, and a test fails without each of its work-arounds.
 
 ## Ratis
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -683,6 +684,23 @@ class RestoreIT {
         String writeIndex =
                 client.put("/app/_doc/new", "{}").getJson().path("_index").asText();
         assertThat(writeIndex).isEqualTo("app-2");
+    }
+
+    @Test
+    void recreatedAliasRollsOverPastARestoredGeneration() {
+        Map<String, Object> definition = Map.of("aliases", Map.of("app", Map.of()));
+        client.put("/app-000001", definition).requireSuccess();
+        client.post("/app/_rollover").requireSuccess();
+        createSnapshot("first", "app-000002");
+        client.delete("/app-000001,app-000002").requireSuccess();
+        client.put("/app-000001", definition).requireSuccess();
+        restoreSnapshot("first", Map.of()).requireSuccess();
+
+        JsonResponse rollover = client.post("/app/_rollover");
+
+        KnownBug.expectFailure(
+                "rollover-after-restore", () -> assertThat(rollover.status()).isEqualTo(200));
+        client.post("/app/_rollover/app-000009").requireSuccess();
     }
 
     /** Each generation was the write index when its snapshot was taken. */

@@ -14,3 +14,6 @@ a user deleted to abandon the restore, so indices are created only until the ent
 **Cost.** A request that is repeated after the restore has completed by itself gets 400, "already exists".
 
 **Tests.** `SnapshotFaultIT.anotherNodeResumesAnInterruptedRestore` and `RestoreIT.patternsOmitAndNameAnIncompleteIndex`.
+
+**Conflict.** Two reproductions of earlier bugs, `repeated-restore-refused` and `repeated-restore-reapplies-aliases`, wait for green and then require the 503 of an incomplete index.
+That state was this bug, so their setup now ends with an error. They have to accept yellow.

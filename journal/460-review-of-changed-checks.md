@@ -131,3 +131,6 @@ Removing the refusal too added none but the 9 that fail for that alone.
 
 Wrong guesses: the new rule first took a copy that had reported a corruption for intact (seeds 2829 and 6587), and missed a compaction before two forced promotions in a row (seed 45). Seeds 0 to 10,999 then passed.
 The 8 unread bulk responses of `SlowReaderIT` cause no eviction, so only its gets and searches require one.
+
+Two tests were changed after they failed in a full run, and another reader found both wrong as they were. The model of `FieldTypeWorkload` still truncated fractions; it now compares keys by value, so it no longer tells 7 from 7.0.
+`ShipperOutageIT` created its indices before every disk state was known; only its setup changed.

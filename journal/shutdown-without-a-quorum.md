@@ -22,3 +22,11 @@ A controller has no such registration, which is why [its Raft position](220-lost
 
 **Tests.** `PromotionIT.copyThatStoppedWithoutAQuorumIsPromotedAloneAfterARebootButNotItsImageFromThen` and `FinalPositionFileTest`. The simulator has no such file; it covers a final
 position that the next process sends from `path.runtime`.
+
+## Reverted
+
+The fix is commit c095f03b. **Wrong guess:** that the controllers always know of the later process. An independent test copied the directories of the only controller and of one data node after an orderly stop,
+wrote 20 more documents, cut the power and restored both copies. The file then vouched for the image, which was promoted alone and answered without those documents in 2 of 2 runs, although another disk had them.
+Release 0.3.0, and this build without the file, stayed red. A controller image is outside the fault model, but the file made it a silent loss in order to save an operator's command, and the simulator did not cover it.
+
+**Open.** An untried design lets the file waive only the address rule of a sole candidate, and never the comparison with other candidates. `PromotionTest#soleCandidateAtAnotherAddressNeedsAFinalPosition` asserts the present behavior.

@@ -60,7 +60,6 @@ public final class ShardRuntime implements Closeable {
     private final ControllerClient controller;
     private final NodeStorage storage;
     private final LogPositionRecord positionRecord;
-    private final FinalPositionFile finalPositionFile;
     private final StorageThreads storageThreads;
     private final PressureMonitor pressure;
     private final ShardLoops loops;
@@ -95,7 +94,6 @@ public final class ShardRuntime implements Closeable {
                 settings.get(ControllerSettings.PATH_RUNTIME),
                 peers.getLocalNodeName(),
                 settings.get(NodeSettings.PATH_DATA));
-        finalPositionFile = new FinalPositionFile(new LocalDisk(), settings.get(NodeSettings.PATH_DATA));
         FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, storage, pressure);
         storageThreads = StorageThreads.start(
                 storage,
@@ -131,9 +129,6 @@ public final class ShardRuntime implements Closeable {
     /** Tells the controllers where the log of the previous process ended, if that is known. It must precede the registration. */
     public CompletableFuture<?> reportPreviousProcess() {
         Command command = positionRecord.readFinalPosition();
-        if (command == null) {
-            command = finalPositionFile.readPosition(peers.getLocalNodeName());
-        }
         return command == null ? CompletableFuture.completedFuture(null) : commitWithRetries(command);
     }
 
@@ -251,22 +246,20 @@ public final class ShardRuntime implements Closeable {
         if (startedIncarnation == 0) {
             return CompletableFuture.completedFuture(null);
         }
-        var position = new Command.RecordFinalPosition(
-                peers.getLocalNodeName(),
-                startedIncarnation,
-                Long.toHexString(storage.getDiskId()),
-                storage.getDurablePosition());
-        CompletableFuture<?> commit = controller
-                .executeCommand(position)
+        return controller
+                .executeCommand(new Command.RecordFinalPosition(
+                        peers.getLocalNodeName(),
+                        startedIncarnation,
+                        Long.toHexString(storage.getDiskId()),
+                        storage.getDurablePosition()))
                 .orTimeout(FINAL_POSITION_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS)
                 .handle((_, failure) -> {
                     if (failure != null) {
-                        LOG.info("no controller quorum recorded the shutdown, so the next start reports it");
+                        LOG.info(
+                                "no controller quorum recorded the shutdown, so after a reboot this node's copies wait for the others");
                     }
                     return null;
                 });
-        finalPositionFile.writePosition(position);
-        return commit;
     }
 
     private Map<ShardId, Long> collectWriteCounters() {

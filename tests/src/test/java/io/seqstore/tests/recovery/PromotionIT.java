@@ -107,28 +107,6 @@ class PromotionIT {
         recoverCluster();
     }
 
-    /** The last nodes of a cluster that is shut down have no quorum to which they could send their final position. */
-    @Test
-    void copyThatStoppedWithoutAQuorumIsPromotedAloneAfterARebootButNotItsImageFromThen() throws Exception {
-        cluster.killNodes(controllers);
-        cluster.stopNodes(primary, replicaA, replicaB);
-        Path image = copyDataDirectory(replicaA);
-        clearRuntimeDirectories(primary, replicaA, replicaB);
-        cluster.startNodes(controllers);
-        cluster.startNodes(replicaA);
-        waitForDocumentCount(1_000);
-        recoverCluster();
-
-        cluster.killNodes(controllers);
-        index.appendDocuments(100);
-        killDataNodesTogether();
-        restoreImage(replicaA, image);
-        clearRuntimeDirectories(primary, replicaA, replicaB);
-        cluster.startNodes(controllers);
-        assertNoAnswerFrom(replicaA);
-        recoverCluster();
-    }
-
     @Test
     void shardStopsAnsweringWhenAReturningCopyContradictsThePromotedImage() throws Exception {
         cluster.killNodes(controllers);

@@ -40,13 +40,17 @@ public final class BlockCodec {
     }
 
     /** Returns a zstd frame that is shorter than {@code length}, or else a copy of the input. */
-    static byte[] compressBlock(byte[] payload, int length) {
+    public static byte[] compressBlock(byte[] payload, int length) {
+        return compressBlock(payload, length, COMPRESSION_LEVEL, MIN_MATCH_BYTES);
+    }
+
+    /** As {@link #compressBlock(byte[], int)}, with other parameters of zstd. */
+    public static byte[] compressBlock(byte[] payload, int length, int level, int minMatchBytes) {
         Compressor compressor = COMPRESSORS.pollFirst();
         if (compressor == null) {
-            compressor = new Compressor(
-                    new ZstdCompressCtx().setLevel(COMPRESSION_LEVEL).setMinMatch(MIN_MATCH_BYTES),
-                    new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]);
+            compressor = new Compressor(new ZstdCompressCtx(), new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]);
         }
+        compressor.context.setLevel(level).setMinMatch(minMatchBytes);
         int bound = Math.toIntExact(Zstd.compressBound(length));
         byte[] output = bound <= compressor.outputBuffer.length ? compressor.outputBuffer : new byte[bound];
         int compressedLength = compressor.context.compressByteArray(output, 0, output.length, payload, 0, length);
@@ -56,7 +60,7 @@ public final class BlockCodec {
         return stored;
     }
 
-    static void decompressBlock(byte[] stored, int offset, int storedLength, byte[] target, int rawLength) {
+    public static void decompressBlock(byte[] stored, int offset, int storedLength, byte[] target, int rawLength) {
         ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.pollFirst(), ZstdDecompressCtx::new);
         try {
             int actualLength = context.decompressByteArray(target, 0, target.length, stored, offset, storedLength);

@@ -1,0 +1,136 @@
+package io.seqstore.common.column.message;
+
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import java.util.Arrays;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Numbers distinct pairs of a context and a byte string in insertion order, and stores their bytes contiguously. */
+final class ByteTable {
+    /** The seed defeats crafted collisions. It affects no id, and therefore no output. */
+    private static final long SEED = ThreadLocalRandom.current().nextLong();
+
+    private static final Hasher64 HASHER = Hashing.wyhashFinal4(SEED);
+
+    /** A key is the context and length, and then two words: the bytes of a short string, or the hash of a longer one. */
+    private static final int KEY_LONGS = 3;
+
+    private static final int MAX_SHORT_BYTES = 2 * Long.BYTES;
+    private static final int INITIAL_CAPACITY = 16;
+
+    private byte[] bytes = new byte[Words.PADDING_BYTES];
+    private int[] offsets = new int[INITIAL_CAPACITY + 1];
+    private long[] keys = new long[KEY_LONGS * INITIAL_CAPACITY];
+
+    /** The hash in the high half and {@code id + 1} in the low half, or 0. */
+    private long[] slots = new long[INITIAL_CAPACITY];
+
+    private int size;
+    private int missedSlot;
+    private int missedHash;
+
+    /** Returns the id of the entry, or -1. The source is padded, and the context is below 2^58. */
+    int findEntry(long context, byte[] source, int start, int end) {
+        int length = end - start;
+        long header = context << 5 | Math.min(length, MAX_SHORT_BYTES + 1);
+        long first = Words.getPrefix(source, start, Math.min(length, Long.BYTES));
+        long second = length <= MAX_SHORT_BYTES
+                ? Words.getPrefix(source, start + Long.BYTES, Math.max(0, length - Long.BYTES))
+                : HASHER.hashBytesToLong(source, start, length);
+        long mixed = mixWords(mixWords(first ^ SEED, second + Long.reverseBytes(SEED)) ^ header, Words.HASH_MULTIPLIER);
+        int hash = (int) (mixed >>> Integer.SIZE);
+        int mask = slots.length - 1;
+        for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+            long entry = slots[slot];
+            if (entry == 0) {
+                missedSlot = slot;
+                missedHash = hash;
+                storeNextKey(header, first, second);
+                return -1;
+            }
+            int id = (int) entry - 1;
+            int key = KEY_LONGS * id;
+            if (((keys[key] ^ header) | (keys[key + 1] ^ first) | (keys[key + 2] ^ second)) == 0
+                    && (length <= MAX_SHORT_BYTES
+                            || Arrays.equals(bytes, offsets[id], offsets[id + 1], source, start, end))) {
+                return id;
+            }
+        }
+    }
+
+    /** Adds the entry for which {@link #findEntry} has just returned -1, and returns its id. */
+    int insertEntry(byte[] source, int start, int end) {
+        int id = appendEntry(source, start, end);
+        slots[missedSlot] = (long) missedHash << Integer.SIZE | (id + 1);
+        if (2 * size > slots.length) {
+            growSlots();
+        }
+        return id;
+    }
+
+    int internEntry(long context, byte[] source, int start, int end) {
+        int id = findEntry(context, source, start, end);
+        return id >= 0 ? id : insertEntry(source, start, end);
+    }
+
+    private int appendEntry(byte[] source, int start, int end) {
+        int offset = offsets[size];
+        int endOffset = Math.addExact(offset, end - start);
+        if (endOffset > bytes.length - Words.PADDING_BYTES) {
+            bytes = Arrays.copyOf(bytes, Math.max(endOffset + Words.PADDING_BYTES, 2 * bytes.length));
+        }
+        Words.copyBytes(source, start, bytes, offset, end - start);
+        if (size + 1 == offsets.length) {
+            offsets = Arrays.copyOf(offsets, 2 * offsets.length);
+        }
+        offsets[size + 1] = endOffset;
+        return size++;
+    }
+
+    /** Returns the padded array that holds all entries. It is valid until the next insertion. */
+    byte[] getBytes() {
+        return bytes;
+    }
+
+    int getStart(int id) {
+        return offsets[id];
+    }
+
+    int getEnd(int id) {
+        return offsets[id + 1];
+    }
+
+    void clear() {
+        size = 0;
+        Arrays.fill(slots, 0);
+    }
+
+    private void storeNextKey(long header, long first, long second) {
+        int key = KEY_LONGS * size;
+        if (key >= keys.length) {
+            keys = Arrays.copyOf(keys, 2 * key);
+        }
+        keys[key] = header;
+        keys[key + 1] = first;
+        keys[key + 2] = second;
+    }
+
+    private static long mixWords(long left, long right) {
+        return (left * right) ^ Math.unsignedMultiplyHigh(left, right);
+    }
+
+    private void growSlots() {
+        long[] previousSlots = slots;
+        slots = new long[2 * previousSlots.length];
+        int mask = slots.length - 1;
+        for (long entry : previousSlots) {
+            if (entry != 0) {
+                int slot = (int) (entry >>> Integer.SIZE) & mask;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                slots[slot] = entry;
+            }
+        }
+    }
+}

@@ -1,0 +1,41 @@
+package io.seqstore.common.column.message;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.batch.BlockCodec;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+
+/** Byte strings that are stored behind their lengths, compressed with zstd if that is shorter. */
+final class Frames {
+    /** A zstd block of 4 bytes holds at most 128 KiB. */
+    private static final long MAX_COMPRESSION_RATIO = 1 << 15;
+
+    // Prose takes 10% fewer bytes than with the parameters of batches.
+    private static final int COMPRESSION_LEVEL = 3;
+    private static final int MIN_MATCH_BYTES = 5;
+
+    private Frames() {}
+
+    static void writeFrame(WireWriter content, WireWriter output) {
+        byte[] stored =
+                BlockCodec.compressBlock(content.getBuffer(), content.getLength(), COMPRESSION_LEVEL, MIN_MATCH_BYTES);
+        output.writeVarInt(content.getLength()).writeByteArray(stored);
+    }
+
+    /** Returns a reader of the content, at the start of a padded array, which is {@code buffer} if that fits. */
+    static WireReader readFrame(WireReader input, byte[] buffer) {
+        int length = input.readVarInt();
+        int storedLength = input.readVarInt();
+        int offset = input.skipBytes(storedLength);
+        if (length < storedLength || length > storedLength * MAX_COMPRESSION_RATIO) {
+            throw new CorruptDataException("frame has length=" + length + " and storedLength=" + storedLength);
+        }
+        byte[] content = buffer.length == 0 ? new byte[length + Words.PADDING_BYTES] : Words.fitBuffer(buffer, length);
+        if (storedLength == length) {
+            System.arraycopy(input.getBuffer(), offset, content, 0, length);
+        } else {
+            BlockCodec.decompressBlock(input.getBuffer(), offset, storedLength, content, length);
+        }
+        return new WireReader(content, 0, length);
+    }
+}

@@ -1,0 +1,102 @@
+package io.seqstore.common.column.message;
+
+import static io.seqstore.common.column.message.TemplateGraph.CHOICE_MASK;
+import static io.seqstore.common.column.message.TemplateGraph.EDGE_INTS;
+import static io.seqstore.common.column.message.TemplateGraph.FIRST_EDGE;
+import static io.seqstore.common.column.message.TemplateGraph.FORMAT;
+import static io.seqstore.common.column.message.TemplateGraph.LITERAL_LENGTH;
+import static io.seqstore.common.column.message.TemplateGraph.LITERAL_START;
+import static io.seqstore.common.column.message.TemplateGraph.TARGET;
+import static io.seqstore.common.column.message.TemplateGraph.TERMINAL;
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.wire.WireReader;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the values of a page in any order. It decodes symbols only as far as it is asked, and spells only the requested
+ * values. Reusable across pages and dictionaries; not thread-safe.
+ */
+public final class MessageDecoder {
+    private final SymbolDecoder decoder = new SymbolDecoder();
+    private final Timestamps timestamps = new Timestamps();
+    private @Nullable MessageDictionary dictionary;
+    private byte[] page = new byte[0];
+    private byte[] text = new byte[0];
+    private int valueCount;
+
+    /** Copies a page whose checksum the caller has verified, and returns its number of values. */
+    public int openPage(MessageDictionary pageDictionary, byte[] bytes, int offset, int length) {
+        dictionary = pageDictionary;
+        page = Words.fitBuffer(page, length);
+        System.arraycopy(bytes, offset, page, 0, length);
+        WireReader reader = new WireReader(page, 0, length);
+        valueCount = reader.readVarInt();
+        decoder.openStream(reader, pageDictionary.graph.models());
+        if (reader.hasRemaining()) {
+            text = Frames.readFrame(reader, text).getBuffer();
+        }
+        return valueCount;
+    }
+
+    /** Returns the bytes that {@link #writeValue} may overwrite in its target. */
+    public int getRequiredCapacity() {
+        return requireNonNull(dictionary).maxValueLength + Words.PADDING_BYTES;
+    }
+
+    /** Writes a value to {@code target}, which has {@link #getRequiredCapacity} bytes left, and returns its end. */
+    public int writeValue(int valueIndex, byte[] target, int targetOffset) {
+        TemplateGraph graph = requireNonNull(dictionary).graph;
+        if (Objects.checkIndex(valueIndex, valueCount) >= decoder.getDecodedCount()) {
+            // A get needs no later value. A scan is faster if it decodes the rest while the models are cached.
+            decoder.decodeValues(graph.models(), decoder.getDecodedCount() == 0 ? valueIndex + 1 : valueCount);
+        }
+        byte[] literals = dictionary.literals;
+        int[] nodes = graph.nodes();
+        long[] symbols = decoder.getSymbols();
+        int symbolIndex = decoder.getFirstSymbolIndex(valueIndex);
+        int textStart = decoder.getTextOffset(valueIndex);
+        int offset = targetOffset;
+        for (int node = 0, edgeCount = 0; edgeCount < TemplateGraph.MAX_PATH_EDGES; edgeCount++) {
+            int format = nodes[node + FORMAT];
+            if (format == VariableFormat.TEXT) {
+                int length = (int) symbols[symbolIndex++];
+                System.arraycopy(text, textStart, target, offset, length);
+                textStart += length;
+                offset += length;
+            } else if (format != VariableFormat.NONE) {
+                offset = writeVariable(format, symbols[symbolIndex++], target, offset);
+            }
+            int choiceMask = nodes[node + CHOICE_MASK];
+            int edge = node + FIRST_EDGE + EDGE_INTS * ((int) symbols[symbolIndex & choiceMask] & choiceMask);
+            symbolIndex -= choiceMask;
+            offset = Words.copyBytes(
+                    literals, nodes[edge + LITERAL_START], target, offset, nodes[edge + LITERAL_LENGTH]);
+            node = nodes[edge + TARGET];
+            if (node == TERMINAL) {
+                return offset;
+            }
+        }
+        throw new CorruptDataException("value exceeds maxPathEdges=" + TemplateGraph.MAX_PATH_EDGES);
+    }
+
+    private int writeVariable(int format, long value, byte[] target, int offset) {
+        int parameter = VariableFormat.getParameter(format);
+        return switch (VariableFormat.getKind(format)) {
+            case VariableFormat.DECIMAL ->
+                VariableFormat.writeDecimal(
+                        value, Math.max(parameter, VariableFormat.countDecimalDigits(value)), target, offset);
+            case VariableFormat.DIGITS -> {
+                int digitCount = VariableFormat.countDecimalDigits(value) - 1;
+                yield VariableFormat.writeDecimal(
+                        value - VariableFormat.POWERS_OF_TEN[digitCount], digitCount, target, offset);
+            }
+            case VariableFormat.LOWER_HEX -> VariableFormat.writeHex(value, parameter, 'a', target, offset);
+            case VariableFormat.UPPER_HEX -> VariableFormat.writeHex(value, parameter, 'A', target, offset);
+            case VariableFormat.TIMESTAMP -> timestamps.writeTimestamp(value, parameter, target, offset);
+            default -> throw new CorruptDataException("unknown variable format=" + format);
+        };
+    }
+}

@@ -1,0 +1,55 @@
+package io.seqstore.common.column.message;
+
+import static io.seqstore.common.wire.LittleEndian.getLong;
+import static io.seqstore.common.wire.LittleEndian.putLong;
+
+/** Operations on eight bytes at a time. Every array needs {@link #PADDING_BYTES} after the range that is accessed. */
+final class Words {
+    static final int PADDING_BYTES = 32;
+    static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    static final long LOW_BITS = 0x0101010101010101L;
+    static final long HIGH_BITS = 0x8080808080808080L;
+
+    private Words() {}
+
+    /** Copies {@code length} bytes, may overwrite the padding after them, and returns their end in {@code target}. */
+    static int copyBytes(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        if (length <= 2 * Long.BYTES) {
+            putLong(target, targetOffset, getLong(source, sourceOffset));
+            putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+        }
+        return targetOffset + length;
+    }
+
+    /** Sets the high bit of each byte that is between the ASCII characters {@code first} and {@code last}. */
+    static long markRange(long word, char first, char last) {
+        long ascii = word & ~HIGH_BITS;
+        return (ascii + LOW_BITS * (0x80 - first)) & ~(ascii + LOW_BITS * (0x7F - last)) & ~word & HIGH_BITS;
+    }
+
+    /** Returns the first {@code length} bytes at {@code offset}, at most 8, as a little-endian number. */
+    static long getPrefix(byte[] bytes, int offset, int length) {
+        int halfBits = length * (Byte.SIZE / 2);
+        return getLong(bytes, offset) & ~(-1L << halfBits << halfBits);
+    }
+
+    /** Returns the index of the first marked byte, or 8. */
+    static int findFirstMark(long marks) {
+        return Long.numberOfTrailingZeros(marks) >>> 3;
+    }
+
+    /** Returns the number of significant bits of an unsigned value. */
+    static int countBits(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value);
+    }
+
+    /** Returns {@code buffer}, or a new array if it cannot hold {@code length} bytes or would waste over a megabyte. */
+    static byte[] fitBuffer(byte[] buffer, int length) {
+        int spareBytes = buffer.length - PADDING_BYTES - length;
+        return spareBytes >= 0 && spareBytes < 1 << 20
+                ? buffer
+                : new byte[Math.addExact(length, Math.min(length, 1 << 16) + PADDING_BYTES)];
+    }
+}

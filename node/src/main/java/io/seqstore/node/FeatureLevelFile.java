@@ -53,6 +53,11 @@ final class FeatureLevelFile {
         return Math.max(recordedLevel, release.minFeatureLevel());
     }
 
+    /** As {@link #getLevel}, but 0 until a level has been recorded. */
+    int getRecordedLevel() {
+        return recordedLevel;
+    }
+
     boolean hasReached(int level) {
         return recordedLevel >= level;
     }

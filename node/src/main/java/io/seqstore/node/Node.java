@@ -101,7 +101,7 @@ public final class Node implements AutoCloseable {
 
         Peers peers = new Peers(getName(), transport, controller::getMetadata);
         resources.push(new SilenceMonitor(peers));
-        shards = new ShardRuntime(settings, peers, controller);
+        shards = new ShardRuntime(settings, peers, controller, levelFile::getRecordedLevel);
         resources.push(shards);
         IndexingService indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
         resources.push(indexingService);

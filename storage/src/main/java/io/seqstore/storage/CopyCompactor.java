@@ -1,6 +1,7 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Release;
 import io.seqstore.storage.history.Compaction;
 import io.seqstore.storage.history.CompactionPlan;
 import io.seqstore.storage.history.FileSet;
@@ -266,7 +267,8 @@ final class CopyCompactor {
             plan.measureOutput(getMaxOutputBytes());
         }
         if (!checkFreeSpace(plan.getOutputBytes())) {
-            if (!context.partialCompactionPermitted.getAsBoolean() || !plan.restrictOutput(getMaxOutputBytes())) {
+            // Release 0.2.0 misreads the state between two steps.
+            if (!context.hasFeatureLevel(Release.FEATURE_LEVEL_0_3_0) || !plan.restrictOutput(getMaxOutputBytes())) {
                 return;
             }
             lacksSpace = false;

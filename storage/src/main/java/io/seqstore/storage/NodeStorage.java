@@ -22,8 +22,8 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -84,9 +84,14 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.failureListener = failureListener;
     }
 
-    /** Supplies whether compactions may proceed in steps, which needs feature level 2. Until this call they do not. */
-    public void setPartialCompactionPermitted(BooleanSupplier permitted) {
-        context.partialCompactionPermitted = permitted;
+    /** Supplies the feature level that the data directory durably records. Until this call it is 0. */
+    public void setFeatureLevel(IntSupplier featureLevel) {
+        context.featureLevel = featureLevel;
+    }
+
+    /** Returns whether the disk formats of {@code level} may be written. */
+    public boolean hasFeatureLevel(int level) {
+        return context.hasFeatureLevel(level);
     }
 
     /** Selects the detached copies that the node deletes at the flood stage. Any thread may call {@code filter}. */

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.BiConsumer;
-import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -44,8 +44,8 @@ final class StorageContext {
     /** The position of the oldest unflushed record of any usable copy, as of the last flush check. */
     volatile long oldestUnflushedPosition = LoggedState.NO_POSITION;
 
-    /** Whether a compaction may proceed in steps, whose intermediate state release 0.2.0 misreads. */
-    volatile BooleanSupplier partialCompactionPermitted = () -> false;
+    /** The feature level that the data directory durably records. It never decreases. */
+    volatile IntSupplier featureLevel = () -> 0;
 
     /** The free space that a completed file copy must leave. */
     volatile long floodStageFreeBytes;
@@ -61,5 +61,9 @@ final class StorageContext {
         this.wal = wal;
         this.detachedCopies = detachedCopies;
         operationCache = new OperationCache(config.cacheBytes());
+    }
+
+    boolean hasFeatureLevel(int level) {
+        return featureLevel.getAsInt() >= level;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
@@ -86,14 +87,14 @@ class DiskSpaceTest {
         test.model.retentionFloor = test.model.checkpoint;
         test.model.appendState(test.copy);
         test.storage.commitLog();
-        test.storage.setPartialCompactionPermitted(() -> false);
+        test.storage.setFeatureLevel(() -> 1);
         test.storage.runMaintenance(0);
         assertThat(test.copy.getUnreplayableSeqNo())
                 .as("before feature level 2")
                 .isEqualTo(-1);
         assertThat(test.copy.getHistory().getCompactedSeqNo()).isNegative();
 
-        test.storage.setPartialCompactionPermitted(() -> true);
+        test.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
         test.storage.runMaintenance(3_600_000);
         assertThat(test.copy.getHistory().getCompactedSeqNo()).isNotNegative();
         assertThat(test.copy.stableHistory.getFiles().hasUnfinishedCompaction()).isTrue();

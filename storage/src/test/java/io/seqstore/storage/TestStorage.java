@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
@@ -30,7 +31,7 @@ final class TestStorage {
 
     static NodeStorage openStorage(Disk disk) throws IOException {
         NodeStorage storage = NodeStorage.open(disk, ROOT, StorageConfig.ofTiny());
-        storage.setPartialCompactionPermitted(() -> true);
+        storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
         return storage;
     }
 

@@ -3,11 +3,9 @@ package io.seqstore.node.shard;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
-import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.NodeSettings;
@@ -41,6 +39,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.IntSupplier;
 import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,7 +73,8 @@ public final class ShardRuntime implements Closeable {
     private volatile long startedIncarnation;
 
     /** Recovers the storage. No copy opens before {@link #startHosts}. */
-    public ShardRuntime(Settings settings, Peers peers, ControllerClient controller) throws IOException {
+    public ShardRuntime(Settings settings, Peers peers, ControllerClient controller, IntSupplier durableFeatureLevel)
+            throws IOException {
         this.peers = peers;
         this.controller = controller;
         updater = new DocumentUpdater(settings.get(NodeSettings.MAX_DOCUMENT_SIZE));
@@ -85,9 +85,7 @@ public final class ShardRuntime implements Closeable {
         keepAlives = new KeepAliveMonitor(peers, copies, loops);
         loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
-        // A node that its cluster refuses must leave a directory of release 0.2.0 readable by that release.
-        storage.setPartialCompactionPermitted(
-                () -> FeatureLevels.hasLevel(controller.getMetadata(), Release.FEATURE_LEVEL_0_3_0));
+        storage.setFeatureLevel(durableFeatureLevel);
         storage.setReleasableCopyFilter(copy ->
                 CopyFilePolicy.isDeletableAtFloodStage(controller.getMetadata(), peers.getLocalNodeName(), copy));
         positionRecord = new LogPositionRecord(

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.column.JsonValidator;
 import io.seqstore.rest.http.RequestBody;
 import java.io.IOException;
 import java.util.HashMap;

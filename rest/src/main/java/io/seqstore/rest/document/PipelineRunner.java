@@ -10,6 +10,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.column.JsonValidator;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.catalog.MetadataAccess;

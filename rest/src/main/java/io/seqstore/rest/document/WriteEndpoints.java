@@ -3,6 +3,7 @@ package io.seqstore.rest.document;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.column.JsonValidator;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.rest.http.Privilege;

@@ -1,5 +1,6 @@
 package io.seqstore.common.column.message;
 
+import io.seqstore.common.column.bytes.Words;
 import java.util.Arrays;
 
 /**

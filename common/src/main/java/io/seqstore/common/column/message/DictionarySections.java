@@ -1,6 +1,7 @@
 package io.seqstore.common.column.message;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.column.bytes.Frames;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 

@@ -11,6 +11,10 @@ import static io.seqstore.common.column.message.TemplateGraph.TERMINAL;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.column.bytes.Digits;
+import io.seqstore.common.column.bytes.Frames;
+import io.seqstore.common.column.bytes.Timestamps;
+import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.WireReader;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -86,15 +90,13 @@ public final class MessageDecoder {
         int parameter = VariableFormat.getParameter(format);
         return switch (VariableFormat.getKind(format)) {
             case VariableFormat.DECIMAL ->
-                VariableFormat.writeDecimal(
-                        value, Math.max(parameter, VariableFormat.countDecimalDigits(value)), target, offset);
+                Digits.writeDecimal(value, Math.max(parameter, Digits.countDecimalDigits(value)), target, offset);
             case VariableFormat.DIGITS -> {
-                int digitCount = VariableFormat.countDecimalDigits(value) - 1;
-                yield VariableFormat.writeDecimal(
-                        value - VariableFormat.POWERS_OF_TEN[digitCount], digitCount, target, offset);
+                int digitCount = Digits.countDecimalDigits(value) - 1;
+                yield Digits.writeDecimal(value - Digits.getPowerOfTen(digitCount), digitCount, target, offset);
             }
-            case VariableFormat.LOWER_HEX -> VariableFormat.writeHex(value, parameter, 'a', target, offset);
-            case VariableFormat.UPPER_HEX -> VariableFormat.writeHex(value, parameter, 'A', target, offset);
+            case VariableFormat.LOWER_HEX -> Digits.writeHex(value, parameter, 'a', target, offset);
+            case VariableFormat.UPPER_HEX -> Digits.writeHex(value, parameter, 'A', target, offset);
             case VariableFormat.TIMESTAMP -> timestamps.writeTimestamp(value, parameter, target, offset);
             default -> throw new CorruptDataException("unknown variable format=" + format);
         };

@@ -1,5 +1,8 @@
 package io.seqstore.common.column.message;
 
+import io.seqstore.common.column.bytes.Digits;
+import io.seqstore.common.column.bytes.Frames;
+import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.column.message.TemplateBuilder.Edge;
 import io.seqstore.common.column.message.TemplateBuilder.Node;
 import io.seqstore.common.wire.WireWriter;
@@ -129,9 +132,7 @@ public final class MessageEncoder {
             text.writeRawBytes(bytes, (int) value, builder.getStepLength(step));
             return builder.getStepLength(step);
         }
-        return format == VariableFormat.DIGITS
-                ? value + VariableFormat.POWERS_OF_TEN[builder.getStepLength(step)]
-                : value;
+        return format == VariableFormat.DIGITS ? value + Digits.getPowerOfTen(builder.getStepLength(step)) : value;
     }
 
     /** Writes the nodes that remain after merging, in breadth-first order. */

@@ -10,6 +10,7 @@ import static io.seqstore.common.column.message.SymbolModels.STATE_INTS;
 import static io.seqstore.common.column.message.SymbolModels.TEXT_MASK;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import java.util.Arrays;

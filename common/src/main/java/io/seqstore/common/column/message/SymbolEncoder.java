@@ -1,5 +1,6 @@
 package io.seqstore.common.column.message;
 
+import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Arrays;

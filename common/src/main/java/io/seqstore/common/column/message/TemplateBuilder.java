@@ -1,5 +1,6 @@
 package io.seqstore.common.column.message;
 
+import io.seqstore.common.column.bytes.ByteTable;
 import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;

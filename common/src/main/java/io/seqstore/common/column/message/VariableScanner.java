@@ -1,13 +1,16 @@
 package io.seqstore.common.column.message;
 
-import static io.seqstore.common.column.message.VariableFormat.MAX_DECIMAL_DIGITS;
-import static io.seqstore.common.column.message.VariableFormat.MAX_HEX_DIGITS;
-import static io.seqstore.common.column.message.VariableFormat.POWERS_OF_TEN;
+import static io.seqstore.common.column.bytes.Digits.MAX_DECIMAL_DIGITS;
+import static io.seqstore.common.column.bytes.Digits.MAX_HEX_DIGITS;
+import static io.seqstore.common.column.bytes.Digits.getPowerOfTen;
+import static io.seqstore.common.column.bytes.Words.HIGH_BITS;
+import static io.seqstore.common.column.bytes.Words.findFirstMark;
+import static io.seqstore.common.column.bytes.Words.markRange;
 import static io.seqstore.common.column.message.VariableFormat.createFormat;
-import static io.seqstore.common.column.message.Words.HIGH_BITS;
-import static io.seqstore.common.column.message.Words.findFirstMark;
-import static io.seqstore.common.column.message.Words.markRange;
 import static io.seqstore.common.wire.LittleEndian.getLong;
+
+import io.seqstore.common.column.bytes.Digits;
+import io.seqstore.common.column.bytes.Timestamps;
 
 /** Finds the variables of a value in a padded array: timestamps, numbers, hexadecimal ids and other random-looking words. */
 final class VariableScanner {
@@ -117,7 +120,7 @@ final class VariableScanner {
             return true;
         }
         parameter |= fractionDigits | (bytes[secondsEnd] == ',' ? Timestamps.COMMA_FLAG : 0);
-        long ticks = seconds * POWERS_OF_TEN[fractionDigits] + parseDigits(fractionStart, fractionEnd);
+        long ticks = seconds * getPowerOfTen(fractionDigits) + parseDigits(fractionStart, fractionEnd);
         setVariable(yearStart, fractionEnd, createFormat(VariableFormat.TIMESTAMP, parameter), ticks);
         return true;
     }
@@ -177,8 +180,8 @@ final class VariableScanner {
         char firstLetter = hexKind == VariableFormat.LOWER_HEX ? 'a' : 'A';
         int digitEnd = skipHexDigits(digitStart, Math.min(hexEnd, digitStart + MAX_HEX_DIGITS), firstLetter);
         int digitCount = digitEnd - digitStart;
-        long digits = VariableFormat.parseHex(getLong(bytes, digitStart)) << Integer.SIZE
-                | VariableFormat.parseHex(getLong(bytes, digitStart + Long.BYTES));
+        long digits = Digits.parseHex(getLong(bytes, digitStart)) << Integer.SIZE
+                | Digits.parseHex(getLong(bytes, digitStart + Long.BYTES));
         setVariable(
                 digitStart,
                 digitEnd,
@@ -210,10 +213,9 @@ final class VariableScanner {
 
     private long parseDigits(int from, int to) {
         int firstCount = ((to - from - 1) & (Long.BYTES - 1)) + 1;
-        long number = VariableFormat.parseDecimal(getLong(bytes, from), firstCount);
+        long number = Digits.parseDecimal(getLong(bytes, from), firstCount);
         for (int offset = from + firstCount; offset < to; offset += Long.BYTES) {
-            number = number * POWERS_OF_TEN[Long.BYTES]
-                    + VariableFormat.parseDecimal(getLong(bytes, offset), Long.BYTES);
+            number = number * getPowerOfTen(Long.BYTES) + Digits.parseDecimal(getLong(bytes, offset), Long.BYTES);
         }
         return number;
     }

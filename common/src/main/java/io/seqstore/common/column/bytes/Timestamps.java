@@ -1,6 +1,6 @@
-package io.seqstore.common.column.message;
+package io.seqstore.common.column.bytes;
 
-import static io.seqstore.common.column.message.VariableFormat.POWERS_OF_TEN;
+import static io.seqstore.common.column.bytes.Digits.getPowerOfTen;
 import static io.seqstore.common.wire.LittleEndian.getLong;
 import static io.seqstore.common.wire.LittleEndian.putLong;
 
@@ -12,11 +12,11 @@ import java.time.Year;
  * Converts {@code yyyy-MM-ddTHH:mm:ss.fff} to and from a number of its smallest unit since 1970. The parameter of the format
  * is the number of fraction digits, plus a flag for each alternative separator. It caches the last date. Not thread-safe.
  */
-final class Timestamps {
-    static final int SECONDS_LENGTH = 19;
-    static final int MAX_FRACTION_DIGITS = 9;
-    static final int SPACE_FLAG = 16;
-    static final int COMMA_FLAG = 32;
+public final class Timestamps {
+    public static final int SECONDS_LENGTH = 19;
+    public static final int MAX_FRACTION_DIGITS = 9;
+    public static final int SPACE_FLAG = 16;
+    public static final int COMMA_FLAG = 32;
 
     private static final int SECONDS_PER_DAY = 86_400;
     private static final int TIME_OFFSET = 11;
@@ -35,7 +35,7 @@ final class Timestamps {
     private long cachedDateDigits;
 
     /** Returns the seconds since 1970 of the {@link #SECONDS_LENGTH} bytes at {@code start}, or -1 if they are invalid. */
-    long parseSeconds(byte[] bytes, int start) {
+    public long parseSeconds(byte[] bytes, int start) {
         long date = getLong(bytes, start);
         long day = getLong(bytes, start + Long.BYTES);
         long time = getLong(bytes, start + TIME_OFFSET);
@@ -59,29 +59,29 @@ final class Timestamps {
     }
 
     /** Writes to a padded array, and returns the end. */
-    int writeTimestamp(long value, int parameter, byte[] target, int offset) {
+    public int writeTimestamp(long value, int parameter, byte[] target, int offset) {
         int fractionDigits = parameter & (SPACE_FLAG - 1);
-        long seconds = value / POWERS_OF_TEN[fractionDigits];
+        long seconds = value / getPowerOfTen(fractionDigits);
         long epochDay = seconds / SECONDS_PER_DAY;
         if (epochDay != cachedEpochDay) {
             LocalDate date = LocalDate.ofEpochDay(epochDay);
-            cachedDateDigits = VariableFormat.spellDecimal(
-                    date.getYear() * 10_000L + date.getMonthValue() * 100L + date.getDayOfMonth());
+            cachedDateDigits =
+                    Digits.spellDecimal(date.getYear() * 10_000L + date.getMonthValue() * 100L + date.getDayOfMonth());
             cachedEpochDay = epochDay;
         }
         long date = cachedDateDigits;
         putLong(target, offset, (date & 0xFFFFFFFFL) | (date & 0xFFFF00000000L) << 8 | DATE_SEPARATORS);
         putLong(target, offset + Long.BYTES, date >>> 48 | ((parameter & SPACE_FLAG) == 0 ? 'T' : ' ') << 16);
         long secondOfDay = seconds - epochDay * SECONDS_PER_DAY;
-        long time = VariableFormat.spellDecimal(
-                secondOfDay / 3600 * 1_000_000 + secondOfDay / 60 % 60 * 1000 + secondOfDay % 60);
+        long time =
+                Digits.spellDecimal(secondOfDay / 3600 * 1_000_000 + secondOfDay / 60 % 60 * 1000 + secondOfDay % 60);
         putLong(target, offset + TIME_OFFSET, time | TIME_SEPARATORS);
         if (fractionDigits == 0) {
             return offset + SECONDS_LENGTH;
         }
         target[offset + SECONDS_LENGTH] = (byte) ((parameter & COMMA_FLAG) == 0 ? '.' : ',');
-        long fraction = value - seconds * POWERS_OF_TEN[fractionDigits];
-        return VariableFormat.writeDecimal(fraction, fractionDigits, target, offset + SECONDS_LENGTH + 1);
+        long fraction = value - seconds * getPowerOfTen(fractionDigits);
+        return Digits.writeDecimal(fraction, fractionDigits, target, offset + SECONDS_LENGTH + 1);
     }
 
     /** Returns false if {@code dateDigits} is not a supported date. */
@@ -92,7 +92,7 @@ final class Timestamps {
         if (Words.markRange(dateDigits, '0', '9') != Words.HIGH_BITS) {
             return false;
         }
-        int date = (int) VariableFormat.parseDecimal(dateDigits, Long.BYTES);
+        int date = (int) Digits.parseDecimal(dateDigits, Long.BYTES);
         int year = date / 10_000;
         int month = date / 100 % 100;
         int day = date % 100;

@@ -1,4 +1,4 @@
-package io.seqstore.common.column.message;
+package io.seqstore.common.column.bytes;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.BlockCodec;
@@ -6,7 +6,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 
 /** Byte strings that are stored behind their lengths, compressed with zstd if that is shorter. */
-final class Frames {
+public final class Frames {
     /** A zstd block of 4 bytes holds at most 128 KiB. */
     private static final long MAX_COMPRESSION_RATIO = 1 << 15;
 
@@ -16,14 +16,14 @@ final class Frames {
 
     private Frames() {}
 
-    static void writeFrame(WireWriter content, WireWriter output) {
+    public static void writeFrame(WireWriter content, WireWriter output) {
         byte[] stored =
                 BlockCodec.compressBlock(content.getBuffer(), content.getLength(), COMPRESSION_LEVEL, MIN_MATCH_BYTES);
         output.writeVarInt(content.getLength()).writeByteArray(stored);
     }
 
     /** Returns a reader of the content, at the start of a padded array, which is {@code buffer} if that fits. */
-    static WireReader readFrame(WireReader input, byte[] buffer) {
+    public static WireReader readFrame(WireReader input, byte[] buffer) {
         int length = input.readVarInt();
         int storedLength = input.readVarInt();
         int offset = input.skipBytes(storedLength);

@@ -1,4 +1,4 @@
-package io.seqstore.rest.document;
+package io.seqstore.common.column;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.LittleEndian;
@@ -52,18 +52,18 @@ public final class JsonValidator {
     }
 
     /** Returns the position after the UTF-8 byte order mark at {@code position}, if there is one. */
-    int skipByteOrderMark(int position) {
+    public int skipByteOrderMark(int position) {
         boolean hasMark = peekByte(position) == (byte) 0xEF
                 && peekByte(position + 1) == (byte) 0xBB
                 && peekByte(position + 2) == (byte) 0xBF;
         return hasMark ? position + 3 : position;
     }
 
-    private int peekByte(int position) {
+    int peekByte(int position) {
         return position < end ? bytes[position] : END_OF_INPUT;
     }
 
-    private int skipWhitespace(int position) {
+    int skipWhitespace(int position) {
         while (true) {
             int value = peekByte(position);
             if (value > ' '
@@ -140,7 +140,7 @@ public final class JsonValidator {
         };
     }
 
-    private int skipLiteral(int position, String literal) {
+    int skipLiteral(int position, String literal) {
         for (int i = 0; i < literal.length(); i++) {
             if (peekByte(position + i) != literal.charAt(i)) {
                 throw createError(position + i, "'" + literal + "'");
@@ -149,7 +149,7 @@ public final class JsonValidator {
         return position + literal.length();
     }
 
-    private int skipNumber(int start) {
+    int skipNumber(int start) {
         int position = peekByte(start) == '-' ? start + 1 : start;
         position = peekByte(position) == '0' ? position + 1 : skipDigits(position, "a value");
         if (peekByte(position) == '.') {
@@ -177,7 +177,7 @@ public final class JsonValidator {
     }
 
     /** Skips from the byte after an opening quote to the byte after the closing quote. */
-    private int skipString(int position, boolean isFieldName) {
+    int skipString(int position, boolean isFieldName) {
         position = findSpecialByte(position);
         return peekByte(position) == '"' ? position + 1 : skipStringRemainder(position, isFieldName);
     }

@@ -1,4 +1,4 @@
-package io.seqstore.rest.document;
+package io.seqstore.common.column;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;

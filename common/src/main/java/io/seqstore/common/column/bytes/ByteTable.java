@@ -1,4 +1,4 @@
-package io.seqstore.common.column.message;
+package io.seqstore.common.column.bytes;
 
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.concurrent.ThreadLocalRandom;
 
 /** Numbers distinct pairs of a context and a byte string in insertion order, and stores their bytes contiguously. */
-final class ByteTable {
+public final class ByteTable {
     /** The seed defeats crafted collisions. It affects no id, and therefore no output. */
     private static final long SEED = ThreadLocalRandom.current().nextLong();
 
@@ -30,7 +30,7 @@ final class ByteTable {
     private int missedHash;
 
     /** Returns the id of the entry, or -1. The source is padded, and the context is below 2^58. */
-    int findEntry(long context, byte[] source, int start, int end) {
+    public int findEntry(long context, byte[] source, int start, int end) {
         int length = end - start;
         long header = context << 5 | Math.min(length, MAX_SHORT_BYTES + 1);
         long first = Words.getPrefix(source, start, Math.min(length, Long.BYTES));
@@ -59,7 +59,7 @@ final class ByteTable {
     }
 
     /** Adds the entry for which {@link #findEntry} has just returned -1, and returns its id. */
-    int insertEntry(byte[] source, int start, int end) {
+    public int insertEntry(byte[] source, int start, int end) {
         int id = appendEntry(source, start, end);
         slots[missedSlot] = (long) missedHash << Integer.SIZE | (id + 1);
         if (2 * size > slots.length) {
@@ -68,7 +68,7 @@ final class ByteTable {
         return id;
     }
 
-    int internEntry(long context, byte[] source, int start, int end) {
+    public int internEntry(long context, byte[] source, int start, int end) {
         int id = findEntry(context, source, start, end);
         return id >= 0 ? id : insertEntry(source, start, end);
     }
@@ -88,19 +88,23 @@ final class ByteTable {
     }
 
     /** Returns the padded array that holds all entries. It is valid until the next insertion. */
-    byte[] getBytes() {
+    public byte[] getBytes() {
         return bytes;
     }
 
-    int getStart(int id) {
+    public int getSize() {
+        return size;
+    }
+
+    public int getStart(int id) {
         return offsets[id];
     }
 
-    int getEnd(int id) {
+    public int getEnd(int id) {
         return offsets[id + 1];
     }
 
-    void clear() {
+    public void clear() {
         size = 0;
         Arrays.fill(slots, 0);
     }

@@ -1,0 +1,31 @@
+package io.seqstore.common.batch;
+
+import io.seqstore.common.column.ColumnTable;
+import io.seqstore.common.column.DocumentSplitter;
+
+/** Reads sources as columns, however they are stored. Reusable across batches; not thread-safe. */
+public final class TableReader {
+    /** Row blocks are split together up to this size, so that their dictionaries have repeated values. */
+    private static final int MAX_SPLIT_BYTES = 1 << 20;
+
+    private final SourceReader sourceReader = new SourceReader();
+
+    /** A table whose row 0 is the source {@code firstSourceIndex}. */
+    public record SourceTable(int firstSourceIndex, ColumnTable table) {
+        /** Returns the index of the first source after the table. */
+        public int getEndSourceIndex() {
+            return firstSourceIndex + table.getRowCount();
+        }
+    }
+
+    /** Returns a table that holds the source. It stays valid, and may also hold sources to which no operation refers. */
+    public SourceTable readTable(SourceBlocks sources, int sourceIndex) {
+        DocumentSplitter splitter = new DocumentSplitter((int) Math.min(sources.getRawBytes(), MAX_SPLIT_BYTES));
+        int index = sourceIndex;
+        do {
+            sourceReader.seek(sources, index++);
+            splitter.addSource(sourceReader.getBuffer(), sourceReader.getOffset(), sourceReader.getLength());
+        } while (index < sources.getSourceCount() && splitter.getSourceBytes() < MAX_SPLIT_BYTES);
+        return new SourceTable(sourceIndex, splitter.buildTable());
+    }
+}

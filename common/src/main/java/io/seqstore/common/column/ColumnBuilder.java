@@ -1,0 +1,159 @@
+package io.seqstore.common.column;
+
+import io.seqstore.common.column.bytes.ByteTable;
+import io.seqstore.common.column.bytes.Timestamps;
+import io.seqstore.common.column.bytes.Words;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Selects the {@link ValueType} of a column, from the text of its values or from the columns that it concatenates. */
+final class ColumnBuilder {
+    /** A sample of fewer values says too little about the number of distinct ones. */
+    private static final int MIN_SAMPLE_COUNT = 32;
+
+    private ColumnBuilder() {}
+
+    static Column buildColumn(TokenKind kind, ByteStrings values) {
+        if (!kind.hasText() || values.getCount() == 0) {
+            return Column.ofCount(values.getCount());
+        }
+        Column column = switch (kind) {
+            case NUMBER -> NumericParser.parseNumbers(values);
+            case STRING -> NumericParser.parseTimestamps(values);
+            default -> null;
+        };
+        if (column == null) {
+            column = buildDictionary(List.of(Column.ofStrings(values, false)), values.getCount());
+        }
+        return column != null ? column : Column.ofStrings(values, values.isHex());
+    }
+
+    static Column concatenateColumns(List<Column> allParts) {
+        List<Column> parts =
+                allParts.stream().filter(part -> part.getValueCount() > 0).toList();
+        int valueCount = parts.stream().mapToInt(Column::getValueCount).sum();
+        if (parts.isEmpty() || parts.getFirst().getType() == ValueType.NONE) {
+            return Column.ofCount(valueCount);
+        }
+        if (parts.size() == 1) {
+            return parts.getFirst();
+        }
+        Column column = concatenateNumbers(parts, valueCount);
+        if (column != null) {
+            return column;
+        }
+        List<Column> textParts = parts.stream()
+                .map(part -> part.isNumeric() ? Column.ofStrings(spellValues(List.of(part)), false) : part)
+                .toList();
+        column = buildDictionary(textParts, valueCount);
+        if (column != null) {
+            return column;
+        }
+        ByteStrings values = spellValues(textParts);
+        return Column.ofStrings(values, values.isHex());
+    }
+
+    private static @Nullable Column concatenateNumbers(List<Column> parts, int valueCount) {
+        TimestampFormat format = parts.getFirst().getTimestampFormat();
+        if (!parts.stream().allMatch(part -> part.isNumeric() && Objects.equals(part.getTimestampFormat(), format))) {
+            return null;
+        }
+        long[] numbers = new long[valueCount];
+        byte[] scales = new byte[valueCount];
+        byte[] fractionDigits = new byte[valueCount];
+        int offset = 0;
+        for (Column part : parts) {
+            int count = part.getValueCount();
+            System.arraycopy(part.getNumbers(), 0, numbers, offset, count);
+            Arrays.fill(scales, offset, offset + count, (byte) part.getScale());
+            for (int index = 0; index < count; index++) {
+                fractionDigits[offset++] = (byte) part.getFractionDigits(index);
+            }
+        }
+        return NumericParser.scaleNumbers(numbers, scales, fractionDigits, format);
+    }
+
+    /** Returns null if over half of the values are distinct, or if nearly all of the first eighth are. */
+    private static @Nullable Column buildDictionary(List<Column> parts, int valueCount) {
+        ByteTable entries = new ByteTable();
+        int[] ordinals = new int[valueCount];
+        int sampleCount = Math.max(MIN_SAMPLE_COUNT, valueCount / 8);
+        int offset = 0;
+        for (Column part : parts) {
+            ByteStrings strings = part.getStrings();
+            if (part.getType() == ValueType.DICTIONARY) {
+                int[] mapping = new int[strings.getCount()];
+                internStrings(strings, 0, mapping.length, entries, mapping, 0);
+                for (int ordinal : part.getOrdinals()) {
+                    ordinals[offset++] = mapping[ordinal];
+                }
+            } else {
+                for (int start = 0; start < strings.getCount(); ) {
+                    int end = Math.min(strings.getCount(), start + sampleCount);
+                    internStrings(strings, start, end, entries, ordinals, offset);
+                    offset += end - start;
+                    start = end;
+                    if (2 * entries.getSize() > valueCount
+                            || (offset >= sampleCount && entries.getSize() > offset - offset / 8)) {
+                        return null;
+                    }
+                }
+            }
+        }
+        return 2 * entries.getSize() > valueCount ? null : Column.ofDictionary(ByteStrings.copyOf(entries), ordinals);
+    }
+
+    private static void internStrings(
+            ByteStrings strings, int startIndex, int endIndex, ByteTable entries, int[] ordinals, int offset) {
+        byte[] bytes = strings.getBytes();
+        int previousStart = 0;
+        int previousLength = -1;
+        int ordinal = 0;
+        for (int index = startIndex; index < endIndex; index++) {
+            int start = strings.getStart(index);
+            int length = strings.getLength(index);
+            // A short string is looked up as fast as it is compared, and without a branch that depends on the data.
+            if (length <= 2 * Long.BYTES
+                    || length != previousLength
+                    || !Words.matchBytes(bytes, start, bytes, previousStart, length)) {
+                ordinal = entries.internEntry(0, bytes, start, start + length);
+            }
+            ordinals[offset + index - startIndex] = ordinal;
+            previousStart = start;
+            previousLength = length;
+        }
+    }
+
+    /** Returns the text of all values, adjacent from offset 0. */
+    static ByteStrings spellValues(List<Column> parts) {
+        int capacity = ByteStrings.PADDING_BYTES;
+        int valueCount = 0;
+        for (Column part : parts) {
+            valueCount += part.getValueCount();
+            if (part.getType() == ValueType.DICTIONARY) {
+                for (int ordinal : part.getOrdinals()) {
+                    capacity += part.getStrings().getLength(ordinal);
+                }
+            } else {
+                capacity += part.isNumeric()
+                        ? part.getValueCount() * Column.MAX_NUMERIC_TEXT_BYTES
+                        : part.getStrings().countBytes();
+            }
+        }
+        byte[] bytes = new byte[capacity];
+        int[] bounds = new int[2 * valueCount];
+        Timestamps timestamps = new Timestamps();
+        int position = 0;
+        int offset = 0;
+        for (Column part : parts) {
+            for (int index = 0; index < part.getValueCount(); index++) {
+                bounds[position++] = offset;
+                offset = part.writeValue(index, timestamps, bytes, offset);
+                bounds[position++] = offset;
+            }
+        }
+        return new ByteStrings(bytes, bounds);
+    }
+}

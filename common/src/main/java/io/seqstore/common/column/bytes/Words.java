@@ -1,0 +1,80 @@
+package io.seqstore.common.column.bytes;
+
+import static io.seqstore.common.wire.LittleEndian.getLong;
+import static io.seqstore.common.wire.LittleEndian.putLong;
+
+import java.util.Arrays;
+
+/** Operations on eight bytes at a time. Every array needs {@link #PADDING_BYTES} after the range that is accessed. */
+public final class Words {
+    public static final int PADDING_BYTES = 32;
+    public static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
+    public static final long LOW_BITS = 0x0101010101010101L;
+    public static final long HIGH_BITS = 0x8080808080808080L;
+
+    private Words() {}
+
+    /** Copies {@code length} bytes, may overwrite the padding after them, and returns their end in {@code target}. */
+    public static int copyBytes(byte[] source, int sourceOffset, byte[] target, int targetOffset, int length) {
+        if (length <= 2 * Long.BYTES) {
+            putLong(target, targetOffset, getLong(source, sourceOffset));
+            putLong(target, targetOffset + Long.BYTES, getLong(source, sourceOffset + Long.BYTES));
+        } else {
+            System.arraycopy(source, sourceOffset, target, targetOffset, length);
+        }
+        return targetOffset + length;
+    }
+
+    /** Returns whether the two ranges of {@code length} bytes are equal. */
+    public static boolean matchBytes(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
+        if (length > 2 * Long.BYTES) {
+            return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+        }
+        long first = getLong(left, leftOffset) ^ getLong(right, rightOffset);
+        long second = getLong(left, leftOffset + Long.BYTES) ^ getLong(right, rightOffset + Long.BYTES);
+        int equalBits = Long.numberOfTrailingZeros(first) + (first == 0 ? Long.numberOfTrailingZeros(second) : 0);
+        return equalBits >= length * Byte.SIZE;
+    }
+
+    /** Returns the offset of the first {@code character} in the range, or a number that is at least {@code end}. */
+    public static int findByte(byte[] bytes, int start, int end, char character) {
+        for (int offset = start; offset < end; offset += Long.BYTES) {
+            long word = getLong(bytes, offset) ^ (LOW_BITS * character);
+            long marks = (word - LOW_BITS) & ~word & HIGH_BITS;
+            if (marks != 0) {
+                return offset + findFirstMark(marks);
+            }
+        }
+        return end;
+    }
+
+    /** Sets the high bit of each byte that is between the ASCII characters {@code first} and {@code last}. */
+    public static long markRange(long word, char first, char last) {
+        long ascii = word & ~HIGH_BITS;
+        return (ascii + LOW_BITS * (0x80 - first)) & ~(ascii + LOW_BITS * (0x7F - last)) & ~word & HIGH_BITS;
+    }
+
+    /** Returns the first {@code length} bytes at {@code offset}, at most 8, as a little-endian number. */
+    public static long getPrefix(byte[] bytes, int offset, int length) {
+        int halfBits = length * (Byte.SIZE / 2);
+        return getLong(bytes, offset) & ~(-1L << halfBits << halfBits);
+    }
+
+    /** Returns the index of the first marked byte, or 8. */
+    public static int findFirstMark(long marks) {
+        return Long.numberOfTrailingZeros(marks) >>> 3;
+    }
+
+    /** Returns the number of significant bits of an unsigned value. */
+    public static int countBits(long value) {
+        return Long.SIZE - Long.numberOfLeadingZeros(value);
+    }
+
+    /** Returns {@code buffer}, or a new array if it cannot hold {@code length} bytes or would waste over a megabyte. */
+    public static byte[] fitBuffer(byte[] buffer, int length) {
+        int spareBytes = buffer.length - PADDING_BYTES - length;
+        return spareBytes >= 0 && spareBytes < 1 << 20
+                ? buffer
+                : new byte[Math.addExact(length, Math.min(length, 1 << 16) + PADDING_BYTES)];
+    }
+}

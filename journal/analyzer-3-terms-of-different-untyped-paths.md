@@ -59,7 +59,8 @@ A node of 0.3.0 still reads named paths by the current templates.
 - `zero_terms_query: all` matched all documents only in the shards that had the path. They now report that. They do so while the query is built, because a rewrite can remove
   `UntypedPathsQuery` before it has a weight.
 - A short `passthrough` name meant the first candidate path that the shard had, and any typed one before that. Shards now report the candidates that they have (`QueryContext.resolveVariants`),
-  and patterns list the short names of untyped members. `exists` on a pattern stays one automaton over any number of paths, so it ignores precedence.
+  and patterns list the short names of untyped members. `exists` on a pattern was first left as one automaton over any number of paths, which ignored precedence. It now resolves
+  each name if any shard reports a matching short name, and otherwise keeps the automaton. Short names of flattened keys had the same fault at any field limit.
 
 **Tests.** `ReplacedTemplateTest`, of which 12 of 13 cases failed before, and the extended `FieldLimitPropertyTest` (31 of 36).
 

@@ -5,7 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.FieldQueries;
+import io.seqstore.search.query.ExistsQueries;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.Queries;
 import io.seqstore.search.query.QueryDefinition;
@@ -47,7 +47,7 @@ record FiltersAggregation(
 
     static FiltersAggregation ofMissingField(String field, Aggregations children) {
         return ofSingleBucket(
-                "missing", context -> Queries.negate(FieldQueries.createExistsQuery(context, field)), children);
+                "missing", context -> Queries.negate(ExistsQueries.createQuery(context, field)), children);
     }
 
     static FiltersAggregation parse(JsonFields fields, Aggregations children, QueryParser queryParser) {

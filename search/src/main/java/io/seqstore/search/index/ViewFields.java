@@ -151,11 +151,7 @@ public record ViewFields(
             return;
         }
         String prefix = getLiteralPrefix(pattern);
-        Consumer<String> filter = name -> {
-            if (Wildcards.matches(pattern, name)) {
-                consumer.accept(name);
-            }
-        };
+        Consumer<String> filter = filterNames(pattern, consumer);
         PathDictionary keys = new PathDictionary(segments, KeyedFields.FLATTENED_PATHS);
         for (FieldMapping field : catalog.getMapping().getFields()) {
             if (field.isFlattened() && !Wildcards.matches(pattern, field.name())) {
@@ -165,15 +161,42 @@ public record ViewFields(
                 }
             }
         }
-        forEachUntypedPath(prefix, path -> listUntypedNames(path).forEach(filter));
+        forEachUntypedName(pattern, consumer);
+    }
+
+    /** Passes the matching full and short names of untyped paths and their multi-fields, possibly more than once. */
+    public void forEachUntypedName(String pattern, Consumer<String> consumer) {
+        Consumer<String> filter = filterNames(pattern, consumer);
+        forEachUntypedPath(
+                getLiteralPrefix(pattern), path -> listUntypedNames(path).forEach(filter));
+        forEachUntypedShortName(pattern, consumer);
+    }
+
+    /** Returns whether {@code pattern} matches the short name of an untyped member of a passthrough object. */
+    public boolean hasUntypedShortName(String pattern) {
+        boolean[] isFound = {false};
+        forEachUntypedShortName(pattern, _ -> isFound[0] = true);
+        return isFound[0];
+    }
+
+    private void forEachUntypedShortName(String pattern, Consumer<String> consumer) {
+        Consumer<String> filter = filterNames(pattern, consumer);
         for (String objectPath : catalog.getMapping().getPassthroughPaths()) {
             String objectPrefix = objectPath + ".";
-            forEachUntypedPath(objectPrefix + prefix, path -> {
+            forEachUntypedPath(objectPrefix + getLiteralPrefix(pattern), path -> {
                 if (path.startsWith(objectPrefix)) {
                     listUntypedNames(path).forEach(name -> filter.accept(name.substring(objectPrefix.length())));
                 }
             });
         }
+    }
+
+    private static Consumer<String> filterNames(String pattern, Consumer<String> consumer) {
+        return name -> {
+            if (Wildcards.matches(pattern, name)) {
+                consumer.accept(name);
+            }
+        };
     }
 
     /** Passes the matching multi-fields of the untyped paths that do not match themselves, possibly more than once. */

@@ -8,14 +8,12 @@ import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.SearchField;
-import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.index.segment.CachedPatternQuery;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
@@ -24,7 +22,6 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.lucene.search.AutomatonQuery;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreQuery;
@@ -67,51 +64,6 @@ public final class FieldQueries {
     /** Returns whether the field can be queried although it is not in the search index. */
     static boolean isVirtualField(String name) {
         return name.equals("_id") || name.equals("_index");
-    }
-
-    /** Matches documents with a value in a field that {@code pattern} matches, or in a field below that object. */
-    public static Query createExistsQuery(QueryContext context, String pattern) {
-        if (isVirtualField(pattern)) {
-            return Queries.ALL;
-        }
-        rejectUnindexedMetadata(context, pattern);
-        context.recordQueriedName(pattern);
-        ViewFields fields = context.getView().getFields();
-        List<Query> queries = Stream.concat(
-                        (Wildcards.isPattern(pattern)
-                                ? streamFields(fields, pattern)
-                                : context.resolveVariants(pattern).stream()),
-                        streamFields(fields, pattern + ".*")
-                                .filter(field -> !fields.catalog().isMultiField(field.getMapping())
-                                        && !Wildcards.matches(pattern, field.getName())))
-                .filter(field ->
-                        field.getMapping().isSearchable() || field.getName().equals(pattern))
-                .map(SearchField::newExistsQuery)
-                .collect(Collectors.toCollection(ArrayList::new));
-        if (Wildcards.isPattern(pattern)) {
-            Set<String> names = new HashSet<>();
-            fields.forEachUntypedMultiField(pattern, name -> {
-                if (names.add(name)) {
-                    context.countClauses(1);
-                    fields.getPathVariants(name).forEach(field -> queries.add(field.newExistsQuery()));
-                }
-            });
-        }
-        for (SearchField paths : fields.listPathFields()) {
-            for (String fullPattern : fields.catalog().listPassthroughPaths(pattern)) {
-                String escaped = TermPatterns.escapeWildcard(fullPattern).replace("\\*", "*");
-                for (String pathPattern :
-                        Wildcards.isPattern(pattern) ? List.of(escaped, escaped + ".*") : List.of(escaped + ".*")) {
-                    queries.add(
-                            matchPattern(context, paths, "exists", TermPatterns.compileWildcard(pathPattern, false)));
-                }
-            }
-        }
-        return new ConstantScoreQuery(Queries.combineClauses(queries, BooleanClause.Occur.SHOULD));
-    }
-
-    private static Stream<SearchField> streamFields(ViewFields fields, String pattern) {
-        return fields.expandPattern(pattern).stream().flatMap(name -> fields.getVariants(name).stream());
     }
 
     static Query createTermQuery(QueryContext context, String name, JsonNode value) {
@@ -289,7 +241,7 @@ public final class FieldQueries {
 
     static Query createRangeQuery(QueryContext context, String name, RangeBounds bounds) {
         return bounds.lower() == null && bounds.upper() == null
-                ? createExistsQuery(context, name)
+                ? ExistsQueries.createQuery(context, name)
                 : createQuery(context, name, bounds.toString(), new RangeQuery(context, _ -> bounds, false));
     }
 

@@ -160,7 +160,7 @@ public final class QueryParser {
 
     private static QueryDefinition parseExists(JsonFields fields) {
         String field = fields.requireString("field");
-        return context -> FieldQueries.createExistsQuery(context, field);
+        return context -> ExistsQueries.createQuery(context, field);
     }
 
     private static QueryDefinition parseTerms(JsonFields fields) {

@@ -95,7 +95,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
     @Override
     protected @Nullable Query getFieldQuery(@Nullable String name, String text, boolean quoted) {
         if (Objects.equals(name, "_exists_")) {
-            return FieldQueries.createExistsQuery(context, text);
+            return ExistsQueries.createQuery(context, text);
         }
         Matcher comparison = COMPARISON.matcher(text);
         if (!quoted && comparison.matches() && isComparison(name, comparison.group(3))) {
@@ -120,7 +120,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
     @Override
     protected @Nullable Query getFieldQuery(@Nullable String name, String text, int slop) {
         return Objects.equals(name, "_exists_")
-                ? FieldQueries.createExistsQuery(context, text)
+                ? ExistsQueries.createQuery(context, text)
                 : options.createTextQuery(context, selectFields(name), text, true, slop);
     }
 
@@ -162,7 +162,7 @@ final class QueryStringParser extends org.apache.lucene.queryparser.classic.Quer
                     ? Queries.ALL
                     : new ConstantScoreQuery(Queries.combineClauses(
                             fields.resolvePatterns(context).stream()
-                                    .map(target -> FieldQueries.createExistsQuery(context, target.split("\\^", 2)[0]))
+                                    .map(target -> ExistsQueries.createQuery(context, target.split("\\^", 2)[0]))
                                     .toList(),
                             BooleanClause.Occur.SHOULD));
         }

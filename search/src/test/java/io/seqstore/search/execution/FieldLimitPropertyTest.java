@@ -18,6 +18,7 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A query on several fields has equal hits at any field limit and shard count. */
 class FieldLimitPropertyTest extends LocalSearchTestBase {
@@ -81,9 +82,32 @@ class FieldLimitPropertyTest extends LocalSearchTestBase {
             String name = "t" + random.nextInt(TEXT_PATH_COUNT);
             return pickElement(List.of(
                     "{'exists':{'field':'" + name + "'}}",
+                    "{'exists':{'field':'" + pickElement(List.of(name + "*", "t*", "low.*", "*")) + "'}}",
                     "{'prefix':{'" + name + ".keyword':'d'}}",
                     createQuery(List.of("*", "t*"), name)));
         });
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{}", "{'type':'flattened'}"})
+    void existsOnAnObjectOrPatternIgnoresMembersWithLowerPrecedence(String definition) throws IOException {
+        String properties = definition.equals("{}") ? "" : ",'properties':{'o':" + definition + "}";
+        String mapping =
+                "{'properties':{'low':{'type':'passthrough','priority':1%s},'high':{'type':'passthrough','priority':2%s}}}"
+                        .formatted(properties, properties);
+        List<String> documents = List.of("{'low':{'o':{'key':'a'}}}", "{'high':{'o':{'key':'b'}}}", "{'other':1}");
+
+        for (int fieldLimit : List.of(0, 1, 1000)) {
+            // Test shards have separate catalogs, so only an index of one shard can have typed fields.
+            for (int shardCount : fieldLimit == 0 ? List.of(1, 3) : List.of(1)) {
+                List<TestIndex> index = createIndex(mapping, documents, fieldLimit, shardCount);
+                for (String pattern : List.of("o", "o.k*")) {
+                    assertThat(findMatches("{'exists':{'field':'" + pattern + "'}}", index))
+                            .as("pattern=%s fieldLimit=%d shardCount=%d", pattern, fieldLimit, shardCount)
+                            .containsExactly(1L);
+                }
+            }
+        }
     }
 
     /** The expected hits of a mapping version are those of typed fields that have only its definitions. */

@@ -69,11 +69,12 @@ final class PercentilesAggregation implements Aggregation {
         return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
             @Override
             void addValues(Result result, int start, int end) {
-                long previousBytes = result.sketch.getHeapBytes();
                 for (int index = start; index < end; index++) {
-                    result.sketch.addValue(source.getType().toDouble(column.values[index]));
+                    long addedBytes = result.sketch.addValue(source.getType().toDouble(column.values[index]));
+                    if (addedBytes != 0) {
+                        context.reserveBytes(addedBytes);
+                    }
                 }
-                context.reserveBytes(result.sketch.getHeapBytes() - previousBytes);
             }
         };
     }

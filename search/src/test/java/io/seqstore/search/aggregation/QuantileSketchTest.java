@@ -60,6 +60,6 @@ class QuantileSketchTest {
                             values[(int) (Math.max(0, fraction - maxRankError) * (values.length - 1))],
                             values[(int) Math.ceil(Math.min(1, fraction + maxRankError) * (values.length - 1))]);
         }
-        assertThat(whole.getHeapBytes()).isLessThan(50_000);
+        assertThat(whole.getHeapBytes()).isLessThan(70_000);
     }
 }

@@ -10,6 +10,7 @@ import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ReadQueue;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.Callback;
@@ -18,7 +19,6 @@ import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
-import io.seqstore.replication.port.PeerConditions;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.replication.primary.PrimaryRole;
 import io.seqstore.replication.retry.AttemptResult;
@@ -129,18 +129,13 @@ public final class ShardHost {
         }
     }
 
-    /** Reports how long one group commit of the node's WAL waited for the disk. */
-    public void onLogSynced(long durationMillis) {
-        context.getSlowDiskDetector().recordLocalSync(durationMillis, context.getNowMillis());
+    /** Reports how long one group commit of the node's WAL took, and the total garbage collection pauses of the process. */
+    public void onLogSynced(long durationMillis, long totalPauseMillis) {
+        context.getSyncHistory().recordLocalSync(durationMillis, totalPauseMillis, context.getNowMillis());
     }
 
-    public void setPeerConditions(PeerConditions conditions) {
-        context.setPeerConditions(conditions);
-    }
-
-    /** See {@link HostContext#isIsolated}. */
-    public void setIsolated(boolean isolated) {
-        context.setIsolated(isolated);
+    public void setHealthVerdict(HealthVerdict verdict) {
+        context.setHealthVerdict(verdict);
     }
 
     /**

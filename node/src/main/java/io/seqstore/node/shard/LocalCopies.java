@@ -47,6 +47,10 @@ public final class LocalCopies {
         return copy;
     }
 
+    Collection<ShardId> getShardIds() {
+        return Collections.unmodifiableSet(copies.keySet());
+    }
+
     public Collection<LocalCopy> getCopies() {
         return Collections.unmodifiableCollection(copies.values());
     }

@@ -7,8 +7,11 @@ import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.replication.health.HealthPolicy;
+import io.seqstore.replication.health.NodeLoad;
 import io.seqstore.transport.Lane;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -22,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * Since pressure can stop that traffic, a peer under pressure is also polled. Thread-safe.
  */
 public final class PressureMonitor {
-    private static final Duration POLL_TIMEOUT = Duration.ofMillis(1_500);
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(HealthPolicy.PING_TIMEOUT_MILLIS);
     private static final long POLL_INTERVAL_MILLIS = 250;
 
     private final Peers peers;
@@ -143,9 +146,8 @@ public final class PressureMonitor {
         floodStageReason = reason;
     }
 
-    /** One congested link can be a fault of its peer, but several are overload, which peers must tolerate like starvation. */
-    void setCpuStarved(boolean starved) {
-        cpuStarved = starved || peers.getTransport().countCongestedLinks(Lane.DATA) > 1;
+    void setLocalLoad(NodeLoad load) {
+        cpuStarved = load.cpuBound() || load.congested();
     }
 
     void recordPeerPressure(String nodeName, NodePressure pressure) {
@@ -190,8 +192,11 @@ public final class PressureMonitor {
                 .thenApply(_ -> ShardLoop.getMonotonicMillis() - sendMillis);
     }
 
-    /** Returns the highest pressure among this node and all its peers. */
-    NodePressure getMaxPressure() {
-        return peerPressures.values().stream().reduce(getLocalPressure(), NodePressure::combineWith);
+    /** Returns the load of each peer under pressure. */
+    Map<String, NodeLoad> getPeerLoads() {
+        Map<String, NodeLoad> loads = new HashMap<>();
+        peerPressures.forEach((nodeName, pressure) ->
+                loads.put(nodeName, new NodeLoad(pressure.backlogPercent(), false, pressure.cpuStarved())));
+        return loads;
     }
 }

@@ -63,7 +63,7 @@ public final class ShardRuntime implements Closeable {
     private final PressureMonitor pressure;
     private final ShardLoops loops;
     private final LocalCopies copies;
-    private final KeepAliveMonitor keepAlives;
+    private final HealthMonitor health;
     private final DocumentUpdater updater;
 
     /** Its queue is bounded by the copies, each of which has few file operations pending. */
@@ -80,10 +80,7 @@ public final class ShardRuntime implements Closeable {
         updater = new DocumentUpdater(settings.get(NodeSettings.MAX_DOCUMENT_SIZE));
         pressure = new PressureMonitor(peers);
         loops = new ShardLoops(peers, pressure);
-        monitorCpuStarvation(loops.getLoops().getFirst(), pressure);
         copies = new LocalCopies(peers.getLocalNodeName(), loops);
-        keepAlives = new KeepAliveMonitor(peers, copies, loops);
-        loops.getLoops().getFirst().addPoller(keepAlives::exchangeKeepAlivesIfDue);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
         storage.setFeatureLevel(durableFeatureLevel);
         storage.setReleasableCopyFilter(copy ->
@@ -102,10 +99,9 @@ public final class ShardRuntime implements Closeable {
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
                 (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
         storageThreads.setCommitTrigger(loops::runAfterPass);
-        DiskWaitEstimator diskWaitEstimator = DiskWaitEstimator.createForThisProcess();
+        health = new HealthMonitor(peers, pressure, loops, copies, storage);
         storageThreads.setSyncListener(durationNanos -> {
-            long waitMillis = diskWaitEstimator.estimateWaitMillis(durationNanos);
-            loops.notifyHosts(host -> host.onLogSynced(waitMillis));
+            health.recordSync(durationNanos);
             syncListener.accept(durationNanos);
         });
         fileExecutor = Executors.newScheduledThreadPool(
@@ -114,14 +110,6 @@ public final class ShardRuntime implements Closeable {
         Duration monitorInterval = Duration.ofMillis(MONITOR_INTERVAL_MILLIS);
         PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, floodStageMonitor::checkDisk);
         controller.setFloodStage(pressure::isAtFloodStage);
-    }
-
-    private static void monitorCpuStarvation(ShardLoop loop, PressureMonitor pressure) {
-        loop.execute(() -> {
-            CpuStarvationSampler sampler =
-                    new CpuStarvationSampler(CpuStarvationSampler::readRunQueueMillis, ShardLoop.getMonotonicMillis());
-            loop.addPoller(() -> pressure.setCpuStarved(sampler.sampleStarvation(ShardLoop.getMonotonicMillis())));
-        });
     }
 
     /** Tells the controllers where the log of the previous process ended, if that is known. It must precede the registration. */
@@ -155,7 +143,6 @@ public final class ShardRuntime implements Closeable {
         ReplicationLimits limits =
                 ReplicationLimits.ofDefaults(Runtime.getRuntime().maxMemory(), allLoops.size());
         CatchUpShares catchUpShares = new CatchUpShares(allLoops.size());
-        PeerConditionMonitor conditionMonitor = new PeerConditionMonitor(peers, pressure);
         for (ShardLoop loop : allLoops) {
             HostConfig config = new HostConfig(
                     peers.getLocalNodeName(),
@@ -173,8 +160,7 @@ public final class ShardRuntime implements Closeable {
                     catchUpShares.createShare());
             ShardHost host = new ShardHost(config, ports);
             loop.execute(() -> loop.setHost(host));
-            loop.addPoller(() -> host.setPeerConditions(conditionMonitor.updateConditions(host.drainLaggingNodes())));
-            loop.addPoller(() -> host.setIsolated(keepAlives.isIsolated()));
+            health.attachHost(loop, host);
         }
         LocalChangeFilter filter = new LocalChangeFilter(peers.getLocalNodeName());
         controller.addListener((metadata, delta) -> {
@@ -182,17 +168,7 @@ public final class ShardRuntime implements Closeable {
             allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, affectsHosts)));
         });
         controller.setWriteCounters(this::collectWriteCounters);
-        LogStallDetector logStallDetector = new LogStallDetector();
-        controller.setDiskFailed(() -> storage.hasLogFailure()
-                || logStallDetector.isStalled(
-                        storage.getDurablePosition(), storage.getAppendedPosition(), ShardLoop.getMonotonicMillis()));
-        controller.setImpairedPeers(conditionMonitor::getImpairedPeers);
-        LoopStallDetector stallDetector = new LoopStallDetector(allLoops.size(), ShardLoop::getMonotonicMillis);
-        for (ShardLoop loop : allLoops) {
-            int loopIndex = allLoops.indexOf(loop);
-            loop.addPoller(() -> stallDetector.recordTick(loopIndex));
-        }
-        controller.setShardThreadStalled(() -> stallDetector.isAnyLoopStalled(conditionMonitor.isOverloaded()));
+        health.start(controller);
     }
 
     /** Has the node marked as stopping. The future completes once its exit stalls no shard that can do without it. */
@@ -226,6 +202,7 @@ public final class ShardRuntime implements Closeable {
 
     @Override
     public void close() throws IOException {
+        health.close();
         Futures.collectResults(loops.getLoops(), loop -> CompletableFuture.runAsync(() -> loop.setHost(null), loop))
                 .completeOnTimeout(List.of(), STOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();

@@ -3,9 +3,10 @@ package io.seqstore.replication.copy;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.replication.health.HealthVerdict;
+import io.seqstore.replication.health.SyncHistory;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
-import io.seqstore.replication.port.PeerConditions;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -25,12 +26,11 @@ public final class HostContext {
     private final Set<String> laggingNodes = new HashSet<>();
     private final HostConfig config;
     private final HostPorts ports;
-    private final SlowDiskDetector slowDiskDetector;
+    private final SyncHistory syncHistory;
     private final ReplayTracker replayTracker = new ReplayTracker();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
-    private PeerConditions peerConditions = PeerConditions.NORMAL;
+    private HealthVerdict healthVerdict = HealthVerdict.NORMAL;
     private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
-    private boolean isolated;
     private long lastClockMillis;
     private long nowMillis;
     private long lastId;
@@ -41,7 +41,7 @@ public final class HostContext {
     public HostContext(HostConfig config, HostPorts ports) {
         this.config = config;
         this.ports = ports;
-        slowDiskDetector = new SlowDiskDetector(config.nodeName());
+        syncHistory = new SyncHistory(config.nodeName());
         lastClockMillis = ports.clock().getMonotonicMillis();
     }
 
@@ -53,26 +53,17 @@ public final class HostContext {
         return ports;
     }
 
-    public SlowDiskDetector getSlowDiskDetector() {
-        return slowDiskDetector;
+    public SyncHistory getSyncHistory() {
+        return syncHistory;
     }
 
-    public PeerConditions getPeerConditions() {
-        return peerConditions;
+    public HealthVerdict getHealthVerdict() {
+        return healthVerdict;
     }
 
-    public void setPeerConditions(PeerConditions conditions) {
-        peerConditions = conditions;
-        slowDiskDetector.setOverloaded(conditions.overloaded());
-    }
-
-    /** Returns whether most of the nodes that send keep-alives to this node are silent, although they are live. */
-    public boolean isIsolated() {
-        return isolated;
-    }
-
-    public void setIsolated(boolean newIsolated) {
-        isolated = newIsolated;
+    public void setHealthVerdict(HealthVerdict verdict) {
+        healthVerdict = verdict;
+        syncHistory.setOverloaded(verdict.overloaded());
     }
 
     public void addLaggingNode(String nodeName) {

@@ -10,8 +10,10 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
-import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.PeerHealth;
+import io.seqstore.replication.health.ProgressMonitor;
+import io.seqstore.replication.health.SyncHistory.Comparison;
 import io.seqstore.replication.log.CopyLog;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -87,7 +89,7 @@ final class InSyncManager {
         for (Peer peer : group.getPeers()) {
             if (peer.getLocalCheckpoint() > expectedCheckpoint) {
                 expectedCheckpoint = peer.getLocalCheckpoint();
-                disk = copy.getHost().getSlowDiskDetector().compareDisks(copy.getNodeName(), peer.identity.nodeName());
+                disk = copy.getHost().getSyncHistory().compareDisks(copy.getNodeName(), peer.identity.nodeName());
             }
         }
         ownDiskProgress.setDiskComparison(disk);
@@ -308,7 +310,8 @@ final class InSyncManager {
         }
         return silentCount > 1
                 || (silentCount == 1
-                        && (copy.getHost().isIsolated() || (copy.getMinInSyncCopies() > 1 && hasAnyReplicaReported())));
+                        && (copy.getHost().getHealthVerdict().isolated()
+                                || (copy.getMinInSyncCopies() > 1 && hasAnyReplicaReported())));
     }
 
     private boolean hasAnyReplicaReported() {

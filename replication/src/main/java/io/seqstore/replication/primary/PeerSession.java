@@ -8,8 +8,9 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ResendTimer;
-import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.PeerHealth;
+import io.seqstore.replication.health.SyncHistory.Comparison;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
@@ -248,9 +249,9 @@ final class PeerSession implements HistoryStream.Target {
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : getLocalCheckpoint();
         HostContext host = copy.getHost();
-        Comparison disk = host.getSlowDiskDetector().compareDisks(peer.identity.nodeName(), copy.getNodeName());
+        Comparison disk = host.getSyncHistory().compareDisks(peer.identity.nodeName(), copy.getNodeName());
         health.setDiskComparison(disk, nowMillis);
-        health.setConfirmationTolerance(host.getPeerConditions().overloaded() ? disk.toleranceMillis() : 0);
+        health.setConfirmationTolerance(host.getHealthVerdict().overloaded() ? disk.toleranceMillis() : 0);
         health.addSample(
                 checkpoint,
                 peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,
@@ -426,7 +427,7 @@ final class PeerSession implements HistoryStream.Target {
         reconciled |= acknowledgment.reconciled();
         admissionDeferred = acknowledgment.admissionDeferred();
         windowBytes = acknowledgment.windowBytes();
-        copy.getHost().getSlowDiskDetector().setSyncTimes(peer.identity.nodeName(), acknowledgment.syncTimes());
+        copy.getHost().getSyncHistory().setSyncTimes(peer.identity.nodeName(), acknowledgment.syncTimes());
         if (durableSlots.getCheckpoint() > previousCheckpoint) {
             quietSinceMillis = copy.getNowMillis();
         }

@@ -5,17 +5,14 @@ import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.PeerHealth;
 import io.seqstore.replication.message.SyncTimes;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Judges in-sync copies by the metadata and by the primary's own observations. */
 final class RemovalPolicy {
-    /** Jitter can put one of two equal links above {@link Timeouts#LAG_MILLIS}, but not this far above the other. */
-    private static final int MIN_ROUND_TRIP_RATIO = 3;
-
     private RemovalPolicy() {}
 
     /**
@@ -54,21 +51,24 @@ final class RemovalPolicy {
         } else if (health.isDisconnected()) {
             return new Cause("the connection closed", false);
         } else if (health.isOverdue()) {
-            SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(node.name());
+            SyncTimes syncTimes = copy.getHost().getSyncHistory().getSyncTimes(node.name());
             return new Cause("too slow, with stallMillis=" + health.getStallMillis() + " and " + syncTimes, false);
-        } else if (hasImpairedLink(copy, peer) && hasReplicaWithFasterLink(copy, peer)) {
+        } else if (hasImpairedLink(copy, peer)
+                && copy.getHost()
+                        .getHealthVerdict()
+                        .hasFasterLink(node.name(), streamReplicaNodes(copy).toList())) {
             return new Cause("its link is impaired", false);
         }
         return null;
     }
 
     static boolean hasImpairedLink(CopyContext copy, Peer peer) {
-        return copy.getHost().getPeerConditions().impairedPeers().contains(peer.identity.nodeName());
+        return copy.getHost().getHealthVerdict().isLinkImpaired(peer.identity.nodeName());
     }
 
     /** Returns whether the links to several copies, including every in-sync replica, are impaired, which implicates the primary. */
     static boolean areAllLinksImpaired(CopyContext copy) {
-        Set<String> impairedPeers = copy.getHost().getPeerConditions().impairedPeers();
+        Set<String> impairedPeers = copy.getHost().getHealthVerdict().impairedPeers();
         return !impairedPeers.isEmpty()
                 && streamReplicaNodes(copy).findAny().isPresent()
                 && copy.getShard().assignedCopies().stream()
@@ -76,15 +76,6 @@ final class RemovalPolicy {
                                 .count()
                         > 1
                 && streamReplicaNodes(copy).allMatch(impairedPeers::contains);
-    }
-
-    private static boolean hasReplicaWithFasterLink(CopyContext copy, Peer peer) {
-        Map<String, Long> roundTripsMillis = copy.getHost().getPeerConditions().roundTripsMillis();
-        long limitMillis = Math.min(
-                Timeouts.LAG_MILLIS,
-                roundTripsMillis.getOrDefault(peer.identity.nodeName(), 0L) / MIN_ROUND_TRIP_RATIO);
-        return streamReplicaNodes(copy)
-                .anyMatch(nodeName -> roundTripsMillis.getOrDefault(nodeName, Long.MAX_VALUE) <= limitMillis);
     }
 
     /** Returns the nodes of the in-sync copies other than the primary. */

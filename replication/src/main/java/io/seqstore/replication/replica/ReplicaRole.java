@@ -312,7 +312,7 @@ public final class ReplicaRole implements Role {
             current.acknowledgedPersistedCheckpoint = persistedCheckpoint;
             current.acknowledgedReconciled = log.isReconciled();
             current.admissionDeferred = admissionDeferred;
-            SyncTimes syncTimes = copy.getHost().getSlowDiskDetector().getSyncTimes(copy.getNodeName());
+            SyncTimes syncTimes = copy.getHost().getSyncHistory().getSyncTimes(copy.getNodeName());
             ToPrimary acknowledgment = new ToPrimary.Acknowledgment(
                     newSlots, persistedCheckpoint, log.isReconciled(), admissionDeferred, getWindowBytes(), syncTimes);
             boolean lazy = !urgent && copy.isInSync();

@@ -37,7 +37,10 @@ public final class NodeProcess {
     private final CheckedClient controlClient;
     private final String diskId;
     private final List<Step> deferredSteps = new ArrayList<>();
+    private final List<Runnable> deferredTasks = new ArrayList<>();
     private @Nullable ShardHost host;
+    private @Nullable SimulatedHealthMonitor healthMonitor;
+    private long blockedUntilMillis;
     private long incarnation;
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private long reportedPosition;
@@ -70,7 +73,12 @@ public final class NodeProcess {
         storage.setFailureListener((shardId, cause) ->
                 scheduler.scheduleEvent(1, () -> runOnHost(target -> target.failCopy(shardId, cause))));
         joinCluster();
-        repeatWhileRunning(TICK_MILLIS, () -> requireNonNull(host).tick());
+        repeatWhileRunning(TICK_MILLIS, () -> {
+            requireNonNull(host).tick();
+            if (healthMonitor != null) {
+                healthMonitor.onTick(host);
+            }
+        });
         repeatWhileRunning(MAINTENANCE_MILLIS, () -> {
             storage.runMaintenance(node.getWallClockMillis());
         });
@@ -95,9 +103,45 @@ public final class NodeProcess {
         paused = newPaused;
         controlPorts.setPaused(paused);
         if (!paused) {
-            deferredSteps.forEach(
-                    step -> scheduler.scheduleEvent(scheduler.getRandom().nextInt(3), () -> runStep(step)));
-            deferredSteps.clear();
+            resumeSteps();
+            deferredTasks.forEach(task -> scheduler.scheduleEvent(0, () -> runOnOtherThread(task)));
+            deferredTasks.clear();
+        }
+    }
+
+    /** Keeps the shard thread from running for {@code durationMillis}, while heartbeats and pings continue. */
+    public void blockShardThread(long durationMillis) {
+        blockedUntilMillis = Math.max(blockedUntilMillis, scheduler.getNowMillis() + durationMillis);
+        scheduler.scheduleEvent(durationMillis, this::resumeSteps);
+    }
+
+    private boolean isShardThreadBlocked() {
+        return paused || scheduler.getNowMillis() < blockedUntilMillis;
+    }
+
+    private void resumeSteps() {
+        deferredSteps.forEach(
+                step -> scheduler.scheduleEvent(scheduler.getRandom().nextInt(3), () -> runStep(step)));
+        deferredSteps.clear();
+    }
+
+    /** Runs {@code task} once the process is not paused. */
+    void runOnOtherThread(Runnable task) {
+        if (paused) {
+            deferredTasks.add(task);
+        } else if (isRunning()) {
+            task.run();
+        }
+    }
+
+    /** Returns null before the registration, and without {@link SimulatedCluster#startHealthMonitors}. */
+    public @Nullable SimulatedHealthMonitor findHealthMonitor() {
+        return healthMonitor;
+    }
+
+    void startHealthMonitorIfEnabled() {
+        if (cluster.hasHealthMonitors() && host != null) {
+            healthMonitor = new SimulatedHealthMonitor(cluster, node.getName(), this);
         }
     }
 
@@ -211,7 +255,7 @@ public final class NodeProcess {
         if (!isRunning() || target == null) {
             return;
         }
-        if (paused) {
+        if (isShardThreadBlocked()) {
             deferredSteps.add(step);
             return;
         }
@@ -245,7 +289,7 @@ public final class NodeProcess {
 
     private void repeatWhileRunning(long intervalMillis, Step step) {
         scheduler.scheduleRepeatedly(intervalMillis, () -> {
-            if (!paused) {
+            if (!isShardThreadBlocked()) {
                 runStep(step);
             }
             return isRunning();
@@ -306,6 +350,7 @@ public final class NodeProcess {
                             _ -> true,
                             cluster.getSpec().limits()),
                     ports.toHostPorts());
+            startHealthMonitorIfEnabled();
             receiveMetadata(controlClient.getClient().getMetadata());
         }
     }
@@ -341,7 +386,7 @@ public final class NodeProcess {
                 syncMillis,
                 () -> runStep(() -> {
                     syncScheduled = false;
-                    target.onLogSynced(syncMillis);
+                    target.onLogSynced(syncMillis, 0);
                     long position = storage.commitLog();
                     reportedPosition = position;
                     recordPositionInMemory();

@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.NodeLoad;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.CatchUpShares;
@@ -189,9 +190,19 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
         SimulatedNode receiver = cluster.getNode(nodeName);
         var envelope = new SimulatedNetwork.Envelope(node.getName(), nodeName, message);
         cluster.getStageListener().onStage(envelope.getKind(), message.shardId(), node.getName(), nodeName);
+        SimulatedHealthMonitor monitor = process.findHealthMonitor();
+        NodeLoad load = monitor == null ? NodeLoad.NONE : monitor.getLoad();
         cluster.getNetwork()
                 .sendShardMessage(
-                        envelope, decoded -> receiver.runOnHost(host -> host.onMessage(node.getName(), decoded)));
+                        envelope,
+                        decoded -> receiver.runOnHost(host -> {
+                            SimulatedHealthMonitor peerMonitor =
+                                    receiver.getProcess().findHealthMonitor();
+                            if (peerMonitor != null) {
+                                peerMonitor.recordPeerLoad(node.getName(), load);
+                            }
+                            host.onMessage(node.getName(), decoded);
+                        }));
     }
 
     @Override

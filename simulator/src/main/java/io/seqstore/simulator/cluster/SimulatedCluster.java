@@ -35,6 +35,7 @@ public final class SimulatedCluster {
     private final Map<String, SimulatedNode> nodesByName = new HashMap<>();
     private final Map<HistoryKey, ShardModel> models = new HashMap<>();
     private List<ShardId> shardIds = List.of();
+    private boolean healthMonitorsEnabled;
     private StageListener stageListener = (_, _, _, _) -> {};
 
     private record HistoryKey(ShardId shardId, long historyId) {}
@@ -145,6 +146,16 @@ public final class SimulatedCluster {
                         String.valueOf(Math.min(replicaCount + 1, spec.minInSyncCopies()))),
                 List.of());
         controller.submitCommand(new Command.Transaction(scheduler.getRandom().nextLong(), List.of(change)));
+    }
+
+    /** Runs the health policy in every present and future process. Without it, verdicts change only where a test sets them. */
+    public void startHealthMonitors() {
+        healthMonitorsEnabled = true;
+        nodes.forEach(node -> node.getProcess().startHealthMonitorIfEnabled());
+    }
+
+    boolean hasHealthMonitors() {
+        return healthMonitorsEnabled;
     }
 
     public boolean hasIndex() {

@@ -4,13 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
-import io.seqstore.replication.port.PeerConditions;
+import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** Stated limits, which the journal explains. */
@@ -46,7 +44,7 @@ class KnownLimitScenarioTest extends Scenario {
 
     @Test
     void overloadDelaysTheRemovalOfACutOffReplicaByAtMostTwentySeconds() {
-        primary.getProcess().runOnHost(host -> host.setPeerConditions(new PeerConditions(true, Map.of(), Set.of())));
+        primary.getProcess().runOnHost(host -> host.setHealthVerdict(HealthVerdict.NORMAL.withOverload()));
         network.blockLink(primary.getName(), replicaA.getName());
 
         startWrite(WriteAction.INDEX, "a");

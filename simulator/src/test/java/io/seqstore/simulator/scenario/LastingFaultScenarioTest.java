@@ -3,6 +3,7 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedNode;
@@ -81,7 +82,7 @@ class LastingFaultScenarioTest extends Scenario {
     void primariesThatReachNoOtherCopyStopResigning() {
         for (SimulatedNode node : cluster.getNodes()) {
             cluster.getNodes().forEach(peer -> network.blockLink(node.getName(), peer.getName()));
-            node.getProcess().runOnHost(host -> host.setIsolated(true));
+            node.getProcess().runOnHost(host -> host.setHealthVerdict(HealthVerdict.NORMAL.withIsolated(true)));
         }
         startWrite(WriteAction.INDEX, "a");
         scheduler.runFor(30_000);

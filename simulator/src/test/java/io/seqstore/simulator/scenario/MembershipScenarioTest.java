@@ -6,7 +6,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.controller.state.Command;
-import io.seqstore.replication.port.PeerConditions;
+import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.Reply;
@@ -183,7 +183,7 @@ class MembershipScenarioTest extends Scenario {
     @Test
     void overloadThatSaturatesOneDiskRemovesNoCopy() {
         long inSyncVersion = getShard().inSyncVersion();
-        setPeerConditions(primary, new PeerConditions(true, Map.of(), Set.of()));
+        setHealthVerdict(primary, HealthVerdict.NORMAL.withOverload());
         for (SimulatedNode saturatedNode : List.of(replicaA, primary)) {
             for (int syncMillis : new int[] {2_500, 600, 1}) {
                 saturatedNode.setSyncMillis(syncMillis);
@@ -195,7 +195,7 @@ class MembershipScenarioTest extends Scenario {
 
     @Test
     void overloadOnlyDelaysTheRemovalOfASlowDisk() {
-        setPeerConditions(primary, new PeerConditions(true, Map.of(), Set.of()));
+        setHealthVerdict(primary, HealthVerdict.NORMAL.withOverload());
         replicaA.setSyncMillis(400);
         writeContinuously(21_000);
         assertThat(isInSyncSet(replicaA)).isFalse();
@@ -215,7 +215,7 @@ class MembershipScenarioTest extends Scenario {
         assertThat(isInSyncSet(replicaA)).isFalse();
         assertThat(getShard().inSyncVersion()).isEqualTo(inSyncVersion + 1);
 
-        setPeerConditions(primary, PeerConditions.NORMAL);
+        setHealthVerdict(primary, HealthVerdict.NORMAL);
         scheduler.runFor(2_000);
         assertThat(isInSyncSet(replicaA)).isTrue();
     }
@@ -234,7 +234,7 @@ class MembershipScenarioTest extends Scenario {
         Map<String, Long> roundTripsMillis = otherRoundTripMillis == null
                 ? Map.of(replicaA.getName(), roundTripMillis)
                 : Map.of(replicaA.getName(), roundTripMillis, replicaB.getName(), otherRoundTripMillis);
-        setPeerConditions(primary, new PeerConditions(false, roundTripsMillis, Set.of(replicaA.getName())));
+        setHealthVerdict(primary, HealthVerdict.NORMAL.withLinks(roundTripsMillis, Set.of(replicaA.getName())));
         writeContinuously(3_000);
         assertThat(isInSyncSet(replicaA)).isEqualTo(expectedInSync);
     }
@@ -289,10 +289,10 @@ class MembershipScenarioTest extends Scenario {
 
     @Test
     void uniformlySlowNetworkRemovesNoCopyAndKeepsAStablePrimary() {
-        setPeerConditions(
+        setHealthVerdict(
                 primary,
-                new PeerConditions(
-                        false, Map.of(replicaA.getName(), 250L, replicaB.getName(), 250L), Set.of(replicaA.getName())));
+                HealthVerdict.NORMAL.withLinks(
+                        Map.of(replicaA.getName(), 250L, replicaB.getName(), 250L), Set.of(replicaA.getName())));
         writeContinuously(1_000);
         impairLinks(primary, replicaA, replicaB);
         impairLinks(replicaA, primary, replicaB);
@@ -314,11 +314,11 @@ class MembershipScenarioTest extends Scenario {
         Map<String, Long> roundTripsMillis = cluster.getNodes().stream()
                 .map(SimulatedNode::getName)
                 .collect(Collectors.toMap(name -> name, name -> peerNames.contains(name) ? 250L : 1L));
-        setPeerConditions(node, new PeerConditions(false, roundTripsMillis, peerNames));
+        setHealthVerdict(node, HealthVerdict.NORMAL.withLinks(roundTripsMillis, peerNames));
     }
 
-    private void setPeerConditions(SimulatedNode node, PeerConditions conditions) {
-        node.getProcess().runOnHost(host -> host.setPeerConditions(conditions));
+    private void setHealthVerdict(SimulatedNode node, HealthVerdict verdict) {
+        node.getProcess().runOnHost(host -> host.setHealthVerdict(verdict));
         scheduler.runFor(1);
     }
 

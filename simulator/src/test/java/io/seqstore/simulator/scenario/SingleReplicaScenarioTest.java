@@ -2,6 +2,7 @@ package io.seqstore.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import org.junit.jupiter.api.Test;
@@ -44,7 +45,7 @@ class SingleReplicaScenarioTest extends Scenario {
         network.blockLink(primary.getName(), replica.getName());
         network.blockLink(replica.getName(), primary.getName());
         primary.getProcess().runOnHost(host -> {
-            host.setIsolated(primaryIsolated);
+            host.setHealthVerdict(HealthVerdict.NORMAL.withIsolated(primaryIsolated));
             host.onPeerSilent(replica.getName());
         });
         scheduler.runFor(3_000);

@@ -1,5 +1,6 @@
-package io.seqstore.replication.copy;
+package io.seqstore.replication.health;
 
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.SyncTimes;
 import java.util.HashMap;
 import java.util.Map;
@@ -8,7 +9,7 @@ import java.util.Map;
  * Compares nodes by the duration of their WAL's fsyncs. Unlike replication lag, it includes no queueing of writes.
  * Overload still saturates the weakest disk first, so it raises the limits. See journal/230-overload-or-fault.md.
  */
-public final class SlowDiskDetector {
+public final class SyncHistory {
     /** A single fsync is an outlier however long it takes, so it counts for at most half of the deadline. */
     private static final int MAX_MILLIS_PER_SYNC = Timeouts.SLOW_DISK_MILLIS / 2;
 
@@ -37,17 +38,25 @@ public final class SlowDiskDetector {
     private final Map<String, SyncTimes> timesByNode = new HashMap<>();
     private double meanMillis;
     private long lastSyncMillis;
+    private long previousPauseMillis;
     private boolean overloaded;
 
-    SlowDiskDetector(String localNodeName) {
+    public SyncHistory(String localNodeName) {
         this.localNodeName = localNodeName;
     }
 
-    void setOverloaded(boolean newOverloaded) {
+    public void setOverloaded(boolean newOverloaded) {
         overloaded = newOverloaded;
     }
 
-    public void recordLocalSync(long durationMillis, long nowMillis) {
+    /**
+     * A thread cannot return from an fsync during a garbage collection pause, so all pauses since the previous commit are subtracted.
+     *
+     * @param totalPauseMillis the sum of all such pauses of this process
+     */
+    public void recordLocalSync(long commitMillis, long totalPauseMillis, long nowMillis) {
+        long durationMillis = Math.max(0, commitMillis - (totalPauseMillis - previousPauseMillis));
+        previousPauseMillis = totalPauseMillis;
         long elapsedMillis = nowMillis - lastSyncMillis;
         lastSyncMillis = nowMillis;
         double weight = Math.min(1, (double) elapsedMillis / Timeouts.SLOW_DISK_MILLIS);

@@ -1,10 +1,10 @@
-package io.seqstore.replication.primary;
+package io.seqstore.replication.health;
 
-import io.seqstore.replication.copy.SlowDiskDetector.Comparison;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.SyncHistory.Comparison;
 
 /** Measures, from samples taken at ticks, how long a counter has been behind its target. */
-final class ProgressMonitor {
+public final class ProgressMonitor {
     private long lastValue;
     private boolean behind;
     private long progressMillis;
@@ -22,11 +22,11 @@ final class ProgressMonitor {
     private Comparison disk = Comparison.NONE;
 
     /** Sets how the disk behind the value compares with the disk behind the target. */
-    void setDiskComparison(Comparison disk) {
+    public void setDiskComparison(Comparison disk) {
         this.disk = disk;
     }
 
-    void addSample(long value, long target, long nowMillis) {
+    public void addSample(long value, long target, long nowMillis) {
         if (!behind || value != lastValue || value >= target) {
             progressMillis = nowMillis;
         }
@@ -45,7 +45,7 @@ final class ProgressMonitor {
         sampleMillis = nowMillis;
     }
 
-    boolean isBehind() {
+    public boolean isBehind() {
         return behind;
     }
 
@@ -59,7 +59,7 @@ final class ProgressMonitor {
     }
 
     /** Returns whether the value stalled, or kept lagging, past its deadline. */
-    boolean isOverdue() {
+    public boolean isOverdue() {
         return hasUsedDeadlineShare(1);
     }
 

@@ -1,0 +1,51 @@
+package io.seqstore.replication.health;
+
+import io.seqstore.replication.copy.Timeouts;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * What a node concludes from observations outside the protocol. It affects only which copies count as slow.
+ *
+ * @param overloaded this node or a peer is starved of CPU time, has congested links, or has been delaying writes for its indexing backlog
+ * @param isolated most of the nodes that send keep-alives to this node are silent, although they are live
+ * @param roundTripsMillis the recent mean round trip to each node whose link is being measured, which includes {@code impairedPeers}
+ * @param impairedPeers the nodes whose pings have been slow or failed for seconds
+ */
+public record HealthVerdict(
+        boolean overloaded, boolean isolated, Map<String, Long> roundTripsMillis, Set<String> impairedPeers) {
+    public static final HealthVerdict NORMAL = new HealthVerdict(false, false, Map.of(), Set.of());
+
+    /** Jitter can put one of two equal links above {@link Timeouts#LAG_MILLIS}, but not this far above the other. */
+    private static final int MIN_ROUND_TRIP_RATIO = 3;
+
+    public HealthVerdict withOverload() {
+        return new HealthVerdict(true, isolated, roundTripsMillis, impairedPeers);
+    }
+
+    public HealthVerdict withIsolated(boolean newIsolated) {
+        return new HealthVerdict(overloaded, newIsolated, roundTripsMillis, impairedPeers);
+    }
+
+    public HealthVerdict withLinks(Map<String, Long> newRoundTripsMillis, Set<String> newImpairedPeers) {
+        return new HealthVerdict(overloaded, isolated, newRoundTripsMillis, newImpairedPeers);
+    }
+
+    public boolean isLinkImpaired(String nodeName) {
+        return impairedPeers.contains(nodeName);
+    }
+
+    /** Returns whether the link to one of {@code otherNodes} is measured as fast, and as much faster than that to {@code nodeName}. */
+    public boolean hasFasterLink(String nodeName, List<String> otherNodes) {
+        long limitMillis =
+                Math.min(Timeouts.LAG_MILLIS, roundTripsMillis.getOrDefault(nodeName, 0L) / MIN_ROUND_TRIP_RATIO);
+        return otherNodes.stream()
+                .anyMatch(otherNode -> roundTripsMillis.getOrDefault(otherNode, Long.MAX_VALUE) <= limitMillis);
+    }
+
+    /** Returns whether a shard thread is blocked, so that its primaries cannot resign. The timeouts are those of a replica. */
+    public boolean isLoopStalled(long millisSinceTick) {
+        return millisSinceTick > (overloaded ? Timeouts.MAX_STALL_MILLIS : Timeouts.STALL_MILLIS);
+    }
+}

@@ -1,0 +1,12 @@
+package io.seqstore.replication.health;
+
+/**
+ * What a node tells its peers about its load.
+ *
+ * @param backlogPercent the indexing backlog as a percentage of its bound
+ * @param congested the node sends more than its links to several peers carry
+ * @param cpuBound a shard thread of the node is short of processor time
+ */
+public record NodeLoad(int backlogPercent, boolean congested, boolean cpuBound) {
+    public static final NodeLoad NONE = new NodeLoad(0, false, false);
+}

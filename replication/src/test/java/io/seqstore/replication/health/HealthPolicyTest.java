@@ -1,0 +1,286 @@
+package io.seqstore.replication.health;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.NodeState;
+import io.seqstore.replication.health.HealthPolicy.Decision;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Nested;
+import org.junit.jupiter.api.Test;
+
+class HealthPolicyTest {
+    private final HealthPolicy policy = new HealthPolicy("local");
+    private final Map<String, NodeLoad> peerLoads = new HashMap<>();
+    private ClusterMetadata metadata = createMetadata("local", "peer", "other");
+    private Decision decision = Decision.INITIAL;
+    private long nowMillis = 100_000;
+    private long lastTickMillis;
+    private boolean loopBlocked;
+    private long runMillis = 7_000;
+    private long runQueueMillis = 9_000;
+    private int backlogPercent;
+    private int congestedLinkCount;
+    private long durablePosition = 10;
+    private long appendedPosition = 10;
+
+    @Nested
+    class Links {
+        @BeforeEach
+        void sendFirstPing() {
+            policy.watchNodes(List.of("peer"), nowMillis);
+            evaluateAfter(0);
+        }
+
+        @Test
+        void slowLinkIsImpairedUntilTwoAnswersAreFast() {
+            answerPings(14, 200);
+            assertThat(getVerdict().roundTripsMillis()).isEqualTo(Map.of("peer", 200L));
+            assertThat(getVerdict().impairedPeers()).isEmpty();
+            answerPings(1, 200);
+            assertThat(getVerdict().impairedPeers()).containsExactly("peer");
+
+            answerPings(2, 100);
+            assertThat(getVerdict().roundTripsMillis()).isEmpty();
+            assertThat(getVerdict().impairedPeers()).isEmpty();
+            assertThat(decision.pingTargets()).isEmpty();
+        }
+
+        @Test
+        void sendsNoPingWhileOneIsInFlight() {
+            assertThat(decision.pingTargets()).containsExactly("peer");
+            assertThat(evaluateAfter(250).pingTargets()).isEmpty();
+        }
+
+        @Test
+        void isolatedFastAnswersDoNotHideASlowLink() {
+            for (int round = 1; round <= 12; round++) {
+                answerPings(2, 250);
+                answerPings(1, 100);
+                assertThat(decision.pingTargets()).containsExactly("peer");
+                if (round >= 3) {
+                    assertThat(getVerdict().roundTripsMillis().get("peer")).isBetween(190L, 200L);
+                }
+                assertThat(getVerdict().impairedPeers()).hasSize(round < 6 ? 0 : 1);
+            }
+        }
+
+        @Test
+        void mostlyFastLinkIsNeverImpaired() {
+            for (int round = 0; round < 20; round++) {
+                answerPings(1, 1_000);
+                assertThat(getVerdict().impairedPeers()).isEmpty();
+                answerPings(2, 100);
+                sendFirstPing();
+            }
+        }
+
+        @Test
+        void jitterAroundTheThresholdImpairsNoLink() {
+            for (int round = 0; round < 20; round++) {
+                answerPings(1, 190);
+                answerPings(1, 150);
+                sendFirstPing();
+            }
+            assertThat(getVerdict().impairedPeers()).isEmpty();
+        }
+
+        @Test
+        void fastLinkIsMeasuredWhileAnotherIsSlow() {
+            policy.watchNodes(List.of("other"), nowMillis);
+            for (long roundTripMillis : List.of(20L, 160L)) {
+                for (int pingNumber = 0; pingNumber < 16; pingNumber++) {
+                    policy.recordPing("other", roundTripMillis);
+                    answerPings(1, 400);
+                    assertThat(decision.pingTargets()).containsOnly("peer", "other");
+                }
+                assertThat(getVerdict().roundTripsMillis()).isEqualTo(Map.of("peer", 400L, "other", roundTripMillis));
+                assertThat(getVerdict().impairedPeers()).containsExactly("peer");
+            }
+        }
+
+        @Test
+        void oneLongPauseImpairsNoLink() {
+            answerPings(1, 10_000);
+            assertThat(getVerdict().impairedPeers()).isEmpty();
+        }
+
+        @Test
+        void refusedConnectionsImpairTheLinkUntilTheNodeIsAbsent() {
+            for (int pingCount = 0; pingCount < 12; pingCount++) {
+                policy.recordPing("peer", HealthPolicy.PING_TIMEOUT_MILLIS);
+                evaluateAfter(250);
+            }
+            assertThat(getVerdict().impairedPeers()).containsExactly("peer");
+            metadata = createMetadata("local");
+            assertThat(evaluateAfter(0).verdict().impairedPeers()).isEmpty();
+        }
+
+        private void answerPings(int pingCount, long roundTripMillis) {
+            for (int pingNumber = 0; pingNumber < pingCount; pingNumber++) {
+                policy.recordPing("peer", roundTripMillis);
+                evaluateAfter(roundTripMillis);
+            }
+        }
+    }
+
+    @Nested
+    class Load {
+        @Test
+        void ignoresMildPacingAndBriefBacklogs() {
+            assertThat(sampleBacklog(60, 10_000)).isFalse();
+            assertThat(sampleBacklog(100, 1_750)).isFalse();
+            assertThat(sampleBacklog(0, 6_000)).isFalse();
+            assertThat(sampleBacklog(100, 1_750)).isFalse();
+        }
+
+        @Test
+        void overloadOutlastsADipOfTheBacklog() {
+            assertThat(sampleBacklog(80, 2_250)).isTrue();
+            assertThat(sampleBacklog(0, 4_000)).isTrue();
+            assertThat(sampleBacklog(80, 250)).isTrue();
+            assertThat(sampleBacklog(0, 5_000)).isFalse();
+        }
+
+        @Test
+        void backlogOfAPeerIsOverload() {
+            peerLoads.put("peer", new NodeLoad(80, false, false));
+            assertThat(sampleBacklog(0, 2_250)).isTrue();
+        }
+
+        @Test
+        void severalCongestedLinksAreOverloadAtOnce() {
+            congestedLinkCount = 1;
+            assertThat(sampleBacklog(0, 3_000)).isFalse();
+            congestedLinkCount = 2;
+            assertThat(sampleBacklog(0, 250)).isTrue();
+            assertThat(decision.load().congested()).isTrue();
+            congestedLinkCount = 0;
+            assertThat(sampleBacklog(0, 4_750)).isTrue();
+            assertThat(sampleBacklog(0, 250)).isFalse();
+        }
+
+        @Test
+        void cpuStarvationCountsAtOnce() {
+            peerLoads.put("peer", new NodeLoad(0, false, true));
+            assertThat(sampleBacklog(0, 250)).isTrue();
+            peerLoads.clear();
+            assertThat(sampleBacklog(0, 4_750)).isTrue();
+            assertThat(sampleBacklog(0, 250)).isFalse();
+        }
+
+        @Test
+        void judgesEachIntervalByItsShareOfRunQueueTime() {
+            evaluateAfter(0);
+            runQueueMillis += 100;
+            assertThat(evaluateAfter(100).load().cpuBound()).isFalse();
+            assertThat(evaluateAfter(400).load().cpuBound()).isFalse();
+            runQueueMillis += 400;
+            assertThat(evaluateAfter(500).load().cpuBound()).isTrue();
+            assertThat(evaluateAfter(400).load().cpuBound()).isTrue();
+            assertThat(evaluateAfter(100).load().cpuBound()).isFalse();
+        }
+
+        private boolean sampleBacklog(int percent, long durationMillis) {
+            backlogPercent = percent;
+            for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+                evaluateAfter(250);
+            }
+            return getVerdict().overloaded();
+        }
+    }
+
+    @Nested
+    class Stalls {
+        @Test
+        void logStallsOnlyWhileRecordsWaitAndTheProcessRuns() {
+            for (int second = 0; second < 20; second++) {
+                assertThat(evaluateAfter(1_000).logStalled()).as("idle").isFalse();
+            }
+            appendedPosition = 20;
+            nowMillis += 80_000;
+            for (int second = 0; second < 8; second++) {
+                assertThat(evaluateAfter(1_000).logStalled())
+                        .as("after a pause")
+                        .isFalse();
+            }
+            appendedPosition = 30;
+            assertThat(evaluateAfter(1_000).logStalled()).isTrue();
+            durablePosition = 20;
+            assertThat(evaluateAfter(1_000).logStalled()).isFalse();
+        }
+
+        @Test
+        void overloadExtendsTheTimeoutOfALoop() {
+            assertThat(HealthVerdict.NORMAL.isLoopStalled(1_000)).isFalse();
+            assertThat(HealthVerdict.NORMAL.isLoopStalled(2_000)).isTrue();
+            assertThat(HealthVerdict.NORMAL.withOverload().isLoopStalled(7_000)).isFalse();
+            assertThat(HealthVerdict.NORMAL.withOverload().isLoopStalled(9_000)).isTrue();
+        }
+
+        @Test
+        void oneBlockedLoopStopsTheKeepAlives() {
+            assertThat(evaluateAfter(0).keepAliveTargets()).containsOnly("peer", "other");
+            assertThat(evaluateAfter(750).keepAliveTargets()).isEmpty();
+            assertThat(evaluateAfter(250).keepAliveTargets()).hasSize(2);
+            loopBlocked = true;
+            assertThat(evaluateAfter(1_000).keepAliveTargets()).isEmpty();
+            loopBlocked = false;
+            assertThat(evaluateAfter(250).keepAliveTargets()).hasSize(2);
+        }
+
+        @Test
+        void nodeIsIsolatedOnceTwoSendersOfKeepAlivesAreSilent() {
+            assertThat(evaluateAfter(0).verdict().isolated()).isFalse();
+            assertThat(evaluateAfter(5_000).verdict().isolated())
+                    .as("no sender yet")
+                    .isFalse();
+            policy.recordKeepAlive("peer", nowMillis);
+            policy.recordKeepAlive("other", nowMillis + 500);
+            assertThat(evaluateAfter(1_750).verdict().isolated()).isFalse();
+            assertThat(evaluateAfter(500).verdict().isolated()).isTrue();
+        }
+    }
+
+    private Decision evaluateAfter(long elapsedMillis) {
+        nowMillis += elapsedMillis;
+        lastTickMillis = loopBlocked ? lastTickMillis : nowMillis;
+        decision = policy.evaluateSample(new NodeSample(
+                nowMillis,
+                List.of(
+                        new NodeSample.Loop(0, 0, nowMillis),
+                        new NodeSample.Loop(runMillis, runQueueMillis, lastTickMillis)),
+                backlogPercent,
+                congestedLinkCount,
+                durablePosition,
+                appendedPosition,
+                Map.copyOf(peerLoads),
+                metadata,
+                List.of()));
+        return decision;
+    }
+
+    private HealthVerdict getVerdict() {
+        return decision.verdict();
+    }
+
+    private static ClusterMetadata createMetadata(String... nodeNames) {
+        Endpoint endpoint = new Endpoint("host", 9300);
+        List<NodeMetadata> nodes = Stream.of(nodeNames)
+                .map(name -> new NodeDescriptor(name, "rack", "host", endpoint, endpoint, false, true))
+                .map(descriptor ->
+                        new NodeMetadata(descriptor, 1, 1, 1, NodeState.LIVE, 0, false, DiskState.NORMAL, false))
+                .toList();
+        return ClusterMetadata.EMPTY.applyDelta(new MetadataDelta(
+                0, 1, "uuid", nodes, List.of(), List.of(), List.of(), List.of(), List.of(), List.of()));
+    }
+}

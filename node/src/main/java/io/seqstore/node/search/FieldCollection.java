@@ -6,6 +6,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.query.SearchTask;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -50,12 +51,13 @@ final class FieldCollection implements ShardRunner.ShardOperation {
     }
 
     @Override
-    public void processShard(int shardIndex, ShardView shard) {
+    public CompletableFuture<?> processShard(int shardIndex, ShardView shard, SliceExecutor executor) {
         shard.view().getFields().requireAllSettled();
         metadataVersion.accumulateAndGet(
                 FieldCatalogs.getFieldsVersion(
                         peers.getMetadata(), shard.index().indexId()),
                 Math::max);
+        return CompletableFuture.completedFuture(shard);
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
+import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.DocumentPositions;
 import java.time.Duration;
@@ -144,8 +145,9 @@ public final class PointsInTime {
         }
 
         @Override
-        public void processShard(int shardIndex, ShardView shard) {
+        public CompletableFuture<?> processShard(int shardIndex, ShardView shard, SliceExecutor executor) {
             // The context keeps the view that the runner has opened.
+            return CompletableFuture.completedFuture(shard);
         }
 
         @Override

@@ -14,6 +14,7 @@ import io.seqstore.node.shard.Futures;
 import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.fetch.HitRenderer;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
@@ -70,7 +71,7 @@ final class QueryHandler {
                                 hits,
                                 task,
                                 response,
-                                new RequestProgress(runner.executor()))));
+                                runner.startRequest(context, task))));
     }
 
     /** Renders some of the node's hits, shards in parallel, and appends them and the timing to {@code response}. */
@@ -85,12 +86,14 @@ final class QueryHandler {
         Map<Hit, byte[]> renderedHits = Collections.synchronizedMap(new IdentityHashMap<>(hits.size()));
         Collection<List<Hit>> hitsByShard =
                 hits.stream().collect(Collectors.groupingBy(Hit::shardIndex)).values();
-        return Futures.collectResults(
-                        hitsByShard,
-                        shardHits -> CompletableFuture.runAsync(
-                                () -> Cancellation.createScope(task::checkActive)
-                                        .run(() -> renderHits(source, shardHits, context, task, renderedHits::put)),
-                                progress))
+        return Futures.collectResults(hitsByShard, shardHits -> {
+                    ShardView shard = requireNonNull(
+                            context.viewsByShardIndex.get(shardHits.getFirst().shardIndex()));
+                    return CompletableFuture.runAsync(
+                            () -> Cancellation.createScope(task::checkActive)
+                                    .run(() -> renderHits(source, shardHits, shard, task, renderedHits::put)),
+                            progress.createExecutor(shard.index().indexId()));
+                })
                 .thenApply(_ -> {
                     hits.forEach(hit -> response.writeByteArray(requireNonNull(renderedHits.remove(hit))));
                     task.close();
@@ -99,13 +102,7 @@ final class QueryHandler {
     }
 
     private void renderHits(
-            SearchSource source,
-            List<Hit> hits,
-            SearchContext context,
-            SearchTask task,
-            BiConsumer<Hit, byte[]> consumer) {
-        ShardView shard =
-                requireNonNull(context.viewsByShardIndex.get(hits.getFirst().shardIndex()));
+            SearchSource source, List<Hit> hits, ShardView shard, SearchTask task, BiConsumer<Hit, byte[]> consumer) {
         try (var _ = statistics.fetches.startShard();
                 QueryContext queryContext =
                         new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
@@ -141,11 +138,12 @@ final class QueryHandler {
         }
 
         @Override
-        public void processShard(int shardIndex, ShardView shard) throws IOException {
+        public CompletableFuture<?> processShard(int shardIndex, ShardView shard, SliceExecutor executor) {
             task.checkActive();
-            try (var _ = statistics.queries.startShard()) {
-                phase.searchShard(shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments);
-            }
+            SearchStatistics.RunningShard runningShard = statistics.queries.startShard();
+            return phase.searchShard(
+                            shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments, executor)
+                    .whenComplete((_, _) -> runningShard.close());
         }
 
         @Override

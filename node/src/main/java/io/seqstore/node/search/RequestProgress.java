@@ -1,32 +1,22 @@
 package io.seqstore.node.search;
 
+import io.seqstore.search.execution.SliceExecutor;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 
 /** Measures one request on a data node, and runs its work on the search threads. Thread-safe. */
-final class RequestProgress implements Executor {
+final class RequestProgress {
     private final long startNanos = System.nanoTime();
-    private final Executor searchThreads;
+    private final SearchScheduler.ScheduledRequest scheduledRequest;
     private long barrierNanos;
     private long viewNanos;
-    private long executionNanos;
-    private int runningCount;
-    private long executionStartNanos;
 
-    RequestProgress(Executor searchThreads) {
-        this.searchThreads = searchThreads;
+    RequestProgress(SearchScheduler.ScheduledRequest scheduledRequest) {
+        this.scheduledRequest = scheduledRequest;
     }
 
-    @Override
-    public void execute(Runnable work) {
-        searchThreads.execute(() -> {
-            recordStart();
-            try {
-                work.run();
-            } finally {
-                recordEnd();
-            }
-        });
+    /** Returns an executor for work on index {@code indexId}. */
+    SliceExecutor createExecutor(long indexId) {
+        return scheduledRequest.createExecutor(indexId);
     }
 
     /** @param barrier the part of the wait for {@code view} that is not spent on indexing */
@@ -38,28 +28,12 @@ final class RequestProgress implements Executor {
 
     /** A response is completed on a search thread, so the running work counts too. */
     synchronized NodeTiming getTiming() {
-        long nowNanos = System.nanoTime();
-        return new NodeTiming(
-                nowNanos - startNanos,
-                barrierNanos,
-                viewNanos - barrierNanos,
-                executionNanos + (runningCount > 0 ? nowNanos - executionStartNanos : 0));
+        long executionNanos = scheduledRequest.getExecutionNanos();
+        return new NodeTiming(System.nanoTime() - startNanos, barrierNanos, viewNanos - barrierNanos, executionNanos);
     }
 
     private synchronized void recordWait(long waitNanos, boolean isForBarrier) {
         viewNanos = Math.max(viewNanos, waitNanos);
         barrierNanos = Math.max(barrierNanos, isForBarrier ? waitNanos : 0);
-    }
-
-    private synchronized void recordStart() {
-        if (runningCount++ == 0) {
-            executionStartNanos = System.nanoTime();
-        }
-    }
-
-    private synchronized void recordEnd() {
-        if (--runningCount == 0) {
-            executionNanos += System.nanoTime() - executionStartNanos;
-        }
     }
 }

@@ -19,6 +19,9 @@ final class SearchContext {
 
     final Map<Integer, ShardView> viewsByShardIndex;
 
+    /** See {@link ShardTarget#getShareKey}. */
+    final String shareKey;
+
     /** Whether the context outlives its request. */
     volatile boolean isRetained;
 
@@ -34,7 +37,8 @@ final class SearchContext {
     private @Nullable SearchSource pendingFetch;
     private int referenceCount = 2;
 
-    SearchContext(SearchTask task, @Nullable SearchContext lender) {
+    SearchContext(SearchTask task, String shareKey, @Nullable SearchContext lender) {
+        this.shareKey = shareKey;
         this.lender = lender;
         this.viewsByShardIndex = lender == null ? new ConcurrentHashMap<>() : lender.viewsByShardIndex;
         this.task = task;

@@ -14,11 +14,12 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The open {@link SearchContext}s of a data node. Their limit also bounds the queue of the search threads. Thread-safe. */
+/** The open {@link SearchContext}s of a data node. Thread-safe. */
 final class SearchContexts {
-    private static final int MAX_CONCURRENT_SEARCH_COUNT = 2000;
+    /** Searches hold a context but no position in the queue between their two phases. */
+    private static final int MIN_SEARCH_CONTEXT_COUNT = 2000;
 
-    /** What a scroll or point in time holds of the node's limits. */
+    /** What a request, scroll or point in time holds of the node's limits. */
     interface Reservation extends AutoCloseable {
         @Override
         void close();
@@ -33,9 +34,12 @@ final class SearchContexts {
     /** The scrolls of all coordinators that have views here. */
     private final SharedQuota scrollQuota;
 
-    SearchContexts(int maxScrollCount, long memoryLimitBytes) {
+    private final SharedQuota queueQuota;
+
+    SearchContexts(int queueSize, int maxScrollCount, long memoryLimitBytes) {
+        queueQuota = new SharedQuota(queueSize, "queued searches", SearchSettings.QUEUE_SIZE.key());
         String countKey = SearchSettings.MAX_OPEN_SCROLLS.key();
-        maxContextCount = MAX_CONCURRENT_SEARCH_COUNT + 2 * maxScrollCount;
+        maxContextCount = Math.max(queueSize, MIN_SEARCH_CONTEXT_COUNT) + 2 * maxScrollCount;
         budget = new SearchTask.Budget(memoryLimitBytes);
         heapQuota = new SharedQuota(
                 memoryLimitBytes, "bytes in scrolls and points in time", SearchSettings.MEMORY_LIMIT.key());
@@ -52,18 +56,33 @@ final class SearchContexts {
         return budget.getReservedBytes();
     }
 
+    boolean isMemoryScarce() {
+        return budget.isScarce();
+    }
+
+    /** Admits one request. Throws status 429 if its share already has as many as the queue has room for. */
+    Reservation reserveQueuePosition(String shareKey) {
+        if (!queueQuota.tryAcquireShare(shareKey, 1)) {
+            // The caller may know the indices only by an alias, so they are not named.
+            throw StoreException.ofOverload("the searched indices have as many searches waiting on this node as ["
+                    + SearchSettings.QUEUE_SIZE.key() + "] leaves for other indices");
+        }
+        return () -> queueQuota.releaseShare(shareKey, 1);
+    }
+
     int getOpenCount() {
         return contexts.size();
     }
 
     /** The caller must release its reference. */
-    SearchContext createContext(NodeRequest request, SearchTask task) {
+    SearchContext createContext(NodeRequest request, String shareKey, SearchTask task) {
         if (contexts.size() >= maxContextCount) {
             throw StoreException.ofOverload(
                     "this node has [" + maxContextCount + "] open searches and scrolls, which is its limit");
         }
         NodeRequest.Lender lender = request.lender();
-        SearchContext context = new SearchContext(task, lender == null ? null : borrowViews(lender, request.targets()));
+        SearchContext context =
+                new SearchContext(task, shareKey, lender == null ? null : borrowViews(lender, request.targets()));
         contexts.put(request.contextId(), context);
         return context;
     }

@@ -30,12 +30,8 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -55,7 +51,7 @@ public final class SearchService implements AutoCloseable {
     private final Peers peers;
     private final SearchStatistics statistics = new SearchStatistics();
     private final Duration maxDuration;
-    private final ExecutorService searchThreads;
+    private final SearchScheduler scheduler;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("search-timer").daemon().factory());
     private final SearchContexts contexts;
@@ -69,19 +65,14 @@ public final class SearchService implements AutoCloseable {
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
         this.peers = peers;
         maxDuration = settings.get(SearchSettings.MAX_DURATION);
-        int threadCount = Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS));
-        searchThreads = new ThreadPoolExecutor(
-                threadCount,
-                threadCount,
-                0,
-                TimeUnit.SECONDS,
-                new LinkedBlockingQueue<>(),
-                Thread.ofPlatform().name("search-", 0).daemon().factory(),
-                (_, _) -> {
-                    throw StoreException.ofUnavailableShard("node [" + peers.getLocalNodeName() + "] is stopping");
-                });
         contexts = new SearchContexts(
-                maxScrollCount, memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit);
+                settings.get(SearchSettings.QUEUE_SIZE),
+                maxScrollCount,
+                memoryLimit < 0 ? Runtime.getRuntime().maxMemory() / 5 : memoryLimit);
+        scheduler = new SearchScheduler(
+                Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS)),
+                contexts::isMemoryScarce,
+                statistics::recordCpuTime);
         scrolls = new Scrolls(peers, contexts, this::createTask, maxScrollCount);
         LocalViews views =
                 new LocalViews(peers::getMetadata, copies, indexing, new RemoteSources(peers, copies, indexing));
@@ -96,8 +87,7 @@ public final class SearchService implements AutoCloseable {
                 renewer.invalidateBarrier(copy.shardId());
             }
         });
-        ShardRunner runner =
-                new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, searchThreads);
+        ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, scheduler);
         pointsInTime = new PointsInTime(peers, runner);
         QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata, statistics);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
@@ -114,6 +104,7 @@ public final class SearchService implements AutoCloseable {
         refresher.observeMetadata(metadata, delta);
         if (!delta.deletedIndexIds().isEmpty()) {
             contexts.releaseHistories(Set.copyOf(delta.deletedIndexIds()));
+            statistics.removeDeletedIndices(metadata);
         }
     }
 
@@ -250,6 +241,11 @@ public final class SearchService implements AutoCloseable {
         }
     }
 
+    /** Returns the CPU time that searches have used on this node's copies of an index since the process started. */
+    public long getSearchCpuNanos(long indexId) {
+        return statistics.getCpuNanos(indexId);
+    }
+
     /** Returns {@code indices.search} of Elasticsearch's node statistics. */
     public ObjectNode renderStatistics() {
         ObjectNode output = Json.MAPPER.createObjectNode().put("open_contexts", contexts.getOpenCount());
@@ -265,6 +261,11 @@ public final class SearchService implements AutoCloseable {
                 .callback(callback -> callback.call(contexts.getOpenCount()))
                 .register(registry);
         GaugeWithCallback.builder()
+                .name("seqstore_search_waiting_requests")
+                .help("Search requests with work that waits for a search thread on this node")
+                .callback(callback -> callback.call(scheduler.getWaitingRequestCount()))
+                .register(registry);
+        GaugeWithCallback.builder()
                 .name("seqstore_search_memory_bytes")
                 .help("Heap reserved by searches")
                 .callback(callback -> callback.call((double) contexts.getReservedBytes()))
@@ -277,11 +278,10 @@ public final class SearchService implements AutoCloseable {
         refresher.removeExpiredRemovals();
     }
 
-    /** Search threads are not interrupted, because that would close the file channels that they read. */
     @Override
     public void close() {
         timer.shutdownNow();
         contexts.removeAllContexts();
-        searchThreads.close();
+        scheduler.close();
     }
 }

@@ -13,7 +13,10 @@ public final class SearchSettings {
     public static final Setting<Integer> MAX_OPEN_SCROLLS =
             Setting.ofInt("search.max_open_scroll_context", 500, 0, 100_000);
 
-    public static final List<Setting<?>> ALL = List.of(MEMORY_LIMIT, MAX_DURATION, MAX_OPEN_SCROLLS);
+    /** The requests that wait or run on a data node. */
+    public static final Setting<Integer> QUEUE_SIZE = Setting.ofInt("search.queue_size", 2000, 2, 100_000);
+
+    public static final List<Setting<?>> ALL = List.of(MEMORY_LIMIT, QUEUE_SIZE, MAX_DURATION, MAX_OPEN_SCROLLS);
 
     private SearchSettings() {}
 }

@@ -5,8 +5,11 @@ import io.prometheus.metrics.core.datapoints.CounterDataPoint;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.shard.DerivedIndices;
 import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 
 /** The counters of the searches that one node coordinates, and of the shards that it searches. Thread-safe. */
@@ -64,6 +67,22 @@ final class SearchStatistics {
 
     final PhaseCounters queries = new PhaseCounters("query");
     final PhaseCounters fetches = new PhaseCounters("fetch");
+
+    private final Map<Long, LongAdder> cpuNanosByIndexId = new ConcurrentHashMap<>();
+
+    void recordCpuTime(long indexId, long cpuNanos) {
+        cpuNanosByIndexId.computeIfAbsent(indexId, _ -> new LongAdder()).add(cpuNanos);
+    }
+
+    long getCpuNanos(long indexId) {
+        LongAdder cpuNanos = cpuNanosByIndexId.get(indexId);
+        return cpuNanos == null ? 0 : cpuNanos.sum();
+    }
+
+    /** Forgets the deleted indices, including those whose last search ended after an earlier call. */
+    void removeDeletedIndices(ClusterMetadata metadata) {
+        cpuNanosByIndexId.keySet().removeIf(indexId -> metadata.findIndex(indexId) == null);
+    }
 
     private static Counter.Builder createCounter(String name, String help) {
         return Counter.builder().name("seqstore_search_" + name).help(help).withoutExemplars();

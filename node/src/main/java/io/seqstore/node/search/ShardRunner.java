@@ -5,18 +5,16 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.Futures;
+import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.transport.InboundMessage;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,12 +25,13 @@ record ShardRunner(
         ViewRenewer renewer,
         PendingBarriers barriers,
         SearchContexts contexts,
-        Executor executor) {
+        SearchScheduler scheduler) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRunner.class);
 
     /** The work of one request. Shards are processed concurrently. */
     interface ShardOperation {
-        void processShard(int shardIndex, ShardView shard) throws IOException;
+        /** Runs on a search thread, and may continue on others through {@code executor}. */
+        CompletableFuture<?> processShard(int shardIndex, ShardView shard, SliceExecutor executor);
 
         /** Appends the result. The context is removed afterwards unless it is retained or has a pending fetch. */
         CompletableFuture<WireWriter> completeResponse(
@@ -51,28 +50,46 @@ record ShardRunner(
     void handleRequest(InboundMessage message, OperationFactory factory) {
         WireReader payload = message.getPayload();
         NodeRequest request = NodeRequest.readFrom(payload);
+        String shareKey = ShardTarget.getShareKey(views.metadata().get(), request.targets());
         SearchTask task = contexts.createTask(request.timeout());
-        RequestProgress progress = new RequestProgress(executor);
-        SearchContext context = request.reusesViews()
-                ? contexts.acquireContext(request.contextId(), task)
-                : contexts.createContext(request, task);
+        SearchContexts.Reservation queuePosition = contexts.reserveQueuePosition(shareKey);
+        SearchContext context;
+        try {
+            context = request.reusesViews()
+                    ? contexts.acquireContext(request.contextId(), task)
+                    : contexts.createContext(request, shareKey, task);
+        } catch (RuntimeException e) {
+            queuePosition.close();
+            throw e;
+        }
+        RequestProgress progress = startRequest(context, task);
+        CompletableFuture<WireWriter> response = CompletableFuture.completedFuture(payload)
+                .thenApplyAsync(
+                        _ -> factory.createOperation(payload, task),
+                        progress.createExecutor(
+                                request.targets().getFirst().shardId().indexId()))
+                .thenCompose(operation -> runShards(request, context, operation, progress));
         respondAndRelease(
-                message,
-                request.contextId(),
-                context,
-                CompletableFuture.supplyAsync(() -> factory.createOperation(payload, task), progress)
-                        .thenCompose(operation -> Futures.collectResults(
-                                        request.targets(),
-                                        target -> runShard(request, target, context, operation, progress))
-                                .thenCompose(outcomes -> operation.completeResponse(
-                                        new WireWriter()
-                                                .writeCollection(
-                                                        outcomes.stream()
-                                                                .flatMap(Optional::stream)
-                                                                .toList(),
-                                                        ShardFailure::writeTo),
-                                        context,
-                                        progress))));
+                message, request.contextId(), context, response.whenComplete((_, _) -> queuePosition.close()));
+    }
+
+    RequestProgress startRequest(SearchContext context, SearchTask task) {
+        return new RequestProgress(scheduler.createRequest(context.shareKey, task));
+    }
+
+    private CompletableFuture<WireWriter> runShards(
+            NodeRequest request, SearchContext context, ShardOperation operation, RequestProgress progress) {
+        return Futures.collectResults(
+                        request.targets(), target -> runShard(request, target, context, operation, progress))
+                .thenCompose(outcomes -> operation.completeResponse(
+                        new WireWriter()
+                                .writeCollection(
+                                        outcomes.stream()
+                                                .flatMap(Optional::stream)
+                                                .toList(),
+                                        ShardFailure::writeTo),
+                        context,
+                        progress));
     }
 
     void respondAndRelease(
@@ -106,42 +123,39 @@ record ShardRunner(
         if (!view.isDone()) {
             progress.trackView(view, barriers.awaitBarrier(target.shardId()));
         }
+        SliceExecutor executor = progress.createExecutor(target.shardId().indexId());
+        // A failure also continues on a search thread, because the last shard completes the response.
         return view.handleAsync(
-                (coveredSeqNo, failure) -> {
-                    StoreException error;
-                    if (failure instanceof TimeoutException) {
-                        error = viewTimeout.equals(request.timeout())
-                                ? SearchTask.createTimeoutError(viewTimeout)
-                                : new StoreException(
-                                        503,
-                                        ViewRenewer.NOT_READY_ERROR_TYPE,
-                                        "node [" + nodeName + "] had no recent view within [" + viewTimeout.toMillis()
-                                                + "ms]");
-                    } else {
-                        error = failure != null
-                                ? StoreException.from(failure)
-                                : processShard(target, coveredSeqNo, context, operation);
-                    }
-                    return Optional.ofNullable(error).map(cause -> new ShardFailure(target, nodeName, cause));
-                },
-                progress);
+                        (coveredSeqNo, failure) -> {
+                            if (failure != null) {
+                                throw failure instanceof TimeoutException
+                                        ? createViewTimeoutError(request, viewTimeout)
+                                        : StoreException.from(failure);
+                            }
+                            ShardView shard = context.viewsByShardIndex.computeIfAbsent(
+                                    target.shardIndex(), _ -> views.openView(target.shardId(), coveredSeqNo));
+                            return operation.processShard(target.shardIndex(), shard, executor);
+                        },
+                        executor)
+                .thenCompose(completion -> completion)
+                .handle((_, failure) -> Optional.ofNullable(failure).map(cause -> createFailure(target, cause)));
     }
 
-    private @Nullable StoreException processShard(
-            ShardTarget target, long seqNo, SearchContext context, ShardOperation operation) {
-        try {
-            operation.processShard(
-                    target.shardIndex(),
-                    context.viewsByShardIndex.computeIfAbsent(
-                            target.shardIndex(), _ -> views.openView(target.shardId(), seqNo)));
-            return null;
-        } catch (CorruptDataException e) {
-            return e.toUnavailableCopy();
-        } catch (IOException | RuntimeException e) {
-            StoreException error = StoreException.from(e);
-            logIfUnexpected(error);
-            return error;
-        }
+    private StoreException createViewTimeoutError(NodeRequest request, Duration viewTimeout) {
+        return viewTimeout.equals(request.timeout())
+                ? SearchTask.createTimeoutError(viewTimeout)
+                : new StoreException(
+                        503,
+                        ViewRenewer.NOT_READY_ERROR_TYPE,
+                        "node [" + nodeName + "] had no recent view within [" + viewTimeout.toMillis() + "ms]");
+    }
+
+    private ShardFailure createFailure(ShardTarget target, Throwable failure) {
+        StoreException cause = StoreException.from(failure);
+        StoreException error =
+                cause instanceof CorruptDataException corruption ? corruption.toUnavailableCopy() : cause;
+        logIfUnexpected(error);
+        return new ShardFailure(target, nodeName, error);
     }
 
     private static void logIfUnexpected(StoreException error) {

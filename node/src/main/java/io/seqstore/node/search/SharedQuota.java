@@ -29,13 +29,22 @@ final class SharedQuota {
             throw StoreException.ofOverload("this node has [" + totalAmount + "] " + unit + ", and [" + amount
                     + "] more would exceed the limit of [" + limit + "] that follows from [" + settingKey + "]");
         }
-        long ownedAmount = amountsByOwner.getOrDefault(owner, 0L);
-        if (!owner.equals(SearchRequest.NO_OWNER) && ownedAmount + amount > freeAmount) {
-            throw StoreException.ofOverload(owner + " has [" + ownedAmount + "] " + unit
+        if (owner.equals(SearchRequest.NO_OWNER)) {
+            addAmount(owner, amount);
+        } else if (!tryAcquireShare(owner, amount)) {
+            throw StoreException.ofOverload(owner + " has [" + amountsByOwner.getOrDefault(owner, 0L) + "] " + unit
                     + " on this node, and may hold no more than the [" + freeAmount + "] that [" + settingKey
                     + "] leaves for others; close the scrolls and points in time that are no longer used");
         }
-        addAmount(owner, amount);
+    }
+
+    /** As {@link #acquireShare} for an owner other than {@link SearchRequest#NO_OWNER}, but returns whether there was room. */
+    synchronized boolean tryAcquireShare(String owner, long amount) {
+        boolean hasRoom = amountsByOwner.getOrDefault(owner, 0L) + amount <= limit - totalAmount;
+        if (hasRoom) {
+            addAmount(owner, amount);
+        }
+        return hasRoom;
     }
 
     synchronized void releaseShare(String owner, long amount) {

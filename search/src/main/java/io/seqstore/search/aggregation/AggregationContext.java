@@ -3,8 +3,10 @@ package io.seqstore.search.aggregation;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.lucene.util.IOBooleanSupplier;
 
 /** The shard that aggregators read. */
 final class AggregationContext {
@@ -13,6 +15,9 @@ final class AggregationContext {
     final int shardIndex;
     final Function<long[], List<StoredDocument>> documentLoader;
     private final QueryContext shard;
+
+    /** If all hold, slices of the shard together have the same results as the whole shard. */
+    final List<IOBooleanSupplier> sliceConditions = new ArrayList<>();
 
     AggregationContext(
             QueryContext shard,

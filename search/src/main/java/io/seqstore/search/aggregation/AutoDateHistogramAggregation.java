@@ -71,6 +71,8 @@ final class AutoDateHistogramAggregation implements Aggregation {
 
     @Override
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) throws IOException {
+        // The sub-aggregators are created too late to add their own conditions.
+        context.sliceConditions.add(() -> false);
         return new SegmentAggregator(context);
     }
 

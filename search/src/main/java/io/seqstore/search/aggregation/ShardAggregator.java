@@ -8,11 +8,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import org.apache.lucene.util.IOBooleanSupplier;
 
 /** Computes the aggregations of a request on one shard. Not thread-safe. */
 public final class ShardAggregator {
     private final AggregatorGroup group;
     private final QueryContext shard;
+    private final AggregationContext context;
 
     /** The segments from the first one with a document of a deferred bucket. */
     private final List<SegmentMatches> deferredSegments = new ArrayList<>();
@@ -25,8 +27,18 @@ public final class ShardAggregator {
             Function<long[], List<StoredDocument>> documentLoader)
             throws IOException {
         this.shard = shard;
-        group = new AggregatorGroup(
-                aggregations, new AggregationContext(shard, query, shardIndex, documentLoader), true);
+        context = new AggregationContext(shard, query, shardIndex, documentLoader);
+        group = new AggregatorGroup(aggregations, context, true);
+    }
+
+    /** Returns whether several aggregators may share the segments of the shard without changing the merged results. */
+    public boolean isExactInSlices() throws IOException {
+        for (IOBooleanSupplier condition : context.sliceConditions) {
+            if (!condition.get()) {
+                return false;
+            }
+        }
+        return true;
     }
 
     public void collectSegment(SegmentMatches matches) throws IOException {

@@ -9,8 +9,10 @@ import io.seqstore.search.query.ValueSource;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.PriorityQueue;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.LeafReaderContext;
@@ -27,6 +29,9 @@ import org.apache.lucene.util.BytesRef;
 final class TermsAggregator extends BucketAggregator {
     /** More terms are read in ordinal order. */
     private static final int MAX_UNORDERED_TERM_COUNT = 1024;
+
+    /** Bounds the heap and time of {@link #returnsAllKeys}. */
+    private static final int MAX_COMPARED_TERM_COUNT = 1024;
 
     private final TermsAggregation aggregation;
     private final ValueSource source;
@@ -66,6 +71,30 @@ final class TermsAggregator extends BucketAggregator {
                 : aggregation.exclude.createPredicate(source, format, context.getShard());
         this.column = Column.ofExactValues(source);
         this.dictionary = new KeyDictionary(context, source.getType());
+        context.sliceConditions.add(this::returnsAllKeys);
+    }
+
+    /** Returns whether the shard is known to have fewer keys than {@code shard_size}, so that no slice would drop a bucket. */
+    private boolean returnsAllKeys() throws IOException {
+        if (!source.getType().isBinary()) {
+            return false;
+        }
+        Column termColumn = Column.ofExactValues(source);
+        int maxTermCount = Math.min(aggregation.shardSize - 1, MAX_COMPARED_TERM_COUNT);
+        Set<BytesRef> terms = new HashSet<>();
+        for (LeafReaderContext segment : context.getShard().getSearcher().getLeafContexts()) {
+            context.getShard().getTask().checkActive();
+            termColumn.openSegment(segment);
+            // The last ordinal is that of the missing value.
+            int termCount = termColumn.getOrdinalCount() - 1;
+            for (int ordinal = 0; ordinal < termCount && terms.size() <= maxTermCount; ordinal++) {
+                terms.add(BytesRef.deepCopyOf(termColumn.lookUpOrdinal(ordinal)));
+            }
+            if (terms.size() > maxTermCount) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Override

@@ -17,11 +17,16 @@ import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitCounter;
 import io.seqstore.search.query.sort.TopHits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the query phase of one search on the shards of one node, and merges their results. Thread-safe. */
@@ -46,55 +51,164 @@ public final class QueryPhase {
         hasPreviousRelease = true;
     }
 
-    /** If this throws, the shard has contributed nothing, or {@link #getResult} throws too. */
-    public void searchShard(
+    /**
+     * Runs the first slice of a shard on the calling thread, and any further ones on {@code executor}. The view must stay open
+     * until the result completes. If that fails, the shard has contributed nothing, or {@link #getResult} throws too.
+     */
+    public CompletableFuture<?> searchShard(
             int shardIndex,
             SearchView view,
             IndexMetadata index,
             Supplier<List<String>> indexNames,
-            Function<long[], List<StoredDocument>> documentLoader)
-            throws IOException {
-        try (QueryContext context = new QueryContext(view, index, indexNames, source.nowMillis(), task)) {
-            WireWriter encodedResult = new WireWriter();
-            view.runGuarded(() -> Cancellation.createScope(task::checkActive)
-                    .call(() -> computeResult(shardIndex, context, documentLoader))
-                    .writeTo(encodedResult));
-            mergeResult(encodedResult.toReader());
-        }
+            Function<long[], List<StoredDocument>> documentLoader,
+            SliceExecutor executor) {
+        ShardSlices slices = new ShardSlices(
+                shardIndex,
+                () -> new QueryContext(view, index, indexNames, source.nowMillis(), task),
+                documentLoader,
+                executor);
+        slices.startSlice(Runnable::run);
+        return slices.completion;
     }
 
-    private QueryResult computeResult(
-            int shardIndex, QueryContext context, Function<long[], List<StoredDocument>> documentLoader)
-            throws IOException {
-        context.setKnownTypes(state.knownTypes(), nodeResult.getFieldTypes());
-        if (hasPreviousRelease) {
-            context.assumePreviousRelease();
+    /** The slices of one shard. Each builds its own query and collectors, and takes segments from one queue until that is empty. */
+    private final class ShardSlices {
+        private final int shardIndex;
+        private final Supplier<QueryContext> contextFactory;
+        private final Function<long[], List<StoredDocument>> documentLoader;
+        private final SliceExecutor executor;
+        private final CompletableFuture<Boolean> completion = new CompletableFuture<>();
+        private final List<WireWriter> encodedResults = new ArrayList<>();
+        private int unfinishedCount;
+        private @Nullable Throwable firstFailure;
+
+        // The first slice sets these before it starts another.
+        private @Nullable SegmentQueue segments;
+        private @Nullable Boolean isExactInSlices;
+
+        ShardSlices(
+                int shardIndex,
+                Supplier<QueryContext> contextFactory,
+                Function<long[], List<StoredDocument>> documentLoader,
+                SliceExecutor executor) {
+            this.shardIndex = shardIndex;
+            this.contextFactory = contextFactory;
+            this.documentLoader = documentLoader;
+            this.executor = executor;
         }
-        ShardAggregator aggregator =
-                new ShardAggregator(source.aggregations(), source.query(), context, shardIndex, documentLoader);
-        HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
-        TopHits topHits = source.size() == 0
-                ? null
-                : createTopHits(new BatchHits(source.order(), shardIndex, context, documentLoader));
-        QueryDefinition limitedQuery = source.terminateAfter() == 0
-                ? null
-                : MatchLimit.limitQuery(source.query(), source.terminateAfter(), context);
-        ShardSearch search = new ShardSearch(
-                source,
-                Objects.requireNonNullElse(limitedQuery, source.query()),
-                context,
-                aggregator,
-                counter,
-                topHits);
-        search.collectSegments();
-        QueryResult result =
-                new QueryResult(source, aggregator.buildResults(), context.getFieldErrors(), context.getFieldTypes());
-        result.hits = topHits == null ? List.of() : topHits.drainHits();
-        result.totalHits = counter.getShardCount();
-        result.isTerminatedEarly = limitedQuery != null;
-        result.maxScore = search.getMaxScore();
-        result.skippedShardCount = search.isSkipped() ? 1 : 0;
-        return result;
+
+        void startSlice(Executor sliceExecutor) {
+            synchronized (this) {
+                unfinishedCount++;
+            }
+            // Unlike supplyAsync, this also reports a refusal by the executor through the future.
+            CompletableFuture.completedFuture(true)
+                    .thenApplyAsync(_ -> runSlice(), sliceExecutor)
+                    .whenComplete(this::finishSlice);
+        }
+
+        private WireWriter runSlice() {
+            try (QueryContext context = contextFactory.get()) {
+                WireWriter encodedResult = new WireWriter();
+                context.getView()
+                        .runGuarded(() -> Cancellation.createScope(task::checkActive)
+                                .call(() -> computeResult(context))
+                                .writeTo(encodedResult));
+                return encodedResult;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void finishSlice(WireWriter encodedResult, @Nullable Throwable failure) {
+            synchronized (this) {
+                if (failure == null) {
+                    encodedResults.add(encodedResult);
+                } else if (firstFailure == null) {
+                    firstFailure = failure;
+                    if (segments != null) {
+                        segments.discardSegments();
+                    }
+                }
+                if (--unfinishedCount > 0) {
+                    return;
+                }
+            }
+            if (firstFailure != null) {
+                completion.completeExceptionally(firstFailure);
+                return;
+            }
+            completion.completeAsync(
+                    () -> {
+                        encodedResults.forEach(result -> mergeResult(result.toReader()));
+                        return true;
+                    },
+                    Runnable::run);
+        }
+
+        private QueryResult computeResult(QueryContext context) throws IOException {
+            long startNanos = System.nanoTime();
+            context.setKnownTypes(state.knownTypes(), nodeResult.getFieldTypes());
+            if (hasPreviousRelease) {
+                context.assumePreviousRelease();
+            }
+            ShardAggregator aggregator =
+                    new ShardAggregator(source.aggregations(), source.query(), context, shardIndex, documentLoader);
+            HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
+            TopHits topHits = source.size() == 0
+                    ? null
+                    : createTopHits(new BatchHits(source.order(), shardIndex, context, documentLoader));
+            QueryDefinition limitedQuery = source.terminateAfter() == 0
+                    ? null
+                    : MatchLimit.limitQuery(source.query(), source.terminateAfter(), context);
+            ShardSearch search = new ShardSearch(
+                    source,
+                    Objects.requireNonNullElse(limitedQuery, source.query()),
+                    context,
+                    aggregator,
+                    counter,
+                    topHits);
+            boolean isFirstSlice = segments == null;
+            if (segments == null) {
+                segments = new SegmentQueue(search.listSegments());
+            }
+            collectSegments(segments, search, aggregator, System.nanoTime() - startNanos);
+            QueryResult result = new QueryResult(
+                    source, aggregator.buildResults(), context.getFieldErrors(), context.getFieldTypes());
+            result.hits = topHits == null ? List.of() : topHits.drainHits();
+            result.totalHits = counter.getShardCount();
+            result.isTerminatedEarly = limitedQuery != null;
+            result.maxScore = search.getMaxScore();
+            result.skippedShardCount = isFirstSlice && search.isSkipped() ? 1 : 0;
+            return result;
+        }
+
+        private void collectSegments(
+                SegmentQueue queue, ShardSearch search, ShardAggregator aggregator, long setupNanos)
+                throws IOException {
+            long startNanos = System.nanoTime();
+            long collectedCount = 0;
+            for (LeafReaderContext segment = queue.pollSegment(); segment != null; segment = queue.pollSegment()) {
+                long remainingCount = queue.getRemainingDocumentCount();
+                if (collectedCount > 0 && remainingCount > 0 && !Objects.equals(isExactInSlices, false)) {
+                    double nanosPerDocument = (double) (System.nanoTime() - startNanos) / collectedCount;
+                    if (executor.shouldAddSlice(setupNanos, (long) (nanosPerDocument * remainingCount))) {
+                        addSlice(aggregator);
+                    }
+                }
+                search.collectSegment(segment);
+                collectedCount += segment.reader().maxDoc();
+            }
+        }
+
+        private void addSlice(ShardAggregator aggregator) throws IOException {
+            if (isExactInSlices == null) {
+                isExactInSlices = aggregator.isExactInSlices();
+            }
+            if (isExactInSlices) {
+                startSlice(executor);
+            }
+        }
     }
 
     private TopHits createTopHits(BatchHits batchHits) {

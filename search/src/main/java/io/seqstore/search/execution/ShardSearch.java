@@ -58,19 +58,23 @@ final class ShardSearch {
         return scoredCollector == null ? 0 : scoredCollector.getMaxScore();
     }
 
-    void collectSegments() throws IOException {
+    /** Returns the segments in the order in which they are best visited. */
+    List<LeafReaderContext> listSegments() throws IOException {
         List<LeafReaderContext> segments =
                 isSkipped() ? List.of() : context.getSearcher().getLeafContexts();
-        for (LeafReaderContext segment : fieldCollector == null ? segments : fieldCollector.orderSegments(segments)) {
-            context.getTask().checkActive();
-            SegmentMatches matches = new SegmentMatches(context, segment, weight);
-            if (matches.getKnownCount() != 0) {
-                collectSegment(matches);
-            }
+        return fieldCollector == null ? segments : fieldCollector.orderSegments(segments);
+    }
+
+    /** Call in the order of {@link #listSegments}, possibly for only some of them. */
+    void collectSegment(LeafReaderContext segment) throws IOException {
+        context.getTask().checkActive();
+        SegmentMatches matches = new SegmentMatches(context, segment, weight);
+        if (matches.getKnownCount() != 0) {
+            collectMatches(matches);
         }
     }
 
-    private void collectSegment(SegmentMatches matches) throws IOException {
+    private void collectMatches(SegmentMatches matches) throws IOException {
         boolean scoresSeparately = !weight.equals(scoringWeight);
         if (aggregator != null) {
             matches.materialize();

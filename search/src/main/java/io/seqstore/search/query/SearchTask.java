@@ -25,6 +25,11 @@ public final class SearchTask implements AutoCloseable {
         public long getReservedBytes() {
             return reservedBytes.get();
         }
+
+        /** Returns whether searches should finish before further ones grow. */
+        public boolean isScarce() {
+            return reservedBytes.get() > limitBytes / 4;
+        }
     }
 
     private final Budget budget;
@@ -66,14 +71,26 @@ public final class SearchTask implements AutoCloseable {
         return Duration.ofNanos(Math.max(0, deadlineNanos - System.nanoTime()));
     }
 
-    /** Throws if the search was cancelled or is past its deadline. Long loops call this every few thousand documents. */
+    /** Returns whether the search is neither cancelled nor past its deadline. */
+    public boolean isActive(long nowNanos) {
+        return !cancelled && nowNanos - deadlineNanos <= 0;
+    }
+
+    /**
+     * Throws if the search was cancelled or is past its deadline. Long loops call this every few thousand documents. A {@link
+     * PreemptibleThread} can pause here, so the caller should hold no lock that other searches need.
+     */
     public void checkActive() {
+        long nowNanos = System.nanoTime();
+        if (Thread.currentThread() instanceof PreemptibleThread thread) {
+            thread.pauseIfPreempted(nowNanos);
+        }
         if (cancelled) {
             // Status 503 makes a coordinator try another copy when this node is stopping.
             throw new StoreException(
                     isCancellationFinal ? 400 : 503, "task_cancelled_exception", "the search was cancelled");
         }
-        if (System.nanoTime() - deadlineNanos > 0) {
+        if (nowNanos - deadlineNanos > 0) {
             throw createTimeoutError(timeout);
         }
     }

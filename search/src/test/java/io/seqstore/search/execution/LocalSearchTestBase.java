@@ -43,6 +43,7 @@ abstract class LocalSearchTestBase {
     final SearchTask.Budget budget = new SearchTask.Budget(BUDGET_BYTES);
 
     int nodeCount = 1;
+    TestSlices slices = new TestSlices(0);
     boolean hasPreviousRelease;
     IndexMetadata indexMetadata = createIndexMetadata(Map.of());
 
@@ -88,13 +89,12 @@ abstract class LocalSearchTestBase {
         }
         for (int index = 0; index < shards.size(); index++) {
             try (SearchView view = shards.get(index).acquireView()) {
-                phases.get(index % nodeCount)
-                        .searchShard(
-                                index,
-                                view,
-                                indexMetadata,
-                                () -> List.of(indexMetadata.name()),
-                                LocalSearchTestBase::createDocuments);
+                slices.searchShard(
+                        phases.get(index % nodeCount),
+                        index,
+                        view,
+                        indexMetadata,
+                        LocalSearchTestBase::createDocuments);
             }
         }
         QueryResult result = phases.getFirst().getResult();
@@ -136,7 +136,7 @@ abstract class LocalSearchTestBase {
     }
 
     /** Returns documents without a source. */
-    private static List<StoredDocument> createDocuments(long[] seqNos) {
+    static List<StoredDocument> createDocuments(long[] seqNos) {
         return Arrays.stream(seqNos)
                 .mapToObj(seqNo -> new StoredDocument(
                         new Operation(

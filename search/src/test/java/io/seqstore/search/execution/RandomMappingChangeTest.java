@@ -431,7 +431,8 @@ class RandomMappingChangeTest {
                     SearchSource.parse(parseJson("{'size':0,'query':" + query + "}"), 0),
                     new SearchState(new FieldTypes(), null, Integer.MAX_VALUE),
                     task);
-            phase.searchShard(0, view, LocalSearchTestBase.createIndexMetadata(Map.of()), List::of, _ -> List.of());
+            new TestSlices(1)
+                    .searchShard(phase, 0, view, LocalSearchTestBase.createIndexMetadata(Map.of()), _ -> List.of());
             return phase.getResult().getTotalHits();
         }
     }

@@ -15,6 +15,7 @@ import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.execution.SearchState;
+import io.seqstore.search.execution.TestSlices;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.query.FieldTypes;
@@ -134,7 +135,7 @@ class HitRendererTest {
                 SearchSource search = SearchSource.parse(parseJson("{'query':" + query + "}"), 0);
                 QueryPhase phase =
                         new QueryPhase(search, new SearchState(new FieldTypes(), null, Integer.MAX_VALUE), task);
-                phase.searchShard(0, view, INDEX, List::of, _ -> List.of(document));
+                new TestSlices(0).searchShard(phase, 0, view, INDEX, _ -> List.of(document));
                 List<byte[]> hits = new ArrayList<>();
                 new HitRenderer(
                                 FetchOptions.parse(new JsonFields("search", parseJson(options))),

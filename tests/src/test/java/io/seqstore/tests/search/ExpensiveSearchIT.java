@@ -7,6 +7,7 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -32,9 +33,14 @@ class ExpensiveSearchIT {
 
     @BeforeAll
     static void startCluster() throws Exception {
-        cluster = TestCluster.builder(1).withSetting("node.processors", "2").start();
+        cluster = TestCluster.builder(1)
+                .withSetting("node.processors", "2")
+                .withSetting("search.memory_limit", "400mb")
+                .withSetting("search.queue_size", "50")
+                .start();
         client = cluster.getClient();
         SampleLogs.createIndex(cluster, "logs", "{\"number_of_shards\":2,\"number_of_replicas\":0}", 0, 60_000);
+        SampleLogs.createIndex(cluster, "small", "{\"number_of_shards\":1,\"number_of_replicas\":0}", 0, 10);
     }
 
     @AfterAll
@@ -69,6 +75,32 @@ class ExpensiveSearchIT {
         });
     }
 
+    @Test
+    void servesAnotherIndexWhileAFullQueueRefusesExpensiveSearches() {
+        Polling.waitUntil("10 searches of another index complete before any of the 25 admitted searches", () -> {
+            List<CompletableFuture<JsonResponse>> searches = startSearches(30, "4s");
+            Polling.waitUntil(
+                    "5 searches have ended", () -> listStatuses(searches).size() >= 5);
+            for (int index = 0; index < 10; index++) {
+                assertThat(client.get("/small/_count")
+                                .requireSuccess()
+                                .path("count")
+                                .asInt())
+                        .isEqualTo(10);
+            }
+            List<Integer> statuses = listStatuses(searches);
+            searches.forEach(CompletableFuture::join);
+            return statuses.equals(Collections.nCopies(5, 429));
+        });
+    }
+
+    private static List<Integer> listStatuses(List<CompletableFuture<JsonResponse>> searches) {
+        return searches.stream()
+                .filter(CompletableFuture::isDone)
+                .map(search -> search.join().status())
+                .toList();
+    }
+
     private static double readOpenContextCount() {
         return SearchMemoryIT.readMetric(client, "seqstore_search_open_contexts");
     }
@@ -83,11 +115,16 @@ class ExpensiveSearchIT {
             }
             pagePath.set(
                     "/_search/scroll/" + firstPage.getJson().path("_scroll_id").asText());
-            List<CompletableFuture<JsonResponse>> searches = startSearches(2, "1800ms");
+            // A cheap page precedes expensive searches, unless these have started the 32 jobs that a share may have.
+            List<CompletableFuture<JsonResponse>> searches = startSearches(20, "4s");
             Polling.waitUntil(
                     "the searches run",
                     () -> searches.getFirst().isDone()
-                            || SearchMemoryIT.readReservedBytes(client) > 16.0 * EXPENSIVE_BODY.length() + 100_000);
+                            || client.get("/_nodes/stats/indices")
+                                            .requireSuccess()
+                                            .findValue("query_current")
+                                            .asInt()
+                                    == 32);
             int status = client.get(pagePath.get()).status();
             searches.forEach(CompletableFuture::join);
             return status == 504;

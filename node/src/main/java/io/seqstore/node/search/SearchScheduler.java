@@ -1,0 +1,215 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.search.execution.SliceExecutor;
+import io.seqstore.search.query.PreemptibleThread;
+import io.seqstore.search.query.SearchTask;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs search jobs as a {@link FairQueue} decides. A started job keeps its thread. A preempted one pauses at its next {@link
+ * SearchTask#checkActive}, but its successor starts at once, so no search waits for code without such checks. Thread-safe.
+ */
+final class SearchScheduler implements AutoCloseable {
+    /** How often a paused job checks whether its task has ended. */
+    private static final long PAUSE_CHECK_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+    /** A job that has run for this long offers its core to other threads, such as those of writes, at each interval. */
+    private static final long YIELD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+    private static final long YIELD_INTERVAL_NANOS = TimeUnit.MICROSECONDS.toNanos(250);
+
+    /** A shard gets another slice only if the remaining work is this many times the cost of one, which is its setup and a wake-up. */
+    private static final int MIN_SLICE_GAIN = 10;
+
+    private static final long WAKE_UP_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
+
+    interface CpuRecorder {
+        void recordCpuTime(long indexId, long cpuNanos);
+    }
+
+    /** The jobs of one request. */
+    final class ScheduledRequest {
+        private final FairQueue.Request request;
+        private final SearchTask task;
+
+        private ScheduledRequest(String shareKey, SearchTask task) {
+            this.request = new FairQueue.Request(shareKey, System.nanoTime(), task::isActive);
+            this.task = task;
+        }
+
+        /** Returns an executor whose CPU time is recorded for index {@code indexId}. Its commands must not throw. */
+        SliceExecutor createExecutor(long indexId) {
+            return new SliceExecutor() {
+                @Override
+                public void execute(Runnable command) {
+                    submitJob(new Job(ScheduledRequest.this, indexId, command));
+                }
+
+                @Override
+                public boolean shouldAddSlice(long setupNanos, long remainingNanos) {
+                    return remainingNanos > MIN_SLICE_GAIN * (setupNanos + WAKE_UP_NANOS)
+                            && !isMemoryScarce.getAsBoolean()
+                            && hasFreeSlot();
+                }
+            };
+        }
+
+        /** Returns for how long at least one command was running. */
+        long getExecutionNanos() {
+            synchronized (SearchScheduler.this) {
+                return request.getExecutionNanos(System.nanoTime());
+            }
+        }
+    }
+
+    private static final class Job extends FairQueue.Job {
+        final SearchTask task;
+        final long indexId;
+        final Runnable command;
+        /** Guarded by the scheduler. */
+        boolean isDispatched;
+
+        volatile @Nullable Thread thread;
+
+        Job(ScheduledRequest owner, long indexId, Runnable command) {
+            super(owner.request);
+            this.task = owner.task;
+            this.indexId = indexId;
+            this.command = command;
+        }
+    }
+
+    private final FairQueue queue;
+    private final BooleanSupplier isMemoryScarce;
+    private final CpuRecorder cpuRecorder;
+    private final AtomicInteger nextThreadNumber = new AtomicInteger();
+    private final ExecutorService threads = Executors.newCachedThreadPool(SearchThread::new);
+    private final CompletableFuture<Boolean> drained = new CompletableFuture<>();
+    private boolean isClosed;
+
+    SearchScheduler(int slotCount, BooleanSupplier isMemoryScarce, CpuRecorder cpuRecorder) {
+        this.queue = new FairQueue(slotCount);
+        this.isMemoryScarce = isMemoryScarce;
+        this.cpuRecorder = cpuRecorder;
+    }
+
+    /** @param shareKey see {@link ShardTarget#getShareKey} */
+    ScheduledRequest createRequest(String shareKey, SearchTask task) {
+        return new ScheduledRequest(shareKey, task);
+    }
+
+    synchronized int getWaitingRequestCount() {
+        return queue.getWaitingRequestCount();
+    }
+
+    private synchronized boolean hasFreeSlot() {
+        return queue.hasFreeSlot();
+    }
+
+    private synchronized void submitJob(Job job) {
+        if (isClosed) {
+            throw StoreException.ofUnavailableShard("the node is stopping");
+        }
+        queue.addJob(job);
+        assignSlots(/* isCallerIdle= */ false);
+    }
+
+    private synchronized @Nullable Job finishJob(Job job) {
+        queue.finishJob(job, System.nanoTime());
+        signalIfDrained();
+        return assignSlots(/* isCallerIdle= */ true);
+    }
+
+    /** Starts and resumes jobs. If {@code isCallerIdle}, it returns one new job for the calling thread to run. */
+    private synchronized @Nullable Job assignSlots(boolean isCallerIdle) {
+        long nowNanos = System.nanoTime();
+        boolean isScarce = isMemoryScarce.getAsBoolean();
+        Job callerJob = null;
+        while (queue.assignSlot(nowNanos, isScarce) instanceof Job job) {
+            if (job.isDispatched) {
+                LockSupport.unpark(job.thread);
+            } else if (isCallerIdle && callerJob == null) {
+                callerJob = job;
+            } else {
+                threads.execute(() -> ((SearchThread) Thread.currentThread()).runJobs(job));
+            }
+            job.isDispatched = true;
+        }
+        return callerJob;
+    }
+
+    /** The tasks must have been cancelled. Threads are not interrupted, because that would close the file channels that they read. */
+    @Override
+    public void close() {
+        synchronized (this) {
+            isClosed = true;
+            signalIfDrained();
+        }
+        drained.join();
+        threads.close();
+    }
+
+    private void signalIfDrained() {
+        if (isClosed && queue.isEmpty()) {
+            drained.complete(true);
+        }
+    }
+
+    private final class SearchThread extends Thread implements PreemptibleThread {
+        private @Nullable Job currentJob;
+        private long quantumStartNanos;
+        private long nextYieldNanos;
+        private long recordedCpuNanos;
+
+        SearchThread(Runnable worker) {
+            super(worker, "search-" + nextThreadNumber.getAndIncrement());
+            setDaemon(true);
+        }
+
+        void runJobs(Job firstJob) {
+            for (Job job = firstJob; job != null; job = finishJob(job)) {
+                currentJob = job;
+                job.thread = this;
+                quantumStartNanos = System.nanoTime();
+                nextYieldNanos = quantumStartNanos + YIELD_DELAY_NANOS;
+                job.command.run();
+                long cpuNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
+                cpuRecorder.recordCpuTime(job.indexId, cpuNanos - recordedCpuNanos);
+                recordedCpuNanos = cpuNanos;
+            }
+            currentJob = null;
+        }
+
+        @Override
+        @SuppressWarnings("ThreadPriorityCheck") // Yielding affects only latency.
+        public void pauseIfPreempted(long nowNanos) {
+            Job job = currentJob;
+            if (nowNanos - nextYieldNanos > 0) {
+                Thread.yield();
+                nextYieldNanos = System.nanoTime() + YIELD_INTERVAL_NANOS;
+            }
+            if (job == null || (job.hasSlot() && nowNanos - quantumStartNanos < FairQueue.QUANTUM_NANOS)) {
+                return;
+            }
+            assignSlots(/* isCallerIdle= */ false);
+            while (!job.hasSlot() && job.task.isActive(System.nanoTime())) {
+                LockSupport.parkNanos(PAUSE_CHECK_NANOS);
+                if (!job.hasSlot()) {
+                    assignSlots(/* isCallerIdle= */ false);
+                }
+            }
+            quantumStartNanos = System.nanoTime();
+        }
+    }
+}

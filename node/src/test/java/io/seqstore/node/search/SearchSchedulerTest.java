@@ -1,0 +1,106 @@
+package io.seqstore.node.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.search.execution.SliceExecutor;
+import io.seqstore.search.query.SearchTask;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(60)
+class SearchSchedulerTest {
+    private final Map<Long, Long> cpuNanosByIndexId = new ConcurrentHashMap<>();
+
+    private SearchScheduler createScheduler(int slotCount) {
+        return new SearchScheduler(
+                slotCount, () -> false, (indexId, cpuNanos) -> cpuNanosByIndexId.merge(indexId, cpuNanos, Long::sum));
+    }
+
+    private static SliceExecutor createExecutor(SearchScheduler scheduler, long indexId, SearchTask task) {
+        return scheduler.createRequest("index-" + indexId, task).createExecutor(indexId);
+    }
+
+    private static SearchTask createTask() {
+        return new SearchTask(new SearchTask.Budget(1 << 20), Duration.ofMinutes(1));
+    }
+
+    @Test
+    void preemptedJobPausesUntilItsSuccessorEndsOrItIsCancelled() {
+        SearchTask heavyTask = createTask();
+        CompletableFuture<Thread> heavyThread = new CompletableFuture<>();
+        CompletableFuture<Boolean> successorRelease = new CompletableFuture<>();
+        try (SearchScheduler scheduler = createScheduler(1)) {
+            CompletableFuture<Void> heavy = CompletableFuture.runAsync(
+                    () -> {
+                        heavyThread.complete(Thread.currentThread());
+                        while (true) {
+                            heavyTask.checkActive();
+                        }
+                    },
+                    createExecutor(scheduler, 1, heavyTask));
+            Thread thread = heavyThread.join();
+            CompletableFuture.runAsync(successorRelease::join, createExecutor(scheduler, 2, createTask()));
+            while (thread.getState() != Thread.State.TIMED_WAITING) {
+                Thread.onSpinWait();
+            }
+            heavyTask.cancel();
+            assertThat(heavy.handle((_, failure) -> StoreException.from(failure).getType())
+                            .join())
+                    .isEqualTo("task_cancelled_exception");
+            successorRelease.complete(true);
+        }
+    }
+
+    @Test
+    void jobWithoutChecksDoesNotDelayAnotherIndex() throws InterruptedException {
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        try (SearchScheduler scheduler = createScheduler(1)) {
+            CompletableFuture<Void> blocked =
+                    CompletableFuture.runAsync(release::join, createExecutor(scheduler, 1, createTask()));
+            Thread.sleep(Duration.ofNanos(2 * FairQueue.QUANTUM_NANOS));
+            CompletableFuture.runAsync(() -> release.complete(true), createExecutor(scheduler, 2, createTask()));
+            assertThat(blocked).succeedsWithin(Duration.ofSeconds(30));
+        }
+    }
+
+    @Test
+    void recordsCpuTimeButNotWaits() {
+        long busyNanos = Duration.ofMillis(100).toNanos();
+        try (SearchScheduler scheduler = createScheduler(2)) {
+            createExecutor(scheduler, 1, createTask()).execute(() -> {
+                while (ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime() < busyNanos) {
+                    Thread.onSpinWait();
+                }
+            });
+            createExecutor(scheduler, 2, createTask()).execute(() -> LockSupport.parkNanos(2 * busyNanos));
+        }
+        assertThat(cpuNanosByIndexId.get(1L)).isGreaterThanOrEqualTo(busyNanos);
+        assertThat(cpuNanosByIndexId.get(2L)).isLessThan(busyNanos);
+    }
+
+    @Test
+    void addsASliceOnlyForLongWorkAndAFreeSlot() {
+        long secondNanos = Duration.ofSeconds(1).toNanos();
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        try (SearchScheduler scheduler = createScheduler(2)) {
+            SliceExecutor executor = createExecutor(scheduler, 1, createTask());
+            executor.execute(release::join);
+            List<Boolean> decisions = new ArrayList<>();
+            decisions.add(executor.shouldAddSlice(0, secondNanos));
+            decisions.add(executor.shouldAddSlice(secondNanos, secondNanos));
+            executor.execute(release::join);
+            decisions.add(executor.shouldAddSlice(0, secondNanos));
+            release.complete(true);
+            assertThat(decisions).containsExactly(true, false, false);
+        }
+    }
+}

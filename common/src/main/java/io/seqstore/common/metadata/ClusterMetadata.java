@@ -12,7 +12,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -29,10 +28,13 @@ public final class ClusterMetadata {
     private final long recordChecksum;
     private final long recordBytes;
     private final TreePMap<String, NodeMetadata> nodes;
-    private final TreePMap<Long, IndexMetadata> indicesById;
-    private final TreePMap<String, IndexMetadata> indicesByName;
+    private final IndexTable indices;
     private final TreePMap<ShardId, ShardMetadata> shards;
     private final TreePMap<EntryKey, MetadataEntry> entries;
+    private final TreePMap<String, Long> jsonLengthsByKind;
+
+    /** From feature level 3 on, the checksum of an index has those of its mappings, so a repetition costs constant time. */
+    private final boolean digestsMappings;
 
     private ClusterMetadata() {
         version = 0;
@@ -40,20 +42,17 @@ public final class ClusterMetadata {
         recordChecksum = 0;
         recordBytes = 0;
         nodes = TreePMap.empty();
-        indicesById = TreePMap.empty();
-        indicesByName = TreePMap.empty();
+        indices = IndexTable.EMPTY;
         shards = TreePMap.empty();
         entries = TreePMap.empty();
+        jsonLengthsByKind = TreePMap.empty();
+        digestsMappings = false;
     }
 
     private ClusterMetadata(ClusterMetadata base, MetadataDelta delta) {
-        List<IndexMetadata> deletedIndices = delta.deletedIndexIds().stream()
-                .map(base.indicesById::get)
+        List<ShardId> deletedShards = delta.deletedIndexIds().stream()
+                .map(base.indices.byId()::get)
                 .filter(Objects::nonNull)
-                .toList();
-        List<String> deletedNames =
-                deletedIndices.stream().map(IndexMetadata::name).toList();
-        List<ShardId> deletedShards = deletedIndices.stream()
                 .flatMap(index -> index.getShardIds().stream())
                 .toList();
         version = delta.version();
@@ -66,17 +65,6 @@ public final class ClusterMetadata {
                 NodeMetadata::name,
                 NodeMetadata::writeTo,
                 checksum);
-        indicesById = updateMap(
-                base.indicesById,
-                delta.deletedIndexIds(),
-                delta.changedIndices(),
-                IndexMetadata::indexId,
-                IndexMetadata::writeTo,
-                checksum);
-        indicesByName = base.indicesByName
-                .minusAll(deletedNames)
-                .plusAll(
-                        delta.changedIndices().stream().collect(Collectors.toMap(IndexMetadata::name, index -> index)));
         shards = updateMap(
                 base.shards,
                 deletedShards,
@@ -91,6 +79,19 @@ public final class ClusterMetadata {
                 MetadataEntry::key,
                 MetadataEntry::writeTo,
                 checksum);
+        jsonLengthsByKind = updateJsonLengths(base, delta);
+        indices = base.indices.applyDelta(delta);
+        digestsMappings = FeatureLevels.getClusterLevel(entries) >= Release.FEATURE_LEVEL_0_4_0;
+        var baseEncoder = base.indices.getEncoder(base.digestsMappings);
+        var encoder = indices.getEncoder(digestsMappings);
+        List<Long> changedIds = IndexTable.listChangedIds(delta);
+        boolean hasSameEncoding = digestsMappings == base.digestsMappings;
+        for (long indexId : hasSameEncoding ? changedIds : base.indices.byId().keySet()) {
+            checksum.replaceRecord(base.indices.byId().get(indexId), null, baseEncoder);
+        }
+        for (long indexId : hasSameEncoding ? changedIds : indices.byId().keySet()) {
+            checksum.replaceRecord(null, indices.byId().get(indexId), encoder);
+        }
         recordChecksum = checksum.getValue();
         recordBytes = base.recordBytes + checksum.getAddedBytes();
     }
@@ -107,30 +108,21 @@ public final class ClusterMetadata {
         return recordChecksum + (version << 32) + clusterUuid.hashCode();
     }
 
-    /** Returns the encoded size of all records, each with its own mappings. */
-    public long getRecordBytes() {
-        return recordBytes;
+    /** Returns the encoded size of all records. From feature level 2 on, it has each distinct mapping once. */
+    public long getEncodedBytes() {
+        return digestsMappings
+                ? recordBytes + indices.mappings().distinctBytes()
+                : recordBytes - getRepeatedMappingBytes();
     }
 
-    /** Returns the part of {@link #getRecordBytes} that the encoding of the whole metadata omits. */
-    public long computeSharedMappingBytes() {
-        long repeatedBytes = 0;
-        if (sharesMappings()) {
-            Set<String> mappings = new HashSet<>();
-            for (IndexMetadata index : getIndices()) {
-                for (MappingVersion mapping : index.mappings()) {
-                    repeatedBytes += mappings.add(mapping.mappingJson())
-                            ? 0
-                            : mapping.mappingJson().length();
-                }
-            }
-        }
-        return repeatedBytes;
+    /** Returns the size of the repeated mappings that the encoding omits but the checksum reads, which is 0 except at feature level 2. */
+    public long getRepeatedMappingBytes() {
+        return sharesMappings() && !digestsMappings ? indices.mappings().repeatedBytes() : 0;
     }
 
     /** Returns a capacity for the encoding of the whole metadata. A buffer that grows needs three times its size. */
     public int estimateEncodedBytes() {
-        return Math.toIntExact((recordBytes - computeSharedMappingBytes()) * 17 / 16);
+        return Math.toIntExact(getEncodedBytes() * 17 / 16);
     }
 
     /** Returns {@link MetadataDelta#sharesMappings} for a delta that leads to this version. */
@@ -162,15 +154,30 @@ public final class ClusterMetadata {
 
     /** Returns all indices in name order. */
     public Collection<IndexMetadata> getIndices() {
-        return indicesByName.values();
+        return indices.byName().values();
+    }
+
+    /** Returns, in name order, the indices from {@code firstName} up to but excluding {@code endName}. */
+    public Collection<IndexMetadata> getIndices(String firstName, String endName) {
+        return indices.byName().subMap(firstName, endName).values();
+    }
+
+    /** Returns the indices with {@link IndexSettings#ROLLOVER_SOURCE_ID_KEY} in name order. */
+    public Collection<IndexMetadata> getPendingSuccessors() {
+        return indices.pendingSuccessors().values();
+    }
+
+    /** Returns the number of primaries and replicas that the settings of all indices ask for. */
+    public long getCopyCount() {
+        return indices.copyCount();
     }
 
     public @Nullable IndexMetadata findIndex(String name) {
-        return indicesByName.get(name);
+        return indices.byName().get(name);
     }
 
     public @Nullable IndexMetadata findIndex(long indexId) {
-        return indicesById.get(indexId);
+        return indices.byId().get(indexId);
     }
 
     /** Throws a status 404 error if the index does not exist. */
@@ -209,6 +216,11 @@ public final class ClusterMetadata {
     public Collection<MetadataEntry> getEntries(String kind) {
         return entries.subMap(new EntryKey(kind, ""), new EntryKey(kind + '\0', ""))
                 .values();
+    }
+
+    /** Returns the total length of the JSON of the entries of {@code kind}. */
+    public long getJsonLength(String kind) {
+        return jsonLengthsByKind.getOrDefault(kind, 0L);
     }
 
     /** Returns whether the node is reachable and its copy is in sync in its present incarnation and has not failed. */
@@ -284,8 +296,8 @@ public final class ClusterMetadata {
                 clusterUuid,
                 findChanged(base.nodes, nodes),
                 findDeleted(base.nodes, nodes),
-                findChanged(base.indicesById, indicesById),
-                findDeleted(base.indicesById, indicesById),
+                findChanged(base.indices.byId(), indices.byId()),
+                findDeleted(base.indices.byId(), indices.byId()),
                 findChanged(base.shards, shards),
                 findChanged(base.entries, entries),
                 findDeleted(base.entries, entries),
@@ -297,6 +309,21 @@ public final class ClusterMetadata {
             throw StoreException.ofIndexNotFound(key.toString());
         }
         return value;
+    }
+
+    private TreePMap<String, Long> updateJsonLengths(ClusterMetadata base, MetadataDelta delta) {
+        Set<EntryKey> changedKeys = new HashSet<>(delta.deletedEntries());
+        delta.changedEntries().forEach(entry -> changedKeys.add(entry.key()));
+        TreePMap<String, Long> lengths = base.jsonLengthsByKind;
+        for (EntryKey key : changedKeys) {
+            long growth = getLength(entries.get(key)) - getLength(base.entries.get(key));
+            lengths = lengths.plus(key.kind(), lengths.getOrDefault(key.kind(), 0L) + growth);
+        }
+        return lengths;
+    }
+
+    private static long getLength(@Nullable MetadataEntry entry) {
+        return entry == null ? 0 : entry.json().length();
     }
 
     private static <K, V> TreePMap<K, V> updateMap(

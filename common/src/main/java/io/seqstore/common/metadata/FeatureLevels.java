@@ -3,6 +3,8 @@ package io.seqstore.common.metadata;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The cluster's feature level, and the rules that keep every registered node able to run at it. The level is one metadata
@@ -19,7 +21,14 @@ public final class FeatureLevels {
 
     /** Returns the level whose messages and settings may be written. */
     public static int getClusterLevel(ClusterMetadata metadata) {
-        MetadataEntry entry = metadata.findEntry(ENTRY_KEY.kind(), ENTRY_KEY.name());
+        return parseLevel(metadata.findEntry(ENTRY_KEY.kind(), ENTRY_KEY.name()));
+    }
+
+    static int getClusterLevel(Map<EntryKey, MetadataEntry> entries) {
+        return parseLevel(entries.get(ENTRY_KEY));
+    }
+
+    private static int parseLevel(@Nullable MetadataEntry entry) {
         return entry == null ? FIRST_LEVEL : Integer.parseInt(entry.json());
     }
 

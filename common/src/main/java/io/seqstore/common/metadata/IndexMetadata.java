@@ -4,6 +4,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 
 /**
@@ -50,16 +51,16 @@ public record IndexMetadata(
     }
 
     public void writeTo(WireWriter writer) {
-        writeTo(writer, new MappingCodec(false));
+        writeTo(writer, new MappingCodec(false)::writeVersion);
     }
 
-    void writeTo(WireWriter writer, MappingCodec mappingCodec) {
-        writer.writeRecord(fields -> writeFields(fields, mappingCodec));
+    void writeTo(WireWriter writer, BiConsumer<MappingVersion, WireWriter> mappingEncoder) {
+        writer.writeRecord(fields -> writeFields(fields, mappingEncoder));
     }
 
-    private void writeFields(WireWriter writer, MappingCodec mappingCodec) {
+    private void writeFields(WireWriter writer, BiConsumer<MappingVersion, WireWriter> mappingEncoder) {
         writer.writeVarLong(indexId).writeString(name).writeVarLong(creationTimeMillis);
         settings.writeTo(writer);
-        writer.writeCollection(mappings, mappingCodec::writeVersion);
+        writer.writeCollection(mappings, mappingEncoder);
     }
 }

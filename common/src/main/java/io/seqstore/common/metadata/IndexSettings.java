@@ -45,6 +45,9 @@ public final class IndexSettings {
     /** Set while a snapshot is being restored into the index. */
     public static final String RESTORE_SOURCE_KEY = "index.restore.source";
 
+    /** Set on the successor of a rollover, until it is the write index, to the id of the index that it replaces. */
+    public static final String ROLLOVER_SOURCE_ID_KEY = "index.lifecycle.rollover_source_id";
+
     /** The settings that have a type and a default. */
     public static final List<Setting<?>> ALL = List.of(
             NUMBER_OF_SHARDS,

@@ -15,7 +15,7 @@ import java.util.Map;
 final class MappingCodec {
     private final boolean writesReferences;
     private final Map<String, Integer> ordinalsByJson = new HashMap<>();
-    private final List<String> decodedJsons = new ArrayList<>();
+    private final List<MappingVersion> decodedVersions = new ArrayList<>();
 
     MappingCodec(boolean writesReferences) {
         this.writesReferences = writesReferences;
@@ -36,14 +36,19 @@ final class MappingCodec {
         return reader.readRecord(fields -> {
             var version = new MappingVersion(fields.readString(), fields.readVarInt());
             if (!version.mappingJson().isEmpty() || !fields.hasRemaining()) {
-                decodedJsons.add(version.mappingJson());
+                decodedVersions.add(version);
                 return version;
             }
             int ordinal = fields.readVarInt();
-            if (ordinal < 0 || ordinal >= decodedJsons.size()) {
-                throw new CorruptDataException("mapping ordinal=" + ordinal + " is not below " + decodedJsons.size());
+            if (ordinal < 0 || ordinal >= decodedVersions.size()) {
+                throw new CorruptDataException(
+                        "mapping ordinal=" + ordinal + " is not below " + decodedVersions.size());
             }
-            return new MappingVersion(decodedJsons.get(ordinal), version.fieldLimit());
+            // A new version would intern the mapping again, which reads all of it.
+            MappingVersion first = decodedVersions.get(ordinal);
+            return first.fieldLimit() == version.fieldLimit()
+                    ? first
+                    : new MappingVersion(first.mappingJson(), version.fieldLimit());
         });
     }
 }

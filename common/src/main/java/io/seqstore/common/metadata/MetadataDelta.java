@@ -75,7 +75,7 @@ public record MetadataDelta(
         writer.writeCollection(changedNodes, NodeMetadata::writeTo);
         writer.writeCollection(deletedNodes, (name, output) -> output.writeString(name));
         var mappingCodec = new MappingCodec(sharesMappings);
-        writer.writeCollection(changedIndices, (index, output) -> index.writeTo(output, mappingCodec));
+        writer.writeCollection(changedIndices, (index, output) -> index.writeTo(output, mappingCodec::writeVersion));
         writer.writeCollection(deletedIndexIds, (indexId, output) -> output.writeVarLong(indexId));
         writer.writeCollection(changedShards, ShardMetadata::writeTo);
         writer.writeCollection(changedEntries, MetadataEntry::writeTo);

@@ -8,11 +8,12 @@ import java.util.Locale;
 
 /** The limits that a growing cluster reaches, at which a write cannot create its index until an operator acts. */
 public enum CapacityLimit {
+    /** Counts primaries and replicas. */
     SHARDS("delete indices, or add data nodes"),
     METADATA_BYTES("delete indices or templates, or give the nodes more heap"),
     ALIASES_AND_DATA_STREAMS("delete aliases or data streams");
 
-    static final int MAX_SHARDS_PER_DATA_NODE = 1_000;
+    static final int MAX_COPIES_PER_DATA_NODE = 5_000;
     static final int MAX_ENTRIES_PER_KIND = 50_000;
 
     private static final String ERROR_TYPE = "validation_exception";
@@ -52,7 +53,7 @@ public enum CapacityLimit {
 
     public long getUsage(ClusterMetadata metadata) {
         return switch (this) {
-            case SHARDS -> metadata.getShards().size();
+            case SHARDS -> metadata.getCopyCount();
             case METADATA_BYTES -> MetadataSizeLimit.computeSizeBytes(metadata);
             case ALIASES_AND_DATA_STREAMS -> metadata.getEntries("index_group").size();
         };
@@ -62,7 +63,7 @@ public enum CapacityLimit {
     public long getMaximum(ClusterMetadata metadata) {
         return switch (this) {
             case SHARDS ->
-                MAX_SHARDS_PER_DATA_NODE
+                MAX_COPIES_PER_DATA_NODE
                         * Math.max(
                                 1,
                                 metadata.getNodes().stream()

@@ -13,7 +13,7 @@ record MetadataSizeLimit(long maxBytes) {
     static final MetadataSizeLimit DEFAULT =
             new MetadataSizeLimit(Math.min(Runtime.getRuntime().maxMemory() / 24, 256L << 20));
 
-    /** A repeated mapping takes no memory, but every node checksums it. */
+    /** A repeated mapping takes no memory, but at feature level 2 every node checksums it. */
     private static final int REPEATED_MAPPING_DIVISOR = 16;
 
     /** Changes up to this size, such as of a setting or password, may exceed the limit by a quarter. */
@@ -35,10 +35,10 @@ record MetadataSizeLimit(long maxBytes) {
 
     /** Throws a status 400 error unless {@code changes} may turn {@code before} into {@code after}. A deletion always may. */
     void checkTransaction(ClusterMetadata before, ClusterMetadata after, List<MetadataChange> changes) {
-        if (after.getRecordBytes() <= maxBytes || changes.stream().noneMatch(change -> isLimited(before, change))) {
+        long sizeBytes = computeSizeBytes(after);
+        if (sizeBytes <= maxBytes || changes.stream().noneMatch(change -> isLimited(before, change))) {
             return;
         }
-        long sizeBytes = computeSizeBytes(after);
         long growthBytes = sizeBytes - computeSizeBytes(before);
         int deletedIndexCount = before.getIndices().size() - after.getIndices().size();
         boolean isSmall = deletedIndexCount == 0 && growthBytes <= MAX_SMALL_GROWTH_BYTES;
@@ -68,7 +68,6 @@ record MetadataSizeLimit(long maxBytes) {
     }
 
     static long computeSizeBytes(ClusterMetadata metadata) {
-        long repeatedBytes = metadata.computeSharedMappingBytes();
-        return metadata.getRecordBytes() - repeatedBytes + repeatedBytes / REPEATED_MAPPING_DIVISOR;
+        return metadata.getEncodedBytes() + metadata.getRepeatedMappingBytes() / REPEATED_MAPPING_DIVISOR;
     }
 }

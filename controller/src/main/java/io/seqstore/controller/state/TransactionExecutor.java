@@ -25,6 +25,9 @@ final class TransactionExecutor {
     private static final int EVICTION_BATCH_SIZE = 1_024;
     private static final int MAX_MAPPING_HISTORY_CHARS = 16 << 20;
 
+    /** An index has at most one such entry, so the limit on shards bounds them. */
+    private static final String INDEX_FIELDS_KIND = "index_fields";
+
     private final MetadataEditor editor;
     private final StateTable<Long, Long> commitVersionsByTransactionId;
 
@@ -134,12 +137,13 @@ final class TransactionExecutor {
     private IndexMetadata createIndex(ClusterMetadata metadata, MetadataChange.CreateIndex create, long nowMillis) {
         requireIndexAbsent(metadata, create.name());
         IndexSettings settings = IndexSettings.parse(create.settings()).requireFeatureLevel(metadata);
-        long shardLimit = CapacityLimit.SHARDS.getMaximum(metadata);
-        int shardCount = metadata.getShards().size() + settings.getShardCount();
-        if (shardCount > shardLimit) {
-            throw CapacityLimit.createError("index [" + create.name() + "] would raise the shard count to " + shardCount
-                    + ", above the limit of " + shardLimit + " (" + CapacityLimit.MAX_SHARDS_PER_DATA_NODE
-                    + " per data node); " + CapacityLimit.SHARDS.getRemedy());
+        long copyLimit = CapacityLimit.SHARDS.getMaximum(metadata);
+        long copyCount = metadata.getCopyCount() + (long) settings.getShardCount() * settings.getCopyCount();
+        if (copyCount > copyLimit) {
+            throw CapacityLimit.createError(
+                    "index [" + create.name() + "] would raise the count of shard copies to " + copyCount
+                            + ", above the limit of " + copyLimit + " (" + CapacityLimit.MAX_COPIES_PER_DATA_NODE
+                            + " per data node); " + CapacityLimit.SHARDS.getRemedy());
         }
         return new IndexMetadata(
                 editor.allocateIds(IdSequence.INDEX_ID, 1),
@@ -200,7 +204,8 @@ final class TransactionExecutor {
     }
 
     private static void requireEntryCapacity(ClusterMetadata metadata, String kind, String name) {
-        if (metadata.findEntry(kind, name) == null
+        if (!kind.equals(INDEX_FIELDS_KIND)
+                && metadata.findEntry(kind, name) == null
                 && metadata.getEntries(kind).size() >= CapacityLimit.MAX_ENTRIES_PER_KIND) {
             throw CapacityLimit.createError("the limit of " + CapacityLimit.MAX_ENTRIES_PER_KIND + " entries of kind ["
                     + kind + "] is reached");

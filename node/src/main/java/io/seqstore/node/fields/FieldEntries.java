@@ -76,20 +76,12 @@ final class FieldEntries {
     /** The controllers accept these entries at any size of the metadata, because they belong to acknowledged writes. */
     private static final long MAX_TOTAL_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 64, 64L << 20);
 
-    /** Keyed by identity. */
-    private static final LoadingCache<ClusterMetadata, Long> TOTAL_BYTES = Caffeine.newBuilder()
-            .weakKeys()
-            .executor(Runnable::run)
-            .build(metadata -> Stream.of(INDEX_ENTRIES.getKind(), FIELD_SETS.getKind())
-                    .flatMap(kind -> metadata.getEntries(kind).stream())
-                    .mapToLong(entry -> entry.json().length())
-                    .sum());
-
     private FieldEntries() {}
 
     /** Returns whether the fields of all indices take so much metadata that no further path may get a type. */
     static boolean isFull(ClusterMetadata metadata) {
-        return TOTAL_BYTES.get(metadata) >= MAX_TOTAL_BYTES;
+        return metadata.getJsonLength(INDEX_ENTRIES.getKind()) + metadata.getJsonLength(FIELD_SETS.getKind())
+                >= MAX_TOTAL_BYTES;
     }
 
     static @Nullable IndexEntry findEntry(ClusterMetadata metadata, long indexId) {

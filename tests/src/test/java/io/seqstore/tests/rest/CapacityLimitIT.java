@@ -34,18 +34,18 @@ class CapacityLimitIT {
                 .isFalse();
         // The shards of a drained node's new indices have no files.
         node.sendRequest("PUT /_cluster/drain/node-1");
-        node.sendRequest("PUT /filler-1?wait_for_active_shards=0 {'settings':{'number_of_shards':800}}");
+        node.sendRequest("PUT /filler-1?wait_for_active_shards=0 {'settings':{'number_of_shards':4000}}");
         node.checkResponse(
                 "GET /_cluster/health",
                 200,
-                "{'capacity_warnings':['shards=800 of at most 1000; delete indices, or add data nodes']}");
+                "{'capacity_warnings':['shards=4000 of at most 5000; delete indices, or add data nodes']}");
         assertThat(node.client().get("/metrics").text())
                 .contains("seqstore_cluster_capacity_ratio{limit=\"shards\"} 0.8\n");
-        node.sendRequest("PUT /filler-2?wait_for_active_shards=0 {'settings':{'number_of_shards':200}}");
+        node.sendRequest("PUT /filler-2?wait_for_active_shards=0 {'settings':{'number_of_shards':1000}}");
 
-        node.checkError("PUT /daily", 400, "above the limit of 1000");
-        node.checkError("POST /daily/_doc {}", 429, "above the limit of 1000");
-        node.checkError("POST /logs-new-default/_bulk {'create':{}}\n{}\n", 429, "above the limit of 1000");
+        node.checkError("PUT /daily", 400, "above the limit of 5000");
+        node.checkError("POST /daily/_doc {}", 429, "above the limit of 5000");
+        node.checkError("POST /logs-new-default/_bulk {'create':{}}\n{}\n", 429, "above the limit of 5000");
 
         CompletableFuture<JsonResponse> heldBulk = CompletableFuture.supplyAsync(() -> node.client()
                 .withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp")

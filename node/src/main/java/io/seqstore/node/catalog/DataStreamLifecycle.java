@@ -125,13 +125,7 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
         List<Map<String, String>> candidates = new ArrayList<>();
         IndexGroup stream = IndexGroup.ENTRIES.findValue(metadata, streamName);
         if (stream != null && stream.isDataStream()) {
-            Map<String, String> settings =
-                    getWriteIndex(metadata, streamName).settings().getValues();
-            // A stream of only earlier generations has no lifecycle because they carry none, and not by a user's
-            // choice.
-            if (readFrom(settings) != null || stream.members().getLast().origin() != IndexGroup.Origin.RESTORED) {
-                candidates.add(settings);
-            }
+            candidates.add(getWriteIndex(metadata, streamName).settings().getValues());
         }
         if (snapshotSettings != null) {
             candidates.add(snapshotSettings);

@@ -65,13 +65,13 @@ class RestoreRetentionIT {
     }
 
     @Test
-    void writeIndexBringsItsRetentionToEarlierGenerations() {
+    void writeIndexGivesNoRetentionToAStreamWithoutLifecycle() {
         restoreGeneration("third", 1);
         assertThat(getRetention()).isEqualTo(NO_LIFECYCLE);
 
         restoreGeneration("third", 3);
 
-        assertThat(getRetention()).isEqualTo("7d");
+        assertThat(getRetention()).isEqualTo(NO_LIFECYCLE);
     }
 
     @Test

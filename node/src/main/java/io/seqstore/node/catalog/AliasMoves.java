@@ -101,6 +101,7 @@ final class AliasMoves {
     private void removeEntry(MetadataEntry entry) {
         try {
             metadataAccess.commitUnannouncedChanges(
+                    /* groupName= */ null,
                     metadata -> UNCONFIRMED.getVersion(metadata, entry.name()) == entry.version()
                             ? List.of(UNCONFIRMED.createChange(metadata, entry.name(), null))
                             : List.of());

@@ -198,13 +198,18 @@ public final class Catalog {
 
     /** With {@code acceptsDataLoss}, deletes an index or moves an alias even if copies that do not answer may still accept writes */
     public ClusterMetadata commitPlan(Consumer<IndexPlanner> plan, boolean acceptsDataLoss) {
+        return commitGroupPlan(null, acceptsDataLoss, plan);
+    }
+
+    /** As {@link #commitPlan}. See {@link CatalogTransaction} for what a plan with a {@code groupName} may read and write. */
+    ClusterMetadata commitGroupPlan(@Nullable String groupName, boolean acceptsDataLoss, Consumer<IndexPlanner> plan) {
         Set<String> changedNames = new HashSet<>();
         DeletionFence.Request deletions = deletionFence.new Request();
         // A sample can wait for a silent peer, so all attempts share one.
         AtomicReference<ClockSample> clocks = new AtomicReference<>();
         Supplier<ClockSample> clockSampler =
                 () -> clocks.updateAndGet(sample -> sample != null ? sample : metadataAccess.sampleClocks());
-        ClusterMetadata committed = metadataAccess.commitChanges(metadata -> {
+        ClusterMetadata committed = metadataAccess.commitChanges(groupName, metadata -> {
             IndexPlanner planner = new IndexPlanner(metadata, getDefaults(metadata), clockSampler);
             plan.accept(planner);
             List<MetadataChange> changes = planner.buildTransaction();

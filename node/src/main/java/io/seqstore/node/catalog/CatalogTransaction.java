@@ -1,7 +1,11 @@
 package io.seqstore.node.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.controller.ControllerClient;
@@ -20,12 +24,17 @@ import org.jspecify.annotations.Nullable;
  * One serializable change of the catalog. A plan may read any index, alias, template, policy or credential, so it commits only
  * if no other catalog transaction has committed since, and is otherwise made again. A transaction that keeps losing joins a
  * queue in the metadata, for which all later ones wait. Only progress depends on that queue.
+ *
+ * <p>Two kinds of transaction commute with each other, so the controller commits any number of them in one log entry: a
+ * creation, and a change of one data stream. The latter may write only that stream and its indices, and may read of other
+ * streams and indices only what it has conditions on. It rewrites the stream's entry, which orders the changes of one stream.
  */
 final class CatalogTransaction {
     private static final EntryType<Boolean> LOCKS = new EntryType<>("catalog_lock", Boolean.class);
-    /** Rewritten by every transaction but a creation. Release 0.2.0 rewrites it for group changes and deletions. */
+    /** Rewritten by every transaction that does not commute. Release 0.2.0 rewrites it for group changes and deletions. */
     private static final String CHANGE_LOCK = "index_groups";
 
+    /** Rewritten by every transaction that commutes. */
     private static final String CREATION_LOCK = "index_creations";
     /** The queue, in the order of entry versions. A name is {@code PROCESS/TRANSACTION}. */
     private static final String WAITER_KIND = "catalog_waiter";
@@ -41,12 +50,20 @@ final class CatalogTransaction {
 
     private final ControllerClient controller;
     private final Function<ClusterMetadata, List<MetadataChange>> planner;
+    private final @Nullable String groupName;
     private final String waiterName;
 
-    /** @param processId the same for all transactions that one crash, pause or partition stops */
+    /**
+     * @param processId the same for all transactions that one crash, pause or partition stops
+     * @param groupName if it names a data stream, the plan is a change of only that stream
+     */
     CatalogTransaction(
-            ControllerClient controller, UUID processId, Function<ClusterMetadata, List<MetadataChange>> planner) {
+            ControllerClient controller,
+            UUID processId,
+            @Nullable String groupName,
+            Function<ClusterMetadata, List<MetadataChange>> planner) {
         this.controller = controller;
+        this.groupName = groupName;
         this.planner = planner;
         waiterName = processId + "/" + UUID.randomUUID();
     }
@@ -132,7 +149,7 @@ final class CatalogTransaction {
         }
         CatalogLevels.requireFeatureLevel(metadata, planned);
         // The locks come first, so that an outdated plan fails with a conflict, and not with an error of its changes.
-        List<MetadataChange> changes = new ArrayList<>(createLockChanges(metadata, planned));
+        List<MetadataChange> changes = new ArrayList<>(createLockChanges(metadata, groupName, planned));
         changes.addAll(planned);
         try {
             return controller.executeTransaction(changes).join();
@@ -150,23 +167,39 @@ final class CatalogTransaction {
         }
     }
 
-    /** Creations commute, because each has conditions on the names that it takes. So they do not conflict with each other. */
-    private static List<MetadataChange> createLockChanges(ClusterMetadata metadata, List<MetadataChange> planned) {
+    /** Returns the changes that make {@code planned} fail if a transaction that it does not commute with has followed {@code metadata}. */
+    static List<MetadataChange> createLockChanges(
+            ClusterMetadata metadata, @Nullable String groupName, List<MetadataChange> planned) {
+        List<MetadataChange> changes = new ArrayList<>(List.of(
+                LOCKS.createCondition(metadata, CHANGE_LOCK),
+                new MetadataChange.PutEntry(LOCKS.getKind(), CREATION_LOCK, "true", MetadataEntry.ANY_VERSION)));
+        if (groupName != null && IndexGroup.isDataStream(metadata, groupName)) {
+            MetadataEntry stream = requireNonNull(metadata.findEntry(IndexGroup.ENTRIES.getKind(), groupName));
+            changes.add(
+                    planned.stream().anyMatch(change -> writesEntry(change, stream.key()))
+                            ? IndexGroup.ENTRIES.createCondition(metadata, groupName)
+                            : new MetadataChange.PutEntry(
+                                    stream.key().kind(), groupName, stream.json(), stream.version()));
+            return changes;
+        }
+        // A creation has conditions on the names that it takes.
         return planned.stream().allMatch(CatalogTransaction::isPartOfCreation)
                         && planned.stream().anyMatch(MetadataChange.CreateIndex.class::isInstance)
-                ? List.of(
-                        LOCKS.createCondition(metadata, CHANGE_LOCK),
-                        new MetadataChange.PutEntry(LOCKS.getKind(), CREATION_LOCK, "true", MetadataEntry.ANY_VERSION))
+                ? changes
                 : List.of(
                         LOCKS.createCondition(metadata, CREATION_LOCK),
                         LOCKS.createChange(metadata, CHANGE_LOCK, true));
+    }
+
+    private static boolean writesEntry(MetadataChange change, EntryKey key) {
+        return change instanceof MetadataChange.PutEntry put && key.equals(new EntryKey(put.kind(), put.name()));
     }
 
     private static boolean isPartOfCreation(MetadataChange change) {
         return switch (change) {
             // A rollover has also read that no other successor exists.
             case MetadataChange.CreateIndex create ->
-                !create.settings().containsKey(RolloverService.SOURCE_INDEX_ID_KEY);
+                !create.settings().containsKey(IndexSettings.ROLLOVER_SOURCE_ID_KEY);
             case MetadataChange.PutEntry put ->
                 put.kind().equals(IndexGroup.ENTRIES.getKind()) && put.expectedVersion() == MetadataEntry.ABSENT;
             case MetadataChange.RequireEntry _, MetadataChange.RequireIndexAbsent _ -> true;

@@ -115,7 +115,12 @@ final class DeletionFence {
         }
 
         private void removeEntries(List<Deletion> selected) {
-            metadataAccess.commitUnannouncedChanges(metadata -> confirmDeletions(metadata, selected::contains));
+            Set<String> resourceNames = selected.stream()
+                    .map(deletion -> IndexNames.getResourceName(deletion.indexName))
+                    .collect(Collectors.toSet());
+            metadataAccess.commitUnannouncedChanges(
+                    resourceNames.size() == 1 ? resourceNames.iterator().next() : null,
+                    metadata -> confirmDeletions(metadata, selected::contains));
         }
 
         /** Returns the changes that remove the selected entries. */
@@ -188,7 +193,7 @@ final class DeletionFence {
     }
 
     private static Deletion describeDeletion(ClusterMetadata metadata, IndexMetadata index) {
-        Stream<String> writeAliases = IndexGroup.ENTRIES.getValues(metadata).entrySet().stream()
+        Stream<String> writeAliases = IndexGroup.findGroups(metadata, index.name()).entrySet().stream()
                 .filter(entry ->
                         !entry.getValue().isDataStream() && entry.getValue().hasWriteIndex(index.name()))
                 .map(Map.Entry::getKey);

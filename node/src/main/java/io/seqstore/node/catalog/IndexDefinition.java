@@ -39,8 +39,8 @@ public record IndexDefinition(
 
     /** Rollover, restore and alias moves keep their state in these settings. */
     private static final Set<String> INTERNAL_KEYS = Set.of(
-            RolloverService.SOURCE_INDEX_ID_KEY,
-            RolloverService.REQUEST_KEY,
+            IndexSettings.ROLLOVER_SOURCE_ID_KEY,
+            RolloverPlanner.REQUEST_KEY,
             LifecyclePolicy.UNCONFIRMED_DATE_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,

@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +56,18 @@ public record IndexGroup(boolean isDataStream, List<Member> members) {
     public static boolean isDataStream(ClusterMetadata metadata, String name) {
         IndexGroup group = ENTRIES.findValue(metadata, name);
         return group != null && group.isDataStream;
+    }
+
+    /** Returns, by name, the groups that have {@code indexName}. A backing index has no aliases, so it needs no scan. */
+    static Map<String, IndexGroup> findGroups(ClusterMetadata metadata, String indexName) {
+        String streamName = IndexNames.getResourceName(indexName);
+        IndexGroup stream = ENTRIES.findValue(metadata, streamName);
+        if (stream != null && stream.isDataStream && stream.findMember(indexName) != null) {
+            return Map.of(streamName, stream);
+        }
+        Map<String, IndexGroup> groups = ENTRIES.getValues(metadata);
+        groups.values().removeIf(group -> group.findMember(indexName) == null);
+        return groups;
     }
 
     public IndexGroup withoutOrigins() {

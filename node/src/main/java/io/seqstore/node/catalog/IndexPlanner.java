@@ -110,7 +110,7 @@ public final class IndexPlanner {
             String providedName, Map<String, String> settings, Predicate<String> isAllowed) {
         String pattern = IndexNames.findSuccessorPattern(providedName);
         if (pattern != null
-                && !settings.getOrDefault(LifecycleService.ROLLOVER_ALIAS_KEY, "")
+                && !settings.getOrDefault(LifecyclePolicy.ROLLOVER_ALIAS_KEY, "")
                         .isEmpty()) {
             IndexResolver.checkAuthorization(isAllowed, pattern);
         }
@@ -165,7 +165,7 @@ public final class IndexPlanner {
     }
 
     public void deleteIndex(IndexMetadata index) {
-        for (String groupName : IndexGroup.ENTRIES.getValues(metadata).keySet()) {
+        for (String groupName : IndexGroup.findGroups(metadata, index.name()).keySet()) {
             IndexGroup group = getGroup(groupName);
             if (group.findMember(index.name()) == null) {
                 continue;
@@ -190,7 +190,9 @@ public final class IndexPlanner {
 
     /** Selecting by name includes the successor left by an interrupted rollover. */
     private List<IndexMetadata> listBackingIndices(String dataStreamName) {
-        return metadata.getIndices().stream()
+        String prefix = IndexNames.BACKING_INDEX_PREFIX + dataStreamName + "-";
+        // A date follows the prefix, and ':' follows the digits.
+        return metadata.getIndices(prefix + "0", prefix + ":").stream()
                 .filter(index -> !index.name().equals(dataStreamName)
                         && IndexNames.getResourceName(index.name()).equals(dataStreamName))
                 .toList();

@@ -27,6 +27,7 @@ public record LifecyclePolicy(
         @Nullable String problem) {
     public static final EntryType<JsonNode> ENTRIES = new EntryType<>("lifecycle_policy", JsonNode.class);
     public static final String POLICY_NAME_KEY = "index.lifecycle.name";
+    static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
     public static final Setting<Long> ROLLOVER_DATE =
             new Setting<>("index.lifecycle.rollover_date", "-1", Long::parseLong);
 

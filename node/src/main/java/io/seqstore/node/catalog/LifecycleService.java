@@ -1,7 +1,5 @@
 package io.seqstore.node.catalog;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.StoreException;
@@ -12,6 +10,12 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.node.admin.CopyStatistics;
+import io.seqstore.node.catalog.LifecyclePlanner.Action;
+import io.seqstore.node.catalog.LifecyclePlanner.ConfirmDate;
+import io.seqstore.node.catalog.LifecyclePlanner.Delete;
+import io.seqstore.node.catalog.LifecyclePlanner.ExpandReplicas;
+import io.seqstore.node.catalog.LifecyclePlanner.RollOver;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +24,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,19 +38,28 @@ public final class LifecycleService implements AutoCloseable {
     public static final Setting<Duration> POLL_INTERVAL = Setting.ofDuration("indices.lifecycle.poll_interval", "30s");
 
     private static final Logger LOGGER = LoggerFactory.getLogger(LifecycleService.class);
-    static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
-    private static final int CONCURRENT_STEP_COUNT = 16;
+
+    /** The steps of different data streams commute, and share log entries. */
+    private static final int CONCURRENT_STREAM_STEP_COUNT = 256;
+
+    /** The other steps commit one at a time. */
+    private static final int CONCURRENT_INDEX_STEP_COUNT = 16;
+
+    /** Bounds the size of one request for statistics. */
+    private static final int STATISTICS_BATCH_SIZE = 1_000;
 
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("lifecycle").factory());
     /** A step can wait for shards or nodes, which must not delay the policies of other indices. */
-    private final ExecutorService stepExecutor = Executors.newFixedThreadPool(
-            CONCURRENT_STEP_COUNT, Thread.ofVirtual().name("lifecycle-step-", 0).factory());
+    private final ExecutorService indexStepExecutor = createStepExecutor(CONCURRENT_INDEX_STEP_COUNT);
 
+    private final ExecutorService streamStepExecutor = createStepExecutor(CONCURRENT_STREAM_STEP_COUNT);
     private final Set<Long> busyIndexIds = ConcurrentHashMap.newKeySet();
     private final String nodeName;
     private final Catalog catalog;
     private final RolloverService rolloverService;
+
+    private record Step(IndexMetadata index, List<Action> actions) {}
 
     /** Starts polling, unless the interval is 0 or -1. */
     public LifecycleService(Settings settings, Catalog catalog, RolloverService rolloverService) {
@@ -57,6 +72,11 @@ public final class LifecycleService implements AutoCloseable {
         }
     }
 
+    private static ExecutorService createStepExecutor(int threadCount) {
+        return Executors.newFixedThreadPool(
+                threadCount, Thread.ofVirtual().name("lifecycle-step-", 0).factory());
+    }
+
     private void applyPolicies() {
         ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
         if (metadata.getNodes().stream()
@@ -65,128 +85,122 @@ public final class LifecycleService implements AutoCloseable {
                 .noneMatch(node -> node.name().equals(nodeName))) {
             return;
         }
-        for (IndexMetadata index : metadata.getIndices()) {
-            if ((index.settings().getValues().containsKey(LifecyclePolicy.POLICY_NAME_KEY)
-                            || index.settings().getValues().containsKey(ReplicaExpansion.SETTING_KEY)
-                            || DataStreamLifecycle.findManagingLifecycle(metadata, index) != null)
-                    && busyIndexIds.add(index.indexId())) {
-                stepExecutor.execute(() -> runStep(index.indexId()));
+        long nowMillis = FaultPoints.getWallClockMillis();
+        metadata.getIndices().stream()
+                .filter(index -> !busyIndexIds.contains(index.indexId()))
+                .map(index -> new Step(index, selectActions(metadata, index, nowMillis)))
+                .filter(step -> !step.actions.isEmpty())
+                .gather(Gatherers.windowFixed(STATISTICS_BATCH_SIZE))
+                .forEach(steps -> startSteps(metadata, steps, nowMillis));
+    }
+
+    private static List<Action> selectActions(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        try {
+            return LifecyclePlanner.selectActions(metadata, index, nowMillis);
+        } catch (StoreException invalidSetting) {
+            logFailure(index, invalidSetting);
+            return List.of();
+        }
+    }
+
+    /** Drops the rollovers that are not due, with one request for statistics to each node. */
+    private void startSteps(ClusterMetadata metadata, List<Step> steps, long nowMillis) {
+        Map<Long, List<CopyStatistics>> copiesByIndexId = rolloverService
+                .fetchStatistics(steps.stream()
+                        .filter(step -> step.actions.getLast() instanceof RollOver)
+                        .map(Step::index)
+                        .toList())
+                .stream()
+                .collect(Collectors.groupingBy(copy -> copy.status().shardId().indexId()));
+        for (Step step : steps) {
+            IndexMetadata index = step.index;
+            List<CopyStatistics> copies = copiesByIndexId.getOrDefault(index.indexId(), List.of());
+            List<Action> actions = step.actions.stream()
+                    .filter(action ->
+                            !(action instanceof RollOver rollover) || rollover.isDue(index, nowMillis, copies))
+                    .toList();
+            if (!actions.isEmpty() && busyIndexIds.add(index.indexId())) {
+                String streamName = LifecyclePlanner.findDataStream(metadata, index);
+                (streamName != null ? streamStepExecutor : indexStepExecutor)
+                        .execute(() -> runActions(index, streamName, actions));
             }
         }
     }
 
-    private void runStep(long indexId) {
-        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
-        IndexMetadata index = metadata.findIndex(indexId);
+    private void runActions(IndexMetadata index, @Nullable String streamName, List<Action> actions) {
         try {
-            if (index != null) {
-                expandReplicas(metadata, index);
-                confirmDate(index);
-                applyPolicy(metadata, index);
+            for (Action action : actions) {
+                switch (action) {
+                    case ExpandReplicas _ -> expandReplicas(index, streamName);
+                    case ConfirmDate _ -> confirmDate(index, streamName);
+                    case RollOver rollover -> rollOverIndex(index, rollover);
+                    case Delete _ -> deleteIndex(index, streamName);
+                }
             }
         } catch (RuntimeException failure) {
-            LOGGER.warn(
-                    "lifecycle step for index [{}] failed and will be retried: {}",
-                    requireNonNull(index).name(),
-                    StoreException.from(failure).getReason());
+            logFailure(index, failure);
         } finally {
-            busyIndexIds.remove(indexId);
+            busyIndexIds.remove(index.indexId());
         }
     }
 
-    private void expandReplicas(ClusterMetadata metadata, IndexMetadata index) {
-        if (!ReplicaExpansion.planChanges(index, metadata).isEmpty()) {
-            catalog.getMetadataAccess()
-                    .commitChanges(latest -> ReplicaExpansion.planChanges(latest.getIndex(index.indexId()), latest));
-        }
+    private static void logFailure(IndexMetadata index, RuntimeException failure) {
+        LOGGER.warn(
+                "lifecycle step for index [{}] failed and will be retried: {}",
+                index.name(),
+                StoreException.from(failure).getReason());
     }
 
-    private void confirmDate(IndexMetadata index) {
-        if (index.settings().getValues().containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
-            catalog.commitPlan(planner -> {
-                Map<String, String> date = planner.createDateSettings(LifecyclePolicy.START_DATE);
-                if (!date.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
-                    planner.addChange(new MetadataChange.UpdateSettings(
-                            index.indexId(), date, List.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY)));
-                }
-            });
-        }
+    private void expandReplicas(IndexMetadata index, @Nullable String streamName) {
+        catalog.getMetadataAccess()
+                .commitChanges(
+                        streamName, latest -> ReplicaExpansion.planChanges(latest.getIndex(index.indexId()), latest));
     }
 
-    private void applyPolicy(ClusterMetadata metadata, IndexMetadata index) {
-        if (index.settings().get(LifecyclePolicy.SKIP)) {
-            return;
-        }
-        RolloverConditions conditions =
-                LifecyclePolicy.getPolicy(metadata, index).rollover();
-        String groupName = findWrittenGroup(metadata, index);
-        if (groupName != null && conditions != null) {
-            RolloverService.Result result = rolloverService.rollOverIndex(
-                    RolloverService.Request.ofPolicy(groupName, conditions),
-                    name -> true,
-                    latest -> requireSameRollover(latest, index, groupName, conditions));
-            if (result.isRolledOver()) {
-                LOGGER.info("rolled [{}] over to [{}]: {}", groupName, result.newIndexName(), result.conditions());
-            }
-        } else if (isDeletable(metadata, index, FaultPoints.getWallClockMillis())) {
-            ClockSample clocks = catalog.getMetadataAccess().sampleClocks();
-            if (!clocks.isConfirmed()) {
-                throw StoreException.ofUnavailableShard(
-                        "too few nodes have answered with their clocks, so the age of the index is unknown");
-            }
-            ClusterMetadata committed = catalog.commitPlan(planner -> {
-                IndexMetadata current = planner.getMetadata().findIndex(index.indexId());
-                if (current != null && isDeletable(planner.getMetadata(), current, clocks.earliestMillis())) {
-                    planner.deleteIndex(current);
-                }
-            });
-            if (committed.findIndex(index.indexId()) == null) {
-                LOGGER.info("deleted index [{}]: it reached the delete phase of its lifecycle policy", index.name());
-            }
-        }
-    }
-
-    private static void requireSameRollover(
-            ClusterMetadata latest, IndexMetadata index, String groupName, RolloverConditions conditions) {
-        IndexMetadata current = latest.findIndex(index.indexId());
-        if (current == null
-                || current.settings().get(LifecyclePolicy.SKIP)
-                || !groupName.equals(findWrittenGroup(latest, current))
-                || !conditions.equals(LifecyclePolicy.getPolicy(latest, current).rollover())) {
-            throw StoreException.ofIllegalArgument(
-                    "the policy or the write index of [" + groupName + "] changed during its rollover");
-        }
-    }
-
-    private static boolean isDeletable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
-        return RestoreBlock.findSource(index) == null
-                && LifecyclePolicy.getPolicy(metadata, index).isExpired(index, nowMillis)
-                && !isWriteIndex(metadata, index);
-    }
-
-    /** An alias that only happens to have one index left does not count, or its last index would never be deleted. */
-    static boolean isWriteIndex(ClusterMetadata metadata, IndexMetadata index) {
-        return findWrittenGroup(metadata, index) != null
-                || IndexGroup.ENTRIES.getValues(metadata).entrySet().stream().anyMatch(entry -> {
-                    IndexGroup.Member member = entry.getValue().findWriteMember();
-                    return member != null
-                            && member.indexName().equals(index.name())
-                            && (member.isWriteIndex() != null || RolloverService.isCreatedFor(index, entry.getKey()));
+    private void confirmDate(IndexMetadata index, @Nullable String streamName) {
+        catalog.commitGroupPlan(
+                streamName,
+                /* acceptsDataLoss= */ false,
+                planner -> {
+                    Map<String, String> date = planner.createDateSettings(LifecyclePolicy.START_DATE);
+                    if (!date.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
+                        planner.addChange(new MetadataChange.UpdateSettings(
+                                index.indexId(), date, List.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY)));
+                    }
                 });
     }
 
-    /** Returns the data stream or rollover alias whose write index is {@code index}. */
-    static @Nullable String findWrittenGroup(ClusterMetadata metadata, IndexMetadata index) {
-        String name = index.name().startsWith(IndexNames.BACKING_INDEX_PREFIX)
-                ? IndexNames.getResourceName(index.name())
-                : index.settings().getValues().getOrDefault(ROLLOVER_ALIAS_KEY, "");
-        IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
-        return group != null && group.hasWriteIndex(index.name()) ? name : null;
+    private void rollOverIndex(IndexMetadata index, RollOver rollover) {
+        RolloverService.Result result = rolloverService.rollOverIndex(
+                RolloverService.Request.ofPolicy(rollover.groupName(), rollover.conditions()),
+                name -> true,
+                latest -> LifecyclePlanner.requireSameRollover(
+                        latest, index, rollover.groupName(), rollover.conditions()));
+        if (result.isRolledOver()) {
+            LOGGER.info(
+                    "rolled [{}] over to [{}]: {}", rollover.groupName(), result.newIndexName(), result.conditions());
+        }
+    }
+
+    private void deleteIndex(IndexMetadata index, @Nullable String streamName) {
+        ClockSample clocks = catalog.getMetadataAccess().sampleClocks();
+        if (!clocks.isConfirmed()) {
+            throw StoreException.ofUnavailableShard(
+                    "too few nodes have answered with their clocks, so the age of the index is unknown");
+        }
+        ClusterMetadata committed = catalog.commitGroupPlan(
+                streamName,
+                /* acceptsDataLoss= */ false,
+                planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), clocks.earliestMillis()));
+        if (committed.findIndex(index.indexId()) == null) {
+            LOGGER.info("deleted index [{}]: it reached the delete phase of its lifecycle policy", index.name());
+        }
     }
 
     @Override
     public void close() {
         scheduler.shutdownNow();
-        stepExecutor.shutdownNow();
+        indexStepExecutor.shutdownNow();
+        streamStepExecutor.shutdownNow();
     }
 }

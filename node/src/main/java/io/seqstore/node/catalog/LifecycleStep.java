@@ -37,7 +37,7 @@ public record LifecycleStep(
             ClusterMetadata metadata, IndexMetadata index, String policyName, long nowMillis) {
         LifecyclePolicy policy = LifecyclePolicy.getPolicy(metadata, index);
         long originMillis = LifecyclePolicy.getAgeOriginMillis(index);
-        String groupName = LifecycleService.findWrittenGroup(metadata, index);
+        String groupName = LifecyclePlanner.findWrittenGroup(metadata, index);
         if (LifecyclePolicy.ENTRIES.findValue(metadata, policyName) == null
                 && !policyName.equals(LifecyclePolicy.BUILT_IN_NAME)) {
             return new LifecycleStep(
@@ -53,7 +53,7 @@ public record LifecycleStep(
                     "policy [" + policyName + "] is invalid and deletes nothing: " + policy.problem());
         }
         if (groupName != null && policy.rollover() != null) {
-            String problem = RolloverService.findProblem(metadata, groupName, index);
+            String problem = RolloverPlanner.findProblem(metadata, groupName, index);
             return new LifecycleStep(
                     policyName,
                     originMillis,
@@ -74,7 +74,7 @@ public record LifecycleStep(
         if (!policy.isExpired(index, nowMillis)) {
             return new LifecycleStep(policyName, originMillis, "hot", "complete", "complete", null);
         }
-        return LifecycleService.isWriteIndex(metadata, index)
+        return LifecyclePlanner.isWriteIndex(metadata, index)
                 ? new LifecycleStep(
                         policyName,
                         originMillis,

@@ -26,6 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Reads current metadata and commits changes to it, so that a client sees its change through every node. */
 public final class MetadataAccess {
@@ -99,8 +100,13 @@ public final class MetadataAccess {
 
     /** As {@link #commitUnannouncedChanges}, and waits for the reachable nodes to have the changes. */
     public ClusterMetadata commitChanges(Function<ClusterMetadata, List<MetadataChange>> planner) {
+        return commitChanges(null, planner);
+    }
+
+    /** @param groupName see {@link CatalogTransaction} */
+    ClusterMetadata commitChanges(@Nullable String groupName, Function<ClusterMetadata, List<MetadataChange>> planner) {
         List<MetadataChange> changes = new ArrayList<>();
-        ClusterMetadata committed = commitUnannouncedChanges(metadata -> {
+        ClusterMetadata committed = commitUnannouncedChanges(groupName, metadata -> {
             changes.clear();
             changes.addAll(planner.apply(metadata));
             return changes;
@@ -116,8 +122,9 @@ public final class MetadataAccess {
     }
 
     /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
-    ClusterMetadata commitUnannouncedChanges(Function<ClusterMetadata, List<MetadataChange>> planner) {
-        return new CatalogTransaction(controller, processId, planner).commitChanges();
+    ClusterMetadata commitUnannouncedChanges(
+            @Nullable String groupName, Function<ClusterMetadata, List<MetadataChange>> planner) {
+        return new CatalogTransaction(controller, processId, groupName, planner).commitChanges();
     }
 
     /** Blocks until {@code condition} holds for some metadata and returns that, or nothing after {@code timeout}. */

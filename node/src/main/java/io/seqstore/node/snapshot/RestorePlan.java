@@ -20,7 +20,7 @@ import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RestoredMembers;
 import io.seqstore.node.catalog.RestoredMembers.WriteIndexState;
-import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.catalog.RolloverPlanner;
 import io.seqstore.node.catalog.Templates;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -235,14 +235,14 @@ public record RestorePlan(
     /** The successor of an unfinished rollover keeps that role if it is restored with its predecessor, and neither is renamed. */
     private Map<String, String> findRolloverSettings(
             ClusterMetadata metadata, Snapshot.Index source, IndexMetadata target) {
-        String predecessorId = source.settings().get(RolloverService.SOURCE_INDEX_ID_KEY);
+        String predecessorId = source.settings().get(IndexSettings.ROLLOVER_SOURCE_ID_KEY);
         return snapshot.indices().stream()
                 .filter(index -> Long.toString(index.indexId()).equals(predecessorId)
                         && index.name().equals(targetNames.get(index.name()))
                         && source.name().equals(target.name()))
                 .findAny()
                 .map(index -> metadata.findIndex(index.name()))
-                .map(index -> Map.of(RolloverService.SOURCE_INDEX_ID_KEY, Long.toString(index.indexId())))
+                .map(index -> Map.of(IndexSettings.ROLLOVER_SOURCE_ID_KEY, Long.toString(index.indexId())))
                 .orElse(Map.of());
     }
 
@@ -311,7 +311,7 @@ public record RestorePlan(
         Map<String, String> settings = new TreeMap<>(index.settings());
         settings.put(IndexSettings.RESTORE_SOURCE_KEY, getSource(index));
         // The index id in this setting can belong to an unrelated index of this cluster.
-        settings.remove(RolloverService.SOURCE_INDEX_ID_KEY);
+        settings.remove(IndexSettings.ROLLOVER_SOURCE_ID_KEY);
         settings.putAll(planner.createDateSettings(LifecyclePolicy.START_DATE));
         DataStreamLifecycle.SETTING_KEYS.forEach(settings::remove);
         if (precedesWriteIndex(planner.getMetadata(), targetName)) {
@@ -373,7 +373,7 @@ public record RestorePlan(
         }
         planner.restoreAlias(
                 alias,
-                RolloverService.hasRolloverAlias(writeIndex, alias)
+                RolloverPlanner.hasRolloverAlias(writeIndex, alias)
                         ? WriteIndexState.ROLLS_OVER
                         : WriteIndexState.OTHER,
                 snapshotAlias,

@@ -19,7 +19,7 @@ import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RestoreBlock;
-import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.catalog.RolloverPlanner;
 import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.replication.primary.AliasFence;
@@ -199,7 +199,7 @@ public final class IndexEndpoints {
                 Integer.toString(index.settings().getReplicaCount()));
         values.remove(LifecyclePolicy.START_DATE.key());
         values.remove(LifecyclePolicy.UNCONFIRMED_DATE_KEY);
-        values.remove(RolloverService.REQUEST_KEY);
+        values.remove(RolloverPlanner.REQUEST_KEY);
         values.remove(AliasFence.EPOCH.key());
         DataStreamLifecycle.SETTING_KEYS.forEach(values::remove);
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));

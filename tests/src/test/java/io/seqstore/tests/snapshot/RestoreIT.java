@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -698,9 +697,7 @@ class RestoreIT {
 
         JsonResponse rollover = client.post("/app/_rollover");
 
-        KnownBug.expectFailure(
-                "rollover-after-restore", () -> assertThat(rollover.status()).isEqualTo(200));
-        client.post("/app/_rollover/app-000009").requireSuccess();
+        assertThat(rollover.requireSuccess().path("new_index").asText()).isEqualTo("app-000003");
     }
 
     /** Each generation was the write index when its snapshot was taken. */

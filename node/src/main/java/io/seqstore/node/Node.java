@@ -109,7 +109,8 @@ public final class Node implements AutoCloseable {
         controller.setIndexBacklog(indexingService::advanceCatchUp);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
 
-        writeService = new WriteService(peers, shards.getLoops(), shards.getPressureMonitor(), metricsRegistry);
+        writeService = new WriteService(
+                peers, shards.getLoops(), shards.getLocalCopies(), shards.getPressureMonitor(), metricsRegistry);
         controller.addListener((metadata, delta) -> writeService.applyMetadata(metadata));
         getService = new GetService(
                 peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));

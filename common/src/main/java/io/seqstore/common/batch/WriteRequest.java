@@ -63,6 +63,10 @@ public final class WriteRequest {
         return requestId;
     }
 
+    public WriteRequest withRequestId(RequestId newRequestId) {
+        return new WriteRequest(newRequestId, aliasEpoch, mappingVersion, items, sources);
+    }
+
     /** Returns the index's alias epoch in the metadata from which the coordinator resolved an alias, or {@link #NO_ALIAS}. */
     public long getAliasEpoch() {
         return aliasEpoch;

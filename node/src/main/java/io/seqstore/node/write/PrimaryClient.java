@@ -19,7 +19,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /** Delivers write attempts to primaries, directly or over the transport, and receives those of other coordinators. */
-final class PrimaryClient {
+final class PrimaryClient implements AttemptSender {
     /** Covers a lost message. A closed connection or a new primary ends an attempt sooner. */
     private static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(10);
 
@@ -32,12 +32,8 @@ final class PrimaryClient {
         peers.getTransport().registerHandler(MessageTypes.WRITE, this::handleAttempt);
     }
 
-    /**
-     * {@code onResult} runs once, on any thread. {@code remainingMillis} is what is left of the client's timeout.
-     *
-     * @return an action that withdraws the attempt if it has not left this node's send queue
-     */
-    Runnable sendAttempt(
+    @Override
+    public Runnable sendAttempt(
             String nodeName,
             ShardId shardId,
             WriteRequest request,

@@ -4,7 +4,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
@@ -12,37 +12,45 @@ import io.seqstore.replication.retry.WriteRetry;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Drives the retries of the shard requests that this node coordinates on one loop. Owned by that loop. */
 final class ShardRequestRunner {
-    private final ShardLoop loop;
-    private final Peers peers;
-    private final PrimaryClient primaries;
+    private final Executor loop;
+    private final Supplier<ClusterMetadata> metadata;
+    private final AttemptSender primaries;
     private final WriteMetrics metrics;
     private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
 
-    ShardRequestRunner(ShardLoop loop, Peers peers, PrimaryClient primaries, WriteMetrics metrics) {
+    ShardRequestRunner(
+            Executor loop, Supplier<ClusterMetadata> metadata, AttemptSender primaries, WriteMetrics metrics) {
         this.loop = loop;
-        this.peers = peers;
+        this.metadata = metadata;
         this.primaries = primaries;
         this.metrics = metrics;
-        loop.addPoller(() -> List.copyOf(pendingRequests).forEach(PendingRequest::advanceRetry));
     }
 
+    /** Call it after every tick and every metadata change. */
+    void advanceRetries() {
+        List.copyOf(pendingRequests).forEach(PendingRequest::advanceRetry);
+    }
+
+    /** The response can come from another shard of the index if the request has only generated ids and no routing. */
     void startRequest(
             ShardId shardId,
-            ShardLoad load,
+            ShardSelector selector,
             WriteRequest request,
             long deadlineMillis,
             RetryCancellation cancellation,
             Consumer<ShardResponse> onResponse) {
-        PendingRequest pending = new PendingRequest(shardId, load, request, deadlineMillis, cancellation, onResponse);
+        PendingRequest pending =
+                new PendingRequest(selector, deadlineMillis, cancellation, onResponse, shardId, request);
         pendingRequests.add(pending);
-        load.recordRequest(ShardLoop.getMonotonicMillis());
         pending.advanceRetry();
     }
 
@@ -59,36 +67,47 @@ final class ShardRequestRunner {
 
     private final class PendingRequest implements WriteRetry.Driver {
         private final long startNanos = System.nanoTime();
-        private final ShardId shardId;
-        private final ShardLoad load;
-        private final WriteRequest request;
+        private final ShardSelector selector;
         private final RetryCancellation cancellation;
         private final Consumer<ShardResponse> onResponse;
         private final long deadlineMillis;
-        private final WriteRetry retry;
 
         /** Cleared at the end, so that an attempt that outlives its request does not retain the client's body. */
         private final AtomicReference<@Nullable PendingRequest> resultReceiver = new AtomicReference<>(this);
 
+        private ShardId shardId;
+        private WriteRequest request;
+        private WriteRetry retry;
+        private long shardStartMillis;
         private Runnable attemptWithdrawal = () -> {};
         private int attemptCount;
         private String lastNodeName = "";
         private long lastAttemptStartNanos;
 
         PendingRequest(
-                ShardId shardId,
-                ShardLoad load,
-                WriteRequest request,
+                ShardSelector selector,
                 long deadlineMillis,
                 RetryCancellation cancellation,
-                Consumer<ShardResponse> onResponse) {
+                Consumer<ShardResponse> onResponse,
+                ShardId shardId,
+                WriteRequest request) {
             this.cancellation = cancellation;
             this.shardId = shardId;
-            this.load = load;
+            this.selector = selector;
             this.request = request;
             this.onResponse = onResponse;
             this.deadlineMillis = deadlineMillis;
-            retry = new WriteRetry(shardId, deadlineMillis, load.getLastOperation(), this);
+            retry = createRetry();
+        }
+
+        private ShardLoad getLoad() {
+            return selector.getLoad(shardId.shardNumber());
+        }
+
+        private WriteRetry createRetry() {
+            shardStartMillis = ShardLoop.getMonotonicMillis();
+            getLoad().recordRequest(shardStartMillis);
+            return new WriteRetry(shardId, deadlineMillis, getLoad().getLastOperation(), this);
         }
 
         void advanceRetry() {
@@ -97,8 +116,24 @@ final class ShardRequestRunner {
                         TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
                                 && cancellation.isCancelled(retry.mayHaveExecuted());
                 retry.advance(
-                        peers.getMetadata().findShard(shardId),
-                        endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());
+                        metadata.get().findShard(shardId), endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());
+            }
+            if (retry.isWaitingUnapplied() && request.hasOnlyGeneratedIds() && !request.hasRouting()) {
+                tryReroute();
+            }
+        }
+
+        /** Moves the request to another shard, if one is available, instead of waiting for this one's primary. */
+        private void tryReroute() {
+            long nowMillis = ShardLoop.getMonotonicMillis();
+            getLoad().startBackoff(nowMillis);
+            int shardNumber = selector.findAvailableShard(metadata.get(), request.getItemCount(), nowMillis);
+            if (shardNumber >= 0) {
+                getLoad().recordAbandonment();
+                shardId = new ShardId(shardId.indexId(), shardNumber);
+                request = request.withRequestId(ShardWriter.generateRequestId(shardNumber, selector.getShardCount()));
+                retry = createRetry();
+                advanceRetry();
             }
         }
 
@@ -107,7 +142,7 @@ final class ShardRequestRunner {
             attemptCount++;
             lastNodeName = nodeName;
             lastAttemptStartNanos = System.nanoTime();
-            if (attempt.number() > 0) {
+            if (attemptCount > 1) {
                 metrics.recordRetry();
             }
             attemptWithdrawal.run();
@@ -122,12 +157,15 @@ final class ShardRequestRunner {
 
         @Override
         public void complete(WriteResults results) {
+            long nowMillis = ShardLoop.getMonotonicMillis();
+            getLoad().recordResponse(results, nowMillis - shardStartMillis, nowMillis);
             finishRequest(new ShardResponse(shardId, request.getRequestId(), results, null));
         }
 
         @Override
         public void fail(StoreException failure) {
-            load.recordFailure(ShardLoop.getMonotonicMillis());
+            getLoad().startBackoff(ShardLoop.getMonotonicMillis());
+            getLoad().recordAbandonment();
             finishRequest(ShardResponse.ofFailure(shardId, request.getRequestId(), request.getItemCount(), failure));
         }
 
@@ -135,7 +173,6 @@ final class ShardRequestRunner {
             pendingRequests.remove(this);
             resultReceiver.set(null);
             attemptWithdrawal.run();
-            load.recordResponse(response.results(), ShardLoop.getMonotonicMillis());
             long endNanos = System.nanoTime();
             metrics.recordLatency(endNanos - startNanos);
             onResponse.accept(response.withTiming(new ShardTiming(

@@ -4,112 +4,313 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
+import java.util.function.ToLongFunction;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the shard of one index for a batch of generated ids. Healthy shards take turns. A local primary, which saves
- * a network hop, takes the turn of a remote one unless it is already larger or busier, so shard sizes stay within an
- * eighth of each other even if all clients use one node. Thread-safe.
+ * Chooses the shard of one index for a batch of generated ids. Shards take turns that are long enough to fill a segment.
+ * The smallest local primary, which saves a network hop, takes the turn of a remote shard unless that one is behind, so
+ * shards stay evenly filled even if all clients use one node. A busy shard gets a concurrent turn beside it, and a stalled
+ * one loses its turn. Thread-safe. See journal/541-turns-of-generated-ids.md.
  */
 final class ShardSelector {
-    /** Small requests stay on one shard for this many source bytes, so that concurrent ones can be merged. */
-    private static final int TURN_BYTES = 64 * 1024;
+    static final int MAX_TURN_OPERATIONS = 200_000;
+
+    /** Concurrent small requests can be merged even on an empty index. */
+    private static final int MIN_TURN_OPERATIONS = 128;
+
+    /** Below its maximum, a turn is the larger of these fractions of the largest shard and of the index. */
+    private static final int SHARD_TURN_DIVISOR = 12;
+
+    private static final int INDEX_TURN_DIVISOR = 72;
+
+    /** Larger documents count as several operations toward a turn. */
+    private static final int BYTES_PER_OPERATION = 2048;
+
+    /** A remote shard is behind if a local one leads it by this fraction, or by the maximum. */
+    private static final int LEAD_DIVISOR = 24;
 
     private static final long MAX_LEAD_OPERATIONS = 1_000_000;
-    private static final int MAX_EXTRA_PENDING_REQUESTS = 8;
 
-    private record Candidates(long metadataVersion, int[] healthyShards, int[] localShards) {}
+    /** A shard with this many pending requests of this coordinator is busy. */
+    private static final int BUSY_REQUEST_COUNT = 8;
 
-    private final String localNodeName;
-    private final Predicate<String> isSilent;
+    private final Environment environment;
     private final long indexId;
     private final ShardLoad[] loads;
-    private final AtomicLong routedBytes;
-    private volatile Candidates candidates = new Candidates(-1, new int[0], new int[0]);
 
-    ShardSelector(String localNodeName, IndexMetadata index, Predicate<String> isSilent) {
-        this.isSilent = isSilent;
-        this.localNodeName = localNodeName;
+    /** The order in which shards are scheduled. It differs between coordinators, so that they do not move together. */
+    private final List<Integer> schedule = new ArrayList<>();
+
+    /** In order of preference. There are several only after a shard was busy. */
+    private final List<Turn> turns = new ArrayList<>();
+
+    private int scheduleIndex;
+
+    /**
+     * @param isSilent tests a node name
+     * @param localOperationCounts returns the size of this node's copy of a shard, or 0 if it has none
+     */
+    record Environment(
+            String localNodeName,
+            Predicate<String> isSilent,
+            ToLongFunction<ShardMetadata> localOperationCounts,
+            RandomGenerator random) {}
+
+    private static final class Turn {
+        final int shardNumber;
+        final long length;
+        final long initialResponseCount;
+        long routedOperations;
+
+        /** The shard's size at the first response, or -1. Until then its size may be out of date. */
+        long initialOperationCount = -1;
+
+        Turn(int shardNumber, long length, long initialResponseCount) {
+            this.shardNumber = shardNumber;
+            this.length = length;
+            this.initialResponseCount = initialResponseCount;
+        }
+    }
+
+    ShardSelector(Environment environment, IndexMetadata index) {
+        this.environment = environment;
         indexId = index.indexId();
+        LatencyBaseline baseline = new LatencyBaseline();
         loads = new ShardLoad[index.getShardCount()];
-        Arrays.setAll(loads, shardNumber -> new ShardLoad());
-        routedBytes = new AtomicLong(ThreadLocalRandom.current().nextLong(loads.length) * TURN_BYTES);
+        Arrays.setAll(loads, _ -> new ShardLoad(baseline));
+        for (int shardNumber = 0; shardNumber < loads.length; shardNumber++) {
+            schedule.add(shardNumber);
+        }
+        Collections.shuffle(schedule, environment.random());
     }
 
     ShardLoad getLoad(int shardNumber) {
         return loads[shardNumber];
     }
 
-    int selectShard(ClusterMetadata metadata, long sourceBytes, long nowMillis) {
-        Candidates current = getCandidates(metadata);
-        long turn = routedBytes.getAndAdd(Math.min(sourceBytes, TURN_BYTES)) / TURN_BYTES;
-        if (current.healthyShards.length == 0) {
-            return (int) (turn % loads.length);
-        }
-        int shardNumber = findResponsiveShard(metadata, current.healthyShards, turn, nowMillis);
-        if (current.localShards.length == 0 || Arrays.binarySearch(current.localShards, shardNumber) >= 0) {
-            return shardNumber;
-        }
-        // The second term varies which local shard meets which remote one.
-        int localShardNumber = findResponsiveShard(
-                metadata, current.localShards, turn + turn / current.healthyShards.length, nowMillis);
-        ShardLoad local = loads[localShardNumber];
-        ShardLoad remote = loads[shardNumber];
-        long lead = local.getOperationCount() - remote.getOperationCount();
-        boolean prefersLocal = lead < Math.min(remote.getOperationCount() / 8, MAX_LEAD_OPERATIONS)
-                && local.getPendingRequestCount() < remote.getPendingRequestCount() + MAX_EXTRA_PENDING_REQUESTS
-                && !local.isStalled(nowMillis);
-        return prefersLocal ? localShardNumber : shardNumber;
+    int getShardCount() {
+        return loads.length;
     }
 
-    /** Returns the first shard from {@code turn} on that is not stalled and whose primary is not silent, or else the shard of {@code turn}. */
-    private int findResponsiveShard(ClusterMetadata metadata, int[] shardNumbers, long turn, long nowMillis) {
-        for (int offset = 0; offset < shardNumbers.length; offset++) {
-            int shardNumber = shardNumbers[(int) ((turn + offset) % shardNumbers.length)];
-            String primaryNode =
-                    metadata.getShard(new ShardId(indexId, shardNumber)).primaryNode();
-            if (!loads[shardNumber].isStalled(nowMillis) && !isSilent.test(requireNonNull(primaryNode))) {
-                return shardNumber;
+    /** Returns an available shard, or else the one that is most likely to answer first. */
+    synchronized int selectShard(ClusterMetadata metadata, int itemCount, long sourceBytes, long nowMillis) {
+        if (loads.length == 1) {
+            return 0;
+        }
+        int shardNumber =
+                findAvailableShard(metadata, Math.max(itemCount, sourceBytes / BYTES_PER_OPERATION), nowMillis);
+        return shardNumber >= 0 ? shardNumber : selectFallbackShard(metadata);
+    }
+
+    /** Returns a shard that is healthy and not stalled, and counts {@code operationCount} toward its turn, or returns -1. */
+    synchronized int findAvailableShard(ClusterMetadata metadata, long operationCount, long nowMillis) {
+        Turn turn = findOpenTurn(metadata, nowMillis);
+        if (turn == null) {
+            turn = startTurn(metadata, nowMillis);
+        }
+        if (turn == null) {
+            turn = turns.stream()
+                    .min(Comparator.comparingInt(busy -> loads[busy.shardNumber].getPendingRequestCount()))
+                    .orElse(null);
+        }
+        if (turn == null) {
+            return -1;
+        }
+        turn.routedOperations += operationCount;
+        return turn.shardNumber;
+    }
+
+    /** Removes the turns that are over, up to the first whose shard is not busy, and returns that one. */
+    private @Nullable Turn findOpenTurn(ClusterMetadata metadata, long nowMillis) {
+        int turnIndex = 0;
+        while (turnIndex < turns.size()) {
+            Turn turn = confirmTurn(turnIndex, metadata, nowMillis);
+            if (isComplete(turn) || findAvailableMetadata(metadata, turn.shardNumber, nowMillis) == null) {
+                turns.remove(turnIndex);
+            } else if (loads[turn.shardNumber].getPendingRequestCount() < BUSY_REQUEST_COUNT) {
+                return turn;
+            } else {
+                turnIndex++;
             }
         }
-        return shardNumbers[(int) (turn % shardNumbers.length)];
+        return null;
     }
 
-    private Candidates getCandidates(ClusterMetadata metadata) {
-        Candidates cached = candidates;
-        if (cached.metadataVersion == metadata.getVersion()) {
-            return cached;
+    /** The first response shows a shard's real size. If a remote shard is not behind after all, a local one takes the turn. */
+    private Turn confirmTurn(int turnIndex, ClusterMetadata metadata, long nowMillis) {
+        Turn turn = turns.get(turnIndex);
+        ShardLoad load = loads[turn.shardNumber];
+        if (turn.initialOperationCount >= 0 || load.getResponseCount() == turn.initialResponseCount) {
+            return turn;
         }
+        turn.initialOperationCount = load.getOperationCount();
+        ShardMetadata shard = metadata.findShard(new ShardId(indexId, turn.shardNumber));
+        if (shard != null && !isLocal(shard)) {
+            int shardNumber = preferLocalShard(
+                    turn.shardNumber,
+                    load.getOperationCount() - turn.routedOperations,
+                    findCandidates(metadata, nowMillis));
+            if (shardNumber != turn.shardNumber) {
+                turns.set(turnIndex, new Turn(shardNumber, turn.length, loads[shardNumber].getResponseCount()));
+            }
+        }
+        return turns.get(turnIndex);
+    }
+
+    /** The operations of other coordinators count too, so that a turn fills one segment however many share it. */
+    private boolean isComplete(Turn turn) {
+        return turn.routedOperations >= turn.length
+                || (turn.initialOperationCount >= 0
+                        && loads[turn.shardNumber].getOperationCount() - turn.initialOperationCount >= turn.length);
+    }
+
+    private @Nullable Turn startTurn(ClusterMetadata metadata, long nowMillis) {
+        List<ShardMetadata> candidates = findCandidates(metadata, nowMillis);
+        if (candidates.isEmpty()) {
+            return null;
+        }
+        for (ShardMetadata shard : candidates) {
+            loads[shard.shardId().shardNumber()].raiseOperationCount(
+                    environment.localOperationCounts().applyAsLong(shard));
+        }
+        int scheduledNumber = candidates.getFirst().shardId().shardNumber();
+        scheduleIndex = schedule.indexOf(scheduledNumber) + 1;
+        int shardNumber = preferLocalShard(scheduledNumber, loads[scheduledNumber].getOperationCount(), candidates);
+        Turn turn = new Turn(shardNumber, computeTurnLength(), loads[shardNumber].getResponseCount());
+        turns.add(turn);
+        return turn;
+    }
+
+    /** Returns the smallest local candidate, unless it leads the scheduled shard by too much. */
+    private int preferLocalShard(int scheduledNumber, long scheduledOperationCount, List<ShardMetadata> candidates) {
+        int shardNumber = scheduledNumber;
+        long limit = scheduledOperationCount + Math.min(scheduledOperationCount / LEAD_DIVISOR, MAX_LEAD_OPERATIONS);
+        for (ShardMetadata shard : candidates) {
+            long operationCount = loads[shard.shardId().shardNumber()].getOperationCount();
+            if (isLocal(shard) && operationCount <= limit) {
+                shardNumber = shard.shardId().shardNumber();
+                limit = operationCount - 1;
+            }
+        }
+        return shardNumber;
+    }
+
+    /** The length is the same for all shards: one in proportion to a shard's own size would make large shards grow faster. */
+    private long computeTurnLength() {
+        long maxOperationCount = 0;
+        long totalOperationCount = 0;
+        for (ShardLoad load : loads) {
+            maxOperationCount = Math.max(maxOperationCount, load.getOperationCount());
+            totalOperationCount += load.getOperationCount();
+        }
+        return Math.clamp(
+                Math.max(maxOperationCount / SHARD_TURN_DIVISOR, totalOperationCount / INDEX_TURN_DIVISOR),
+                MIN_TURN_OPERATIONS,
+                MAX_TURN_OPERATIONS);
+    }
+
+    /**
+     * Returns the available shards without a turn, in scheduled order. Any remote node of a stalled shard can be the cause,
+     * so only the shards with the fewest such nodes are returned.
+     */
+    private List<ShardMetadata> findCandidates(ClusterMetadata metadata, long nowMillis) {
+        Set<String> suspectNodes = findSuspectNodes(metadata, nowMillis);
+        Set<Integer> shardsWithTurn = new HashSet<>();
+        turns.forEach(turn -> shardsWithTurn.add(turn.shardNumber));
+        List<ShardMetadata> candidates = new ArrayList<>();
+        int minSuspectCount = Integer.MAX_VALUE;
+        for (int offset = 0; offset < loads.length; offset++) {
+            Integer shardNumber = schedule.get((scheduleIndex + offset) % loads.length);
+            ShardMetadata shard = shardsWithTurn.contains(shardNumber)
+                    ? null
+                    : findAvailableMetadata(metadata, shardNumber, nowMillis);
+            if (shard == null) {
+                continue;
+            }
+            int suspectCount = 0;
+            for (InSyncCopy copy : shard.inSyncCopies()) {
+                suspectCount += suspectNodes.contains(copy.nodeName()) ? 1 : 0;
+            }
+            if (suspectCount < minSuspectCount) {
+                minSuspectCount = suspectCount;
+                candidates.clear();
+            }
+            if (suspectCount == minSuspectCount) {
+                candidates.add(shard);
+            }
+        }
+        return candidates;
+    }
+
+    private Set<String> findSuspectNodes(ClusterMetadata metadata, long nowMillis) {
+        Set<String> nodeNames = new HashSet<>();
+        for (int shardNumber = 0; shardNumber < loads.length; shardNumber++) {
+            ShardMetadata shard = loads[shardNumber].isStalled(nowMillis)
+                    ? metadata.findShard(new ShardId(indexId, shardNumber))
+                    : null;
+            if (shard != null) {
+                shard.inSyncCopies().forEach(copy -> nodeNames.add(copy.nodeName()));
+            }
+        }
+        nodeNames.remove(environment.localNodeName());
+        return nodeNames;
+    }
+
+    /** Returns the next healthy shard of the schedule, or the next of all if none is healthy. */
+    private int selectFallbackShard(ClusterMetadata metadata) {
+        int shardNumber = 0;
+        for (int attempt = 0; attempt <= loads.length; attempt++) {
+            scheduleIndex %= loads.length;
+            shardNumber = schedule.get(scheduleIndex++);
+            if (findHealthyMetadata(metadata, shardNumber) != null) {
+                break;
+            }
+        }
+        return shardNumber;
+    }
+
+    private boolean isLocal(ShardMetadata shard) {
+        return environment.localNodeName().equals(shard.primaryNode());
+    }
+
+    private @Nullable ShardMetadata findAvailableMetadata(ClusterMetadata metadata, int shardNumber, long nowMillis) {
+        ShardMetadata shard = findHealthyMetadata(metadata, shardNumber);
+        return shard == null
+                        || loads[shardNumber].isStalled(nowMillis)
+                        || environment.isSilent().test(requireNonNull(shard.primaryNode()))
+                ? null
+                : shard;
+    }
+
+    /** Returns the shard if a write would wait for no promotion, handoff or removal. */
+    private @Nullable ShardMetadata findHealthyMetadata(ClusterMetadata metadata, int shardNumber) {
         IndexMetadata index = metadata.findIndex(indexId);
-        List<ShardMetadata> healthyShards = index == null
-                ? List.of()
-                : metadata.getShards(index).stream()
-                        .filter(shard -> isHealthy(metadata, index, shard))
-                        .toList();
-        Candidates computed = new Candidates(
-                metadata.getVersion(),
-                getShardNumbers(healthyShards.stream()),
-                getShardNumbers(healthyShards.stream().filter(shard -> localNodeName.equals(shard.primaryNode()))));
-        candidates = computed;
-        return computed;
-    }
-
-    private static int[] getShardNumbers(Stream<ShardMetadata> shards) {
-        return shards.mapToInt(shard -> shard.shardId().shardNumber()).toArray();
-    }
-
-    /** Returns whether a write would wait for no promotion, handoff or removal. */
-    private static boolean isHealthy(ClusterMetadata metadata, IndexMetadata index, ShardMetadata shard) {
-        return shard.primaryNode() != null
-                && shard.handoffNode() == null
-                && shard.inSyncCopies().size() >= index.settings().getMinInSyncCopies()
-                && shard.inSyncCopies().stream().allMatch(copy -> metadata.isCopyStarted(shard, copy.nodeName()));
+        ShardMetadata shard = metadata.findShard(new ShardId(indexId, shardNumber));
+        if (index == null
+                || shard == null
+                || shard.primaryNode() == null
+                || shard.handoffNode() != null
+                || !shard.permitsWrites(index.settings().getMinInSyncCopies())) {
+            return null;
+        }
+        for (InSyncCopy copy : shard.inSyncCopies()) {
+            if (!metadata.isCopyStarted(shard, copy.nodeName())) {
+                return null;
+            }
+        }
+        return shard;
     }
 }

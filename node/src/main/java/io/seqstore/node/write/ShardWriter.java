@@ -47,12 +47,13 @@ final class ShardWriter {
         this.loop = loop;
         this.runner = runner;
         this.metrics = metrics;
+        loop.addPoller(runner::advanceRetries);
         // A stuck request must not hold back later ones for more than a tick.
         loop.addPoller(() -> List.copyOf(mergeQueues.values()).forEach(MergeQueue::sendGroups));
     }
 
     /** Any thread may call this. {@code onComplete} runs after the group's response is set, on the loop unless that is stalled. */
-    void writeGroup(ShardId shardId, ShardLoad load, ItemGroup group, long timeoutMillis, Runnable onComplete) {
+    void writeGroup(ShardId shardId, ShardSelector selector, ItemGroup group, long timeoutMillis, Runnable onComplete) {
         CompletableFuture<Boolean> timer = new CompletableFuture<>();
         timer.completeOnTimeout(
                         true,
@@ -68,19 +69,19 @@ final class ShardWriter {
                         onComplete.run();
                     }
                 });
-        submitGroup(shardId, load, group, timeoutMillis, () -> {
+        submitGroup(shardId, selector, group, timeoutMillis, () -> {
             timer.complete(false);
             onComplete.run();
         });
     }
 
     private void submitGroup(
-            ShardId shardId, ShardLoad load, ItemGroup group, long timeoutMillis, Runnable onComplete) {
+            ShardId shardId, ShardSelector selector, ItemGroup group, long timeoutMillis, Runnable onComplete) {
         if (group.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
             loop.execute(() -> mergeQueues
                     .computeIfAbsent(
                             new MergeKey(shardId, timeoutMillis, group.getAliasEpoch(), group.getMappingVersion()),
-                            key -> new MergeQueue(key, load))
+                            key -> new MergeQueue(key, selector))
                     .addGroup(new WaitingGroup(group, onComplete)));
             return;
         }
@@ -97,7 +98,7 @@ final class ShardWriter {
                 sendRequest(
                         shardId,
                         group.getIndex(),
-                        load,
+                        selector,
                         request,
                         computeDeadline(timeoutMillis),
                         group::isCancelled,
@@ -113,12 +114,12 @@ final class ShardWriter {
     private void sendRequest(
             ShardId shardId,
             IndexMetadata index,
-            ShardLoad load,
+            ShardSelector selector,
             WriteRequest request,
             long deadlineMillis,
             RetryCancellation cancellation,
             Consumer<ShardResponse> onResponse) {
-        sendUntilExecuted(shardId, index, load, request, deadlineMillis, cancellation, response -> {
+        sendUntilExecuted(shardId, index, selector, request, deadlineMillis, cancellation, response -> {
             // Refused items are written again, and counted then.
             if (!response.hasAliasRefusal()) {
                 metrics.recordResults(request, response.results());
@@ -130,12 +131,12 @@ final class ShardWriter {
     private void sendUntilExecuted(
             ShardId shardId,
             IndexMetadata index,
-            ShardLoad load,
+            ShardSelector selector,
             WriteRequest request,
             long deadlineMillis,
             RetryCancellation cancellation,
             Consumer<ShardResponse> onResponse) {
-        runner.startRequest(shardId, load, request, deadlineMillis, cancellation, response -> {
+        runner.startRequest(shardId, selector, request, deadlineMillis, cancellation, response -> {
             DeferredItems deferred = DeferredItems.findIn(response);
             if (deferred == null) {
                 onResponse.accept(response);
@@ -145,7 +146,7 @@ final class ShardWriter {
             sendUntilExecuted(
                     shardId,
                     index,
-                    load,
+                    selector,
                     remainder,
                     deadlineMillis,
                     cancellation,
@@ -167,15 +168,15 @@ final class ShardWriter {
 
     private final class MergeQueue {
         private final MergeKey key;
-        private final ShardLoad load;
+        private final ShardSelector selector;
         private List<WaitingGroup> waitingGroups = new ArrayList<>();
         private long waitingBytes;
         private int waitingItemCount;
         private int inFlightCount;
 
-        MergeQueue(MergeKey key, ShardLoad load) {
+        MergeQueue(MergeKey key, ShardSelector selector) {
             this.key = key;
-            this.load = load;
+            this.selector = selector;
         }
 
         void addGroup(WaitingGroup waiting) {
@@ -211,7 +212,7 @@ final class ShardWriter {
             sendRequest(
                     key.shardId,
                     index,
-                    load,
+                    selector,
                     request,
                     computeDeadline(key.timeoutMillis),
                     mayHaveExecuted -> groups.stream().allMatch(waiting -> waiting.group.isCancelled(mayHaveExecuted)),

@@ -6,13 +6,18 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.PressureMonitor;
+import io.seqstore.node.shard.SequenceNumbers;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -26,18 +31,26 @@ public final class WriteService {
     private final ShardLoops loops;
     private final WriteMetrics metrics;
     private final List<ShardWriter> writers;
+    private final ShardSelector.Environment selectorEnvironment;
     private final Map<Long, ShardSelector> selectorsByIndexId = new ConcurrentHashMap<>();
 
-    public WriteService(Peers peers, ShardLoops loops, PressureMonitor pressure, PrometheusRegistry registry) {
+    public WriteService(
+            Peers peers, ShardLoops loops, LocalCopies copies, PressureMonitor pressure, PrometheusRegistry registry) {
         this.peers = peers;
         this.loops = loops;
         metrics = new WriteMetrics(registry);
+        selectorEnvironment = new ShardSelector.Environment(
+                peers.getLocalNodeName(),
+                peers::isSilent,
+                shard -> estimateOperationCount(copies, shard),
+                new Random());
         PrimaryClient primaries = new PrimaryClient(
                 peers,
                 new WriteAdmission(
                         loops, pressure, metrics, Runtime.getRuntime().maxMemory() / 16));
         writers = loops.getLoops().stream()
-                .map(loop -> new ShardWriter(loop, new ShardRequestRunner(loop, peers, primaries, metrics), metrics))
+                .map(loop -> new ShardWriter(
+                        loop, new ShardRequestRunner(loop, peers::getMetadata, primaries, metrics), metrics))
                 .toList();
     }
 
@@ -81,6 +94,13 @@ public final class WriteService {
         selectorsByIndexId.keySet().removeIf(indexId -> metadata.findIndex(indexId) == null);
     }
 
+    private static long estimateOperationCount(LocalCopies copies, ShardMetadata shard) {
+        LocalCopy copy = copies.findCopy(shard.shardId());
+        return copy == null
+                ? 0
+                : SequenceNumbers.estimateOperationCount(copy.history().getStableCheckpoint(), shard.primaryTerm());
+    }
+
     /** Several groups of one shard may name the same document, so each waits for its predecessor. */
     private void writeGroupsInOrder(
             ItemGroup group, BulkWrite.FailedShards failedShards, long timeoutMillis, Runnable onComplete) {
@@ -108,16 +128,19 @@ public final class WriteService {
             return;
         }
         IndexMetadata index = group.getIndex();
-        ShardSelector selector = selectorsByIndexId.computeIfAbsent(
-                index.indexId(), indexId -> new ShardSelector(peers.getLocalNodeName(), index, peers::isSilent));
+        ShardSelector selector =
+                selectorsByIndexId.computeIfAbsent(index.indexId(), _ -> new ShardSelector(selectorEnvironment, index));
         int shardNumber = group.getShardNumber() != ItemGroup.ANY_SHARD
                 ? group.getShardNumber()
-                : selector.selectShard(peers.getMetadata(), group.getSourceBytes(), ShardLoop.getMonotonicMillis());
+                : selector.selectShard(
+                        peers.getMetadata(),
+                        group.getItemCount(),
+                        group.getSourceBytes(),
+                        ShardLoop.getMonotonicMillis());
         ShardId shardId = new ShardId(index.indexId(), shardNumber);
-        writers.get(loops.getLoopIndex(shardId))
-                .writeGroup(shardId, selector.getLoad(shardNumber), group, timeoutMillis, () -> {
-                    failedShards.recordResponse(group);
-                    onComplete.run();
-                });
+        writers.get(loops.getLoopIndex(shardId)).writeGroup(shardId, selector, group, timeoutMillis, () -> {
+            failedShards.recordResponse(group);
+            onComplete.run();
+        });
     }
 }

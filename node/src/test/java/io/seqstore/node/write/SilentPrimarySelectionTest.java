@@ -19,6 +19,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,8 @@ class SilentPrimarySelectionTest {
             0,
             IndexSettings.parse(Map.of("number_of_shards", "3", "number_of_replicas", "0")),
             List.of(new MappingVersion("{}", 1000)));
-    private final ShardSelector selector = new ShardSelector("coordinator", index, silentNodes::contains);
+    private final ShardSelector selector = new ShardSelector(
+            new ShardSelector.Environment("coordinator", silentNodes::contains, _ -> 0, new Random(1)), index);
 
     @Test
     void generatedIdsAvoidASilentPrimaryWhileAnotherAnswers() {
@@ -59,7 +61,7 @@ class SilentPrimarySelectionTest {
                 List.of(),
                 List.of()));
         return IntStream.range(0, 6)
-                .mapToObj(_ -> selector.selectShard(metadata, 1 << 20, 0))
+                .mapToObj(_ -> selector.selectShard(metadata, 2048, 1 << 20, 0))
                 .toList();
     }
 

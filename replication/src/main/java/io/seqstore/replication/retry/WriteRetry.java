@@ -113,6 +113,14 @@ public final class WriteRetry {
         return attemptInFlight != null || firstUncertainTerm != WriteAttempt.NO_TERM;
     }
 
+    /**
+     * Returns whether the request waits for its next attempt although none has executed or ever will. The caller may then
+     * discard it, and send its items elsewhere under another request id.
+     */
+    public boolean isWaitingUnapplied() {
+        return !done && !mayHaveExecuted();
+    }
+
     private void markUncertain(WriteAttempt attempt, String reason) {
         lastFailure = reason;
         if (firstUncertainTerm == WriteAttempt.NO_TERM) {

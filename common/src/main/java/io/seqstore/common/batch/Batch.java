@@ -24,7 +24,13 @@ public final class Batch {
 
     public static final int MAX_OPERATION_COUNT = 1 << 20;
 
-    static final int FORMAT_VERSION = 1;
+    /** The format of every release. */
+    static final int ROW_FORMAT_VERSION = 1;
+
+    /** Adds flags, column blocks and columns of runs. It needs feature level 3. */
+    static final int COLUMN_FORMAT_VERSION = 2;
+
+    static final int SEALED_FLAG = 1;
     static final int FORMAT_VERSION_OFFSET = 4;
     static final int ENCODED_LENGTH_OFFSET = 5;
     static final int METADATA_LENGTH_OFFSET = 9;
@@ -32,6 +38,7 @@ public final class Batch {
     private final byte[] buffer;
     private final int offset;
     private final boolean metadataOnly;
+    private final boolean sealed;
     private final long term;
     private final long firstSeqNo;
     private final long lastSeqNo;
@@ -52,6 +59,7 @@ public final class Batch {
                     "batch has encodedLength=" + peekEncodedLength(buffer, offset) + ", expected " + length);
         }
         WireReader reader = new WireReader(buffer, offset + PREFIX_BYTES, length - PREFIX_BYTES);
+        sealed = hasColumnFormat() && (reader.readByte() & SEALED_FLAG) != 0;
         term = reader.readVarLong();
         firstSeqNo = reader.readVarLong();
         lastSeqNo = firstSeqNo + reader.readVarLong() - 1;
@@ -100,7 +108,7 @@ public final class Batch {
     /** Returns whether a whole batch can start at {@code offset}, without computing a checksum. */
     public static boolean hasPlausiblePrefix(byte[] buffer, int offset) {
         return buffer.length - offset >= PREFIX_BYTES
-                && buffer[offset + FORMAT_VERSION_OFFSET] == FORMAT_VERSION
+                && isKnownFormat(buffer[offset + FORMAT_VERSION_OFFSET])
                 && peekMetadataLength(buffer, offset) >= PREFIX_BYTES
                 && peekMetadataLength(buffer, offset) <= peekEncodedLength(buffer, offset)
                 && peekEncodedLength(buffer, offset) <= buffer.length - offset;
@@ -118,11 +126,25 @@ public final class Batch {
                 LittleEndian.getInt(buffer, offset),
                 "batch metadata");
         int formatVersion = buffer[offset + FORMAT_VERSION_OFFSET];
-        if (formatVersion != FORMAT_VERSION) {
-            throw new CorruptDataException(
-                    "batch has formatVersion=" + formatVersion + ", this release reads " + FORMAT_VERSION);
+        if (!isKnownFormat(formatVersion)) {
+            throw new CorruptDataException("batch has formatVersion=" + formatVersion + ", this release reads at most "
+                    + COLUMN_FORMAT_VERSION);
         }
         return metadataLength;
+    }
+
+    private static boolean isKnownFormat(int formatVersion) {
+        return formatVersion == ROW_FORMAT_VERSION || formatVersion == COLUMN_FORMAT_VERSION;
+    }
+
+    /** Returns whether the batch has format 2, which only nodes at feature level 3 may store. */
+    public boolean hasColumnFormat() {
+        return buffer[offset + FORMAT_VERSION_OFFSET] == COLUMN_FORMAT_VERSION;
+    }
+
+    /** Returns whether {@link BatchSealer} built the batch. A slice of a sealed batch is not sealed. */
+    public boolean isSealed() {
+        return sealed;
     }
 
     public void writeTo(WireWriter writer) {
@@ -280,6 +302,22 @@ public final class Batch {
                 getPreviousSeqNo(index),
                 getRequestId(index),
                 getItemIndex(index));
+    }
+
+    /**
+     * Returns a number of operations from {@code index} on, at least 1, that differ only in their consecutive sequence numbers, item
+     * indices and source indices. It takes no time per operation, and may be less than the true length.
+     */
+    public int getRunLength(int index) {
+        if (getKeyOffset(index + 1) != getKeyOffset(index)) {
+            return 1;
+        }
+        int endIndex = operationCount;
+        for (int ordinal = 0; ordinal < columns.length && endIndex > index + 1; ordinal++) {
+            endIndex =
+                    Math.min(endIndex, columns[ordinal].findRunEnd(index, BatchColumn.ALL.get(ordinal).generatedSlope));
+        }
+        return endIndex - index;
     }
 
     private int getIdLength(int index) {

@@ -8,7 +8,6 @@ import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one {@link Batch}. Operations are added in ascending sequence order. Not thread-safe. */
@@ -22,6 +21,7 @@ public final class BatchBuilder {
     private final WireWriter keys = new WireWriter(0);
     private final long[][] columns = new long[BatchColumn.ALL.size()][4];
     private int operationCount;
+    private boolean sealed;
     private long firstAddedSeqNo = Operation.NO_SEQ_NO;
     private long lastAddedSeqNo = Operation.NO_SEQ_NO;
 
@@ -59,22 +59,39 @@ public final class BatchBuilder {
         return builder.encodeBatch(
                 firstSeqNo,
                 firstSeqNo + itemCount - 1,
-                (column, writer) -> PackedColumn.writeLinear(writer, column.generatedBase, column.generatedSlope));
+                (column, _, writer) -> PackedColumn.writeLinear(writer, column.generatedBase, column.generatedSlope));
     }
 
-    /** Returns the part of {@code batch} within an inclusive range that overlaps it. A proper part is compressed again. */
+    /**
+     * Returns the part of {@code batch} within an inclusive range that overlaps it. It keeps the column blocks that lie within the
+     * range, and encodes the other sources again, in the format of {@code batch}.
+     */
     public static Batch sliceBatch(Batch batch, long fromSeqNo, long toSeqNo) {
         if (fromSeqNo <= batch.getFirstSeqNo() && toSeqNo >= batch.getLastSeqNo()) {
             return batch;
         }
         BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
-        SourceReader reader = new SourceReader();
-        for (int index = batch.findCeilingIndex(fromSeqNo);
-                index < batch.getOperationCount() && batch.getSeqNo(index) <= toSeqNo;
-                index++) {
-            builder.copyOperation(batch, index, reader);
+        long lastSeqNo = Math.min(toSeqNo, batch.getLastSeqNo());
+        int startIndex = batch.findCeilingIndex(fromSeqNo);
+        int endIndex = batch.findCeilingIndex(lastSeqNo + 1);
+        if (batch.hasColumnFormat()) {
+            long meanSourceBytes = batch.getSources().getRawBytes() / Math.max(1, batch.getOperationCount());
+            ColumnBlocksBuilder sources = new ColumnBlocksBuilder(meanSourceBytes * (endIndex - startIndex));
+            new OperationCopier(builder, sources).copyOperations(batch, startIndex, endIndex, _ -> true);
+            builder.addBlocks(sources.build());
+        } else {
+            SourceReader reader = new SourceReader();
+            for (int index = startIndex; index < endIndex; index++) {
+                builder.copyOperation(batch, index, reader);
+            }
         }
-        return builder.build(Math.max(fromSeqNo, batch.getFirstSeqNo()), Math.min(toSeqNo, batch.getLastSeqNo()));
+        return builder.build(Math.max(fromSeqNo, batch.getFirstSeqNo()), lastSeqNo);
+    }
+
+    /** Makes the result a sealed batch. Only {@link BatchSealer}, and a salvage that restores its output, may call this. */
+    public BatchBuilder markSealed() {
+        sealed = true;
+        return this;
     }
 
     /** See {@link SourceBlocks.Builder#addBlocks}. */
@@ -97,9 +114,7 @@ public final class BatchBuilder {
             firstAddedSeqNo = seqNo;
         }
         lastAddedSeqNo = seqNo;
-        if (operationCount == columns[0].length) {
-            Arrays.setAll(columns, index -> Arrays.copyOf(columns[index], operationCount * 4));
-        }
+        reserveOperations(1);
         if (requestIds.isEmpty() || !requestIds.getLast().equals(operation.requestId())) {
             requestIds.add(operation.requestId());
         }
@@ -116,12 +131,36 @@ public final class BatchBuilder {
         operationCount++;
     }
 
-    /** Copies one operation of {@code batch} with its source, which is compressed again. */
-    public void copyOperation(Batch batch, int operationIndex, SourceReader reader) {
+    /** Adds {@code count} operations of {@code batch}, with consecutive source indices. */
+    void addOperations(Batch batch, int startIndex, int count, int firstSourceIndex) {
+        for (int position = 0; position < count; ) {
+            int repeatCount = Math.min(batch.getRunLength(startIndex + position), count - position) - 1;
+            addOperation(batch.getOperation(startIndex + position), firstSourceIndex + position);
+            reserveOperations(repeatCount);
+            for (int ordinal = 0; repeatCount > 0 && ordinal < columns.length; ordinal++) {
+                long[] values = columns[ordinal];
+                long first = values[operationCount - 1];
+                long slope = BatchColumn.ALL.get(ordinal).generatedSlope;
+                for (int repeat = 1; repeat <= repeatCount; repeat++) {
+                    values[operationCount - 1 + repeat] = first + slope * repeat;
+                }
+            }
+            operationCount += repeatCount;
+            lastAddedSeqNo += repeatCount;
+            position += repeatCount + 1;
+        }
+    }
+
+    void requireSameVersions(Batch batch) {
         if (batch.getTerm() != term || batch.getMappingVersion() != mappingVersion) {
             throw new IllegalArgumentException(
                     batch + " differs from term=" + term + ", mappingVersion=" + mappingVersion);
         }
+    }
+
+    /** Copies one operation of {@code batch} with its source, which is compressed again as a row. */
+    public void copyOperation(Batch batch, int operationIndex, SourceReader reader) {
+        requireSameVersions(batch);
         Operation operation = batch.getOperation(operationIndex);
         if (operation.type() == OperationType.DELETE) {
             addOperation(operation, addSource(EMPTY_SOURCE, 0, 0));
@@ -150,23 +189,43 @@ public final class BatchBuilder {
         for (int index = 0; index < operationCount; index++) {
             seqNos[index] -= firstSeqNo;
         }
-        return encodeBatch(
-                firstSeqNo,
-                lastSeqNo,
-                (column, writer) -> PackedColumn.writeValues(writer, columns[column.ordinal()], operationCount));
+        return encodeBatch(firstSeqNo, lastSeqNo, (column, hasColumnFormat, writer) -> {
+            long[] values = columns[column.ordinal()];
+            if (hasColumnFormat) {
+                PackedColumn.writeRuns(writer, values, operationCount, column.generatedSlope);
+            } else {
+                PackedColumn.writeValues(writer, values, operationCount);
+            }
+        });
     }
 
-    private Batch encodeBatch(long firstSeqNo, long lastSeqNo, BiConsumer<BatchColumn, WireWriter> columnEncoder) {
+    @FunctionalInterface
+    private interface ColumnEncoder {
+        void writeColumn(BatchColumn column, boolean hasColumnFormat, WireWriter writer);
+    }
+
+    private void reserveOperations(int count) {
+        if (operationCount + count > columns[0].length) {
+            int capacity = Math.max(operationCount + count, operationCount * (operationCount < 1024 ? 4 : 2));
+            Arrays.setAll(columns, index -> Arrays.copyOf(columns[index], capacity));
+        }
+    }
+
+    private Batch encodeBatch(long firstSeqNo, long lastSeqNo, ColumnEncoder columnEncoder) {
         if (firstSeqNo < 0 || lastSeqNo < firstSeqNo) {
             throw new IllegalArgumentException("invalid range: firstSeqNo=" + firstSeqNo + ", lastSeqNo=" + lastSeqNo);
         }
         SourceBlocks blocks = sources.build();
         WireWriter writer = new WireWriter(256 + keys.getLength());
         writer.reserveBytes(Batch.PREFIX_BYTES);
+        boolean hasColumnFormat = sealed || blocks.hasColumnBlock();
+        if (hasColumnFormat) {
+            writer.writeByte(sealed ? Batch.SEALED_FLAG : 0);
+        }
         writer.writeVarLong(term).writeVarLong(firstSeqNo).writeVarLong(lastSeqNo - firstSeqNo + 1);
         writer.writeVarLong(mappingVersion).writeVarInt(operationCount).writeCollection(requestIds, RequestId::writeTo);
         for (BatchColumn column : BatchColumn.ALL) {
-            columnEncoder.accept(column, writer);
+            columnEncoder.writeColumn(column, hasColumnFormat, writer);
         }
         writer.writeVarInt(keys.getLength()).writeRawBytes(keys.getBuffer(), 0, keys.getLength());
         blocks.writeTable(writer);
@@ -174,7 +233,8 @@ public final class BatchBuilder {
         blocks.writeBlocks(writer);
 
         byte[] buffer = writer.getBuffer();
-        buffer[Batch.FORMAT_VERSION_OFFSET] = Batch.FORMAT_VERSION;
+        buffer[Batch.FORMAT_VERSION_OFFSET] =
+                (byte) (hasColumnFormat ? Batch.COLUMN_FORMAT_VERSION : Batch.ROW_FORMAT_VERSION);
         LittleEndian.putInt(buffer, Batch.ENCODED_LENGTH_OFFSET, writer.getLength());
         LittleEndian.putInt(buffer, Batch.METADATA_LENGTH_OFFSET, metadataLength);
         LittleEndian.putInt(

@@ -2,8 +2,11 @@ package io.seqstore.common.batch;
 
 import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.column.ColumnBlock;
+import io.seqstore.common.column.ColumnBlock.ChecksummedRange;
 import io.seqstore.common.wire.LittleEndian;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
@@ -56,15 +59,51 @@ public final class BatchRepair {
     public static void repairBlocks(Batch batch, byte[] content, int offset, IntConsumer repairListener) {
         SourceBlocks sources = batch.getSources();
         for (int blockIndex = 0; sources.getFirstSourceIndex(blockIndex) < sources.getSourceCount(); blockIndex++) {
-            SourceBlocks.Block block = sources.getBlock(blockIndex);
+            Block block = sources.getBlock(blockIndex);
             int start = offset + block.offset();
-            int sourceIndex = sources.getFirstSourceIndex(blockIndex);
-            int syndrome = Checksums.computeCrc32c(content, start, block.storedLength()) ^ block.checksum();
-            int position =
-                    correctByte(content, start, block.storedLength(), syndrome, () -> isReadable(sources, sourceIndex));
-            if (position >= 0) {
-                repairListener.accept(position);
+            if (block.columns() == null) {
+                int sourceIndex = sources.getFirstSourceIndex(blockIndex);
+                ChecksummedRange range = new ChecksummedRange(0, block.storedLength(), block.checksum());
+                repairRange(content, start, range, () -> isReadable(sources, sourceIndex), repairListener);
+            } else {
+                repairColumnBlock(block, block.columns(), content, start, repairListener);
             }
+        }
+    }
+
+    private static void repairColumnBlock(
+            Block block, Block.Columns columns, byte[] content, int start, IntConsumer repairListener) {
+        ChecksummedRange directory =
+                new ChecksummedRange(ColumnBlock.HEADER_BYTES, columns.directoryLength(), columns.directoryChecksum());
+        repairRange(content, start, directory, () -> listPages(block) != null, repairListener);
+        // A page has no structure that could confirm its repair, so the checksum of the whole block does.
+        BooleanSupplier isIntact =
+                () -> Checksums.computeCrc32c(content, start, block.storedLength()) == block.checksum();
+        List<ChecksummedRange> pages = listPages(block);
+        if (pages != null) {
+            pages.forEach(page -> repairRange(content, start, page, isIntact, repairListener));
+        }
+    }
+
+    private static @Nullable List<ChecksummedRange> listPages(Block block) {
+        try {
+            return block.openColumns(/* isCached= */ false).listPages();
+        } catch (CorruptDataException | IndexOutOfBoundsException | NegativeArraySizeException e) {
+            return null;
+        }
+    }
+
+    private static void repairRange(
+            byte[] content,
+            int blockStart,
+            ChecksummedRange range,
+            BooleanSupplier isValid,
+            IntConsumer repairListener) {
+        int start = blockStart + range.offset();
+        int syndrome = Checksums.computeCrc32c(content, start, range.length()) ^ range.checksum();
+        int position = correctByte(content, start, range.length(), syndrome, isValid);
+        if (position >= 0) {
+            repairListener.accept(position);
         }
     }
 

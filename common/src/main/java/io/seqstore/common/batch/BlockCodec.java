@@ -60,10 +60,12 @@ public final class BlockCodec {
         return stored;
     }
 
-    public static void decompressBlock(byte[] stored, int offset, int storedLength, byte[] target, int rawLength) {
+    public static void decompressBlock(
+            byte[] stored, int offset, int storedLength, byte[] target, int targetOffset, int rawLength) {
         ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.pollFirst(), ZstdDecompressCtx::new);
         try {
-            int actualLength = context.decompressByteArray(target, 0, target.length, stored, offset, storedLength);
+            int actualLength = context.decompressByteArray(
+                    target, targetOffset, target.length - targetOffset, stored, offset, storedLength);
             if (actualLength != rawLength) {
                 throw new CorruptDataException(
                         "block decompressed to " + actualLength + " bytes, rawLength=" + rawLength);

@@ -4,27 +4,74 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
-/** A column of longs with constant-time access, stored as byte-aligned residuals from a linear function of the row. */
+/** A column of longs with random access, stored as byte-aligned residuals from a linear function of the row. In format 2, a run of rows may share one residual, which a binary search finds. */
 final class PackedColumn {
+    /** The width that marks a column of runs. */
+    private static final int RUNS = 0x80;
+
+    private static final int MIN_MEAN_RUN_LENGTH = 4;
+
     private final byte[] buffer;
     private final int offset;
     private final int width;
     private final long base;
     private final long slope;
+    private final @Nullable Runs runs;
+
+    private static final class Runs {
+        private final int count;
+        private final PackedColumn endRows;
+        private final PackedColumn residuals;
+
+        /** A hint for sequential readers. Threads may race on it, because every run index is valid. */
+        private int lastRun;
+
+        Runs(WireReader reader) {
+            count = reader.readVarInt();
+            endRows = new PackedColumn(reader, count);
+            residuals = new PackedColumn(reader, count);
+        }
+
+        int findRun(int row) {
+            int hint = lastRun;
+            if (row < endRows.getValue(hint) && (hint == 0 || row >= endRows.getValue(hint - 1))) {
+                return hint;
+            }
+            int low = 0;
+            for (int high = count - 1; low < high; ) {
+                int middle = (low + high) >>> 1;
+                if (endRows.getValue(middle) <= row) {
+                    low = middle + 1;
+                } else {
+                    high = middle;
+                }
+            }
+            lastRun = low;
+            return low;
+        }
+    }
 
     PackedColumn(WireReader reader, int rowCount) {
         width = reader.readByte();
-        if (width > Long.BYTES || Integer.bitCount(width) > 1 || rowCount < 0 || rowCount > Batch.MAX_OPERATION_COUNT) {
+        if ((width > Long.BYTES && width != RUNS)
+                || Integer.bitCount(width) > 1
+                || rowCount < 0
+                || rowCount > Batch.MAX_OPERATION_COUNT) {
             throw new CorruptDataException("invalid column: width=" + width + ", rowCount=" + rowCount);
         }
         base = reader.readSignedVarLong();
         slope = reader.readSignedVarLong();
         buffer = reader.getBuffer();
-        offset = reader.skipBytes(width * rowCount);
+        runs = width == RUNS ? new Runs(reader) : null;
+        offset = reader.skipBytes(runs == null ? width * rowCount : 0);
     }
 
     long getValue(int row) {
+        if (runs != null) {
+            return base + slope * row + runs.residuals.getValue(runs.findRun(row));
+        }
         long residual = switch (width) {
             case 0 -> 0;
             case 1 -> buffer[offset + row] & 0xFF;
@@ -35,12 +82,47 @@ final class PackedColumn {
         return base + slope * row + residual;
     }
 
+    /** Returns a row after {@code row} before which each value is known to exceed the previous one by {@code expectedSlope}. */
+    int findRunEnd(int row, int expectedSlope) {
+        if (slope != expectedSlope || (width != 0 && runs == null)) {
+            return row + 1;
+        }
+        return runs == null ? Integer.MAX_VALUE : (int) runs.endRows.getValue(runs.findRun(row));
+    }
+
     boolean isAllZero() {
         return width == 0 && base == 0 && slope == 0;
     }
 
     static void writeLinear(WireWriter writer, long base, long slope) {
         writer.writeByte(0).writeSignedVarLong(base).writeSignedVarLong(slope);
+    }
+
+    /** As {@link #writeValues}, but as runs in which values grow by {@code slope}, if there are few. It needs format 2. */
+    static void writeRuns(WireWriter writer, long[] values, int rowCount, int slope) {
+        int runCount = 1;
+        for (int row = 1; row < rowCount; row++) {
+            runCount += values[row] - values[row - 1] == slope ? 0 : 1;
+        }
+        if (runCount == 1 && rowCount > 1) {
+            writeLinear(writer, values[0], slope);
+            return;
+        }
+        if (runCount > rowCount / MIN_MEAN_RUN_LENGTH) {
+            writeValues(writer, values, rowCount);
+            return;
+        }
+        long[] endRows = new long[runCount];
+        long[] residuals = new long[runCount];
+        for (int row = 1, run = 0; row <= rowCount; row++) {
+            if (row == rowCount || values[row] - values[row - 1] != slope) {
+                endRows[run] = row;
+                residuals[run++] = values[row - 1] - (long) slope * (row - 1);
+            }
+        }
+        writer.writeByte(RUNS).writeSignedVarLong(0).writeSignedVarLong(slope).writeVarInt(runCount);
+        writeValues(writer, endRows, runCount);
+        writeValues(writer, residuals, runCount);
     }
 
     /** Arithmetic wraps identically here and in {@link #getValue}, so every long round-trips. */

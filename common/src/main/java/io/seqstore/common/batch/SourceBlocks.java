@@ -1,7 +1,5 @@
 package io.seqstore.common.batch;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seqstore.common.Checksums;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -12,37 +10,13 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable list of document sources, in checksummed zstd blocks. {@link SourceReader} reads them. */
+/** An immutable list of document sources, in checksummed blocks of rows or of columns. {@link SourceReader} reads them. */
 public final class SourceBlocks {
-    /** A block is closed once it holds this many source bytes. */
+    /** A row block is closed once it holds this many source bytes. */
     public static final int TARGET_BLOCK_BYTES = 32 * 1024;
 
     /** A smaller block stays uncompressed: zstd's cost per frame would exceed the saving. */
     public static final int MIN_COMPRESSED_BLOCK_BYTES = 8 * 1024;
-
-    /** A block whose stored bytes start at {@code offset} in {@code buffer}, or in the loader's batch if that is null. */
-    record Block(
-            int sourceCount,
-            int rawLength,
-            int storedLength,
-            int checksum,
-            byte @Nullable [] buffer,
-            int offset,
-            @Nullable BlockLoader loader) {
-        boolean isCompressed() {
-            return storedLength < rawLength;
-        }
-
-        /** Returns the stored bytes, verified if they come from the loader. */
-        WireReader openStoredBytes() {
-            if (buffer != null) {
-                return new WireReader(buffer, offset, storedLength);
-            }
-            byte[] loaded = requireNonNull(loader).loadBytes(offset, storedLength);
-            Checksums.verifyCrc32c(loaded, 0, storedLength, checksum, "source block");
-            return new WireReader(loaded, 0, storedLength);
-        }
-    }
 
     private final List<Block> blocks;
     private final int[] firstSourceIndices;
@@ -51,7 +25,8 @@ public final class SourceBlocks {
         this.blocks = blocks;
         firstSourceIndices = new int[blocks.size() + 1];
         for (int index = 0; index < blocks.size(); index++) {
-            firstSourceIndices[index + 1] = firstSourceIndices[index] + blocks.get(index).sourceCount;
+            firstSourceIndices[index + 1] =
+                    firstSourceIndices[index] + blocks.get(index).sourceCount();
         }
     }
 
@@ -59,10 +34,21 @@ public final class SourceBlocks {
         return firstSourceIndices[blocks.size()];
     }
 
+    /** Returns whether a block has columns, which needs feature level 3. */
+    public boolean hasColumnBlock() {
+        for (Block block : blocks) {
+            if (block.columns() != null) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Returns the bytes of the sources, and for row blocks also those of their lengths. */
     public long getRawBytes() {
         long total = 0;
         for (Block block : blocks) {
-            total += block.rawLength;
+            total += block.rawLength();
         }
         return total;
     }
@@ -70,7 +56,7 @@ public final class SourceBlocks {
     public int getStoredBytes() {
         int total = 0;
         for (Block block : blocks) {
-            total = Math.addExact(total, block.storedLength);
+            total = Math.addExact(total, block.storedLength());
         }
         return total;
     }
@@ -80,10 +66,12 @@ public final class SourceBlocks {
         long total = 0;
         for (int index = 0; index < blocks.size(); index++) {
             int lastSourceIndex = firstSourceIndices[index + 1] - 1;
-            int storedLength = blocks.get(index).storedLength;
+            int storedLength = blocks.get(index).storedLength();
             if (sourceIndices.previousSetBit(lastSourceIndex) >= firstSourceIndices[index]) {
-                // Only the last source takes a block beyond its target size.
-                total += sourceIndices.get(lastSourceIndex) ? storedLength : Math.min(storedLength, TARGET_BLOCK_BYTES);
+                // Only the last source takes a row block beyond its target size.
+                total += sourceIndices.get(lastSourceIndex) || blocks.get(index).columns() != null
+                        ? storedLength
+                        : Math.min(storedLength, TARGET_BLOCK_BYTES);
             }
         }
         return total;
@@ -101,8 +89,7 @@ public final class SourceBlocks {
 
     /** With a {@code loader}, reads only the table; the first block is at {@code firstBlockOffset} for the loader. */
     static SourceBlocks readFrom(WireReader reader, @Nullable BlockLoader loader, int firstBlockOffset) {
-        List<Block> blocks = reader.readList(entry ->
-                new Block(entry.readVarInt(), entry.readVarInt(), entry.readVarInt(), entry.readInt(), null, 0, null));
+        List<Block> blocks = reader.readList(Block::readEntry);
         int offset = loader == null ? reader.getPosition() : firstBlockOffset;
         byte[] buffer = loader == null ? reader.getBuffer() : null;
         for (int index = 0; index < blocks.size(); index++) {
@@ -110,47 +97,47 @@ public final class SourceBlocks {
             if (buffer != null) {
                 Checksums.verifyCrc32c(
                         buffer,
-                        reader.skipBytes(entry.storedLength),
-                        entry.storedLength,
-                        entry.checksum,
+                        reader.skipBytes(entry.storedLength()),
+                        entry.storedLength(),
+                        entry.checksum(),
                         "source block");
             }
-            blocks.set(
-                    index,
-                    new Block(
-                            entry.sourceCount,
-                            entry.rawLength,
-                            entry.storedLength,
-                            entry.checksum,
-                            buffer,
-                            offset,
-                            loader));
-            offset += entry.storedLength;
+            blocks.set(index, entry.withLocation(buffer, offset, loader));
+            offset += entry.storedLength();
         }
         return new SourceBlocks(blocks);
     }
 
     void writeTable(WireWriter writer) {
-        writer.writeCollection(
-                blocks,
-                (block, entry) -> entry.writeVarInt(block.sourceCount)
-                        .writeVarInt(block.rawLength)
-                        .writeVarInt(block.storedLength)
-                        .writeInt(block.checksum));
+        writer.writeCollection(blocks, Block::writeEntry);
     }
 
     void writeBlocks(WireWriter writer) {
         int offset = writer.reserveBytes(getStoredBytes());
         for (Block block : blocks) {
             WireReader stored = block.openStoredBytes();
-            System.arraycopy(stored.getBuffer(), stored.getPosition(), writer.getBuffer(), offset, block.storedLength);
-            offset += block.storedLength;
+            System.arraycopy(
+                    stored.getBuffer(), stored.getPosition(), writer.getBuffer(), offset, block.storedLength());
+            offset += block.storedLength();
         }
     }
 
-    /** Makes the {@link BlockLoader}, if any, load the block of {@code sourceIndex}, and verifies the block. */
-    public void prefetchSource(int sourceIndex) {
-        getBlock(findBlockIndex(sourceIndex)).openStoredBytes();
+    /**
+     * If {@code sourceIndex} is in a row block, makes the {@link BlockLoader}, if any, load that block, verifies it, and returns
+     * true. A column block is never loaded whole.
+     */
+    public boolean prefetchSource(int sourceIndex) {
+        Block block = getBlock(findBlockIndex(sourceIndex));
+        if (block.columns() == null) {
+            block.openStoredBytes();
+        }
+        return block.columns() == null;
+    }
+
+    @Nullable
+    Block findBlockStartingAt(int sourceIndex) {
+        int position = Arrays.binarySearch(firstSourceIndices, 0, blocks.size(), sourceIndex);
+        return position >= 0 ? blocks.get(position) : null;
     }
 
     int findBlockIndex(int sourceIndex) {
@@ -167,8 +154,8 @@ public final class SourceBlocks {
         return firstSourceIndices[blockIndex];
     }
 
-    /** Compresses on the calling thread as blocks fill. It is empty, and reusable, after {@link #build}. */
-    public static final class Builder {
+    /** Compresses rows on the calling thread as blocks fill. It is empty, and reusable, after {@link #build}. */
+    public static final class Builder implements SourceAppender {
         private final List<Block> blocks = new ArrayList<>();
         private final WireWriter payload;
         private final WireWriter sourceLengths = new WireWriter(0);
@@ -184,7 +171,7 @@ public final class SourceBlocks {
             payload = new WireWriter((int) Math.min(expectedSourceBytes, TARGET_BLOCK_BYTES) * 9 / 8);
         }
 
-        /** Copies the bytes and returns the index of the source. */
+        @Override
         public int addSource(byte[] bytes, int offset, int length) {
             payload.writeRawBytes(bytes, offset, length);
             sourceLengths.writeVarInt(length);
@@ -204,6 +191,13 @@ public final class SourceBlocks {
             return firstSourceIndex;
         }
 
+        void addBlock(Block block) {
+            closeBlock();
+            blocks.add(block);
+            sourceCount += block.sourceCount();
+        }
+
+        @Override
         public SourceBlocks build() {
             closeBlock();
             SourceBlocks result = new SourceBlocks(List.copyOf(blocks));
@@ -223,14 +217,7 @@ public final class SourceBlocks {
             byte[] stored = rawLength < MIN_COMPRESSED_BLOCK_BYTES
                     ? payload.toByteArray()
                     : BlockCodec.compressBlock(payload.getBuffer(), rawLength);
-            blocks.add(new Block(
-                    pendingSourceCount,
-                    rawLength,
-                    stored.length,
-                    Checksums.computeCrc32c(stored, 0, stored.length),
-                    stored,
-                    0,
-                    null));
+            blocks.add(Block.ofRows(pendingSourceCount, rawLength, stored));
             payload.clear();
             sourceLengths.clear();
             pendingSourceCount = 0;

@@ -1,20 +1,23 @@
 package io.seqstore.common.batch;
 
+import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A cursor over sources that keeps the last decompressed block, so reading in order decompresses each block once.
+ * A cursor over sources that keeps the last decoded block, so reading in order decodes each block once.
  * The current source is valid until the next seek. Reusable across batches; not thread-safe.
  */
 public final class SourceReader {
     private byte[] decompressionBuffer = new byte[0];
     private int[] sourceOffsets = new int[2];
-    private SourceBlocks.@Nullable Block currentBlock;
+    private @Nullable Block currentBlock;
     private byte[] buffer = decompressionBuffer;
-    private int indexInBlock;
+    private @Nullable SourceAssembler assembler;
+    private int offset;
+    private int length;
 
     /** Moves to the source of the index operation at {@code operationIndex}. */
     public SourceReader seek(Batch batch, int operationIndex) {
@@ -24,11 +27,17 @@ public final class SourceReader {
     @SuppressWarnings("ReferenceEquality") // The cache key is the block instance.
     public SourceReader seek(SourceBlocks sources, int sourceIndex) {
         int blockIndex = sources.findBlockIndex(sourceIndex);
-        SourceBlocks.Block block = sources.getBlock(blockIndex);
+        Block block = sources.getBlock(blockIndex);
+        int indexInBlock = sourceIndex - sources.getFirstSourceIndex(blockIndex);
+        if (block.columns() != null) {
+            assembleSource(block, indexInBlock);
+            return this;
+        }
         if (block != currentBlock) {
             loadBlock(block);
         }
-        indexInBlock = sourceIndex - sources.getFirstSourceIndex(blockIndex);
+        offset = sourceOffsets[indexInBlock];
+        length = sourceOffsets[indexInBlock + 1] - offset;
         return this;
     }
 
@@ -38,28 +47,40 @@ public final class SourceReader {
     }
 
     public int getOffset() {
-        return sourceOffsets[indexInBlock];
+        return offset;
     }
 
     public int getLength() {
-        return sourceOffsets[indexInBlock + 1] - sourceOffsets[indexInBlock];
+        return length;
     }
 
     public byte[] toByteArray() {
         return Arrays.copyOfRange(buffer, getOffset(), getOffset() + getLength());
     }
 
-    private void loadBlock(SourceBlocks.Block block) {
+    @SuppressWarnings("ReferenceEquality") // The cache key is the block instance.
+    private void assembleSource(Block block, int row) {
+        if (block != currentBlock || assembler == null) {
+            assembler = new SourceAssembler(block.openColumns(/* isCached= */ true));
+            buffer = assembler.getBuffer();
+            currentBlock = block;
+        }
+        offset = 0;
+        length = assembler.assembleSource(row);
+    }
+
+    private void loadBlock(Block block) {
         currentBlock = null;
+        assembler = null;
         WireReader stored = block.openStoredBytes();
         int rawLength = block.rawLength();
         int start = stored.getPosition();
         buffer = stored.getBuffer();
-        if (block.isCompressed()) {
+        if (block.storedLength() < rawLength) {
             if (decompressionBuffer.length < rawLength) {
                 decompressionBuffer = new byte[rawLength + rawLength / 16];
             }
-            BlockCodec.decompressBlock(buffer, start, block.storedLength(), decompressionBuffer, rawLength);
+            BlockCodec.decompressBlock(buffer, start, block.storedLength(), decompressionBuffer, 0, rawLength);
             buffer = decompressionBuffer;
             start = 0;
         }

@@ -3,13 +3,19 @@ package io.seqstore.common.batch;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.column.ColumnBlock;
+import io.seqstore.common.column.SourceAssembler;
+import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.common.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
-/** Finds the sources of batches whose metadata is lost. No checksum is known, so a block counts if its structure is consistent. */
+/** Finds the sources of batches whose metadata is lost. No checksum of a row block is known, so it counts if its structure is consistent. */
 public final class SourceScanner {
     private static final int ZSTD_MAGIC_NUMBER = 0xFD2FB528;
     private static final int MAX_PAYLOAD_BYTES = 128 << 20;
@@ -18,6 +24,91 @@ public final class SourceScanner {
 
     /** Passes the non-empty sources of the blocks within {@code [startOffset, endOffset)}, in order. */
     public static void scanSources(byte[] content, int startOffset, int endOffset, Consumer<byte[]> consumer) {
+        scanBlocks(
+                content,
+                startOffset,
+                endOffset,
+                consumer,
+                (columns, _) -> assembleSources(columns, source -> {
+                    if (source.length > 0) {
+                        consumer.accept(source);
+                    }
+                }));
+    }
+
+    /** Returns the blocks within {@code [startOffset, endOffset)}: column blocks as they are, and rows compressed again. */
+    public static SourceBlocks recoverBlocks(byte[] content, int startOffset, int endOffset) {
+        SourceBlocks.Builder blocks = new SourceBlocks.Builder();
+        scanBlocks(
+                content,
+                startOffset,
+                endOffset,
+                source -> blocks.addSource(source, 0, source.length),
+                (columns, offset) -> {
+                    SourceDigest digest = new SourceDigest();
+                    int sourceBytes = assembleSources(columns, source -> digest.addSource(source, 0, source.length));
+                    byte[] stored = Arrays.copyOfRange(content, offset, offset + columns.getStoredLength());
+                    blocks.addBlock(Block.ofColumns(columns.getRowCount(), sourceBytes, digest.getValue(), stored));
+                });
+        return blocks.build();
+    }
+
+    private static void scanBlocks(
+            byte[] content,
+            int startOffset,
+            int endOffset,
+            Consumer<byte[]> rowConsumer,
+            ObjIntConsumer<ColumnBlock> columnConsumer) {
+        int gapOffset = startOffset;
+        for (int offset = startOffset; offset + ColumnBlock.HEADER_BYTES <= endOffset; offset++) {
+            ColumnBlock columns = LittleEndian.getInt(content, offset) == ColumnBlock.MAGIC_NUMBER
+                    ? tryOpenColumns(content, offset, endOffset)
+                    : null;
+            if (columns != null) {
+                scanRows(content, gapOffset, offset, rowConsumer);
+                columnConsumer.accept(columns, offset);
+                gapOffset = Math.min(endOffset, offset + columns.getStoredLength());
+                offset = gapOffset - 1;
+            }
+        }
+        scanRows(content, gapOffset, endOffset, rowConsumer);
+    }
+
+    /** Returns null unless an intact directory follows the header at {@code blockOffset}. */
+    private static @Nullable ColumnBlock tryOpenColumns(byte[] content, int blockOffset, int endOffset) {
+        ColumnBlock.RangeLoader loader = (offset, length) -> {
+            WireReader block = new WireReader(content, blockOffset, endOffset - blockOffset);
+            block.skipBytes(offset);
+            return new WireReader(content, block.skipBytes(length), length);
+        };
+        try {
+            return new ColumnBlock(
+                    loader,
+                    LittleEndian.getInt(content, blockOffset + ColumnBlock.DIRECTORY_LENGTH_OFFSET),
+                    LittleEndian.getInt(content, blockOffset + ColumnBlock.DIRECTORY_CHECKSUM_OFFSET),
+                    /* isCached= */ false);
+        } catch (CorruptDataException e) {
+            return null;
+        }
+    }
+
+    /** Passes each source whose pages are intact, and returns their total length. */
+    private static int assembleSources(ColumnBlock columns, Consumer<byte[]> consumer) {
+        SourceAssembler assembler = new SourceAssembler(columns);
+        int sourceBytes = 0;
+        for (int row = 0; row < columns.getRowCount(); row++) {
+            try {
+                byte[] source = Arrays.copyOf(assembler.getBuffer(), assembler.assembleSource(row));
+                consumer.accept(source);
+                sourceBytes += source.length;
+            } catch (CorruptDataException e) {
+                // The caller has reported the whole batch as damaged.
+            }
+        }
+        return sourceBytes;
+    }
+
+    private static void scanRows(byte[] content, int startOffset, int endOffset, Consumer<byte[]> consumer) {
         int gapOffset = startOffset;
         for (int offset = startOffset; offset + Integer.BYTES <= endOffset; offset++) {
             if (LittleEndian.getInt(content, offset) != ZSTD_MAGIC_NUMBER) {
@@ -28,7 +119,7 @@ public final class SourceScanner {
                 long rawLength = Zstd.getFrameContentSize(content, offset, endOffset - offset);
                 if (storedLength > 0 && rawLength > storedLength && rawLength <= MAX_PAYLOAD_BYTES) {
                     byte[] payload = new byte[(int) rawLength];
-                    BlockCodec.decompressBlock(content, offset, (int) storedLength, payload, payload.length);
+                    BlockCodec.decompressBlock(content, offset, (int) storedLength, payload, 0, payload.length);
                     scanPayloads(content, gapOffset, offset, consumer);
                     scanPayloads(payload, 0, payload.length, consumer);
                     gapOffset = offset + (int) storedLength;

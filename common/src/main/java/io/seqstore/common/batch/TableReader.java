@@ -18,14 +18,23 @@ public final class TableReader {
         }
     }
 
-    /** Returns a table that holds the source. It stays valid, and may also hold sources to which no operation refers. */
+    /** Returns a table that holds the source. It may also hold sources to which no operation refers. Its columns are loaded on use, so a {@link BlockLoader} must outlive it. */
     public SourceTable readTable(SourceBlocks sources, int sourceIndex) {
+        int blockIndex = sources.findBlockIndex(sourceIndex);
+        Block block = sources.getBlock(blockIndex);
+        if (block.columns() != null) {
+            return new SourceTable(
+                    sources.getFirstSourceIndex(blockIndex),
+                    block.openColumns(/* isCached= */ false).readTable());
+        }
         DocumentSplitter splitter = new DocumentSplitter((int) Math.min(sources.getRawBytes(), MAX_SPLIT_BYTES));
         int index = sourceIndex;
         do {
             sourceReader.seek(sources, index++);
             splitter.addSource(sourceReader.getBuffer(), sourceReader.getOffset(), sourceReader.getLength());
-        } while (index < sources.getSourceCount() && splitter.getSourceBytes() < MAX_SPLIT_BYTES);
+        } while (index < sources.getSourceCount()
+                && splitter.getSourceBytes() < MAX_SPLIT_BYTES
+                && sources.getBlock(sources.findBlockIndex(index)).columns() == null);
         return new SourceTable(sourceIndex, splitter.buildTable());
     }
 }

@@ -8,7 +8,7 @@ import java.util.Arrays;
 /** An immutable list of ranges of one array. They ascend, but need not be adjacent. */
 public final class ByteStrings {
     /** The readable bytes, of any content, that follow every string. */
-    public static final int PADDING_BYTES = 64;
+    public static final int PADDING_BYTES = Words.PADDING_BYTES;
 
     static final ByteStrings EMPTY = new ByteStrings(new byte[PADDING_BYTES], new int[0]);
 
@@ -69,6 +69,11 @@ public final class ByteStrings {
             total += bounds[index + 1] - bounds[index];
         }
         return total;
+    }
+
+    /** Returns whether the strings start at offset 0, and have no bytes between them. */
+    boolean isAdjacent() {
+        return bounds.length == 0 || countBytes() == bounds[bounds.length - 1];
     }
 
     /** Copies a string to a padded array, and returns its end there. */

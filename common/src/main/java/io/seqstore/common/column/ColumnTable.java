@@ -1,8 +1,6 @@
 package io.seqstore.common.column;
 
-import java.util.ArrayList;
 import java.util.List;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive sources as a skeleton per row and typed columns. A column is decoded on first use. Not thread-safe. */
@@ -10,51 +8,49 @@ public final class ColumnTable {
     private final Schema schema;
     private final int[] skeletonIndices;
     private final int maxSourceLength;
-    private final IntFunction<Column> columnLoader;
+    private final ColumnSource source;
     private final @Nullable Column[] columns;
 
-    ColumnTable(Schema schema, int[] skeletonIndices, int maxSourceLength, IntFunction<Column> columnLoader) {
+    interface ColumnSource {
+        Column loadColumn(int columnIndex);
+
+        /** Returns the pages of a text column that is stored as frames, and otherwise none. */
+        default List<ColumnBlock.StoredPage> findTextFrames(int columnIndex) {
+            return List.of();
+        }
+
+        /** Returns the columns that a concatenated column consists of, and otherwise none. */
+        default List<ColumnPart> getParts(int columnIndex) {
+            return List.of();
+        }
+    }
+
+    record ColumnPart(ColumnTable table, int columnIndex) {
+        Column loadColumn() {
+            return table.loadColumn(columnIndex);
+        }
+
+        List<ColumnBlock.StoredPage> findTextFrames() {
+            return table.source.findTextFrames(columnIndex);
+        }
+    }
+
+    ColumnTable(Schema schema, int[] skeletonIndices, int maxSourceLength, ColumnSource source) {
         this.schema = schema;
         this.skeletonIndices = skeletonIndices;
         this.maxSourceLength = maxSourceLength;
-        this.columnLoader = columnLoader;
+        this.source = source;
         columns = new Column[schema.getColumnCount()];
     }
 
-    /** Returns the rows of all {@code tables}, with one schema and one dictionary per column. It reads no JSON. */
+    /** See {@link TableConcatenator}. */
     public static ColumnTable concatenateTables(List<ColumnTable> tables) {
         if (tables.size() == 1) {
             return tables.getFirst();
         }
-        record ColumnReference(ColumnTable table, int columnIndex) {}
-        SchemaBuilder schemaBuilder = new SchemaBuilder();
-        List<List<ColumnReference>> parts = new ArrayList<>();
-        int[] skeletonIndices =
-                new int[tables.stream().mapToInt(ColumnTable::getRowCount).sum()];
-        int row = 0;
-        int maxSourceLength = 0;
-        for (ColumnTable table : tables) {
-            int[] columnMapping = new int[table.schema.getColumnCount()];
-            int[] skeletonMapping = new int[table.schema.getSkeletonCount()];
-            schemaBuilder.addSchema(table.schema, columnMapping, skeletonMapping);
-            for (int column = 0; column < columnMapping.length; column++) {
-                if (columnMapping[column] == parts.size()) {
-                    parts.add(new ArrayList<>());
-                }
-                parts.get(columnMapping[column]).add(new ColumnReference(table, column));
-            }
-            for (int skeleton : table.skeletonIndices) {
-                skeletonIndices[row++] = skeletonMapping[skeleton];
-            }
-            maxSourceLength = Math.max(maxSourceLength, table.maxSourceLength);
-        }
-        return new ColumnTable(
-                schemaBuilder.build(),
-                skeletonIndices,
-                maxSourceLength,
-                column -> ColumnBuilder.concatenateColumns(parts.get(column).stream()
-                        .map(part -> part.table.loadColumn(part.columnIndex))
-                        .toList()));
+        TableConcatenator concatenator = new TableConcatenator();
+        tables.forEach(concatenator::addTable);
+        return concatenator.buildTable();
     }
 
     public Schema getSchema() {
@@ -83,7 +79,15 @@ public final class ColumnTable {
     /** As {@link #getColumn}, but the table does not keep the result. */
     Column loadColumn(int columnIndex) {
         Column column = columns[columnIndex];
-        return column != null ? column : columnLoader.apply(columnIndex);
+        return column != null ? column : source.loadColumn(columnIndex);
+    }
+
+    List<ColumnPart> getParts(int columnIndex) {
+        return source.getParts(columnIndex);
+    }
+
+    int[] getSkeletonIndices() {
+        return skeletonIndices;
     }
 
     /** Returns, for each column, the row of each of its values. */
@@ -106,14 +110,6 @@ public final class ColumnTable {
 
     /** Returns, for each column, the number of values in the rows before {@code endRow}. */
     public int[] countValues(int endRow) {
-        int[] rowCounts = new int[schema.getSkeletonCount()];
-        if (rowCounts.length == 1) {
-            rowCounts[0] = endRow;
-        } else {
-            for (int row = 0; row < endRow; row++) {
-                rowCounts[skeletonIndices[row]]++;
-            }
-        }
-        return schema.countValues(rowCounts);
+        return schema.countValues(skeletonIndices, endRow);
     }
 }

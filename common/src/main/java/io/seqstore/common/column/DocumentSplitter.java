@@ -19,6 +19,9 @@ public final class DocumentSplitter {
     private static final int NO_FRAGMENT = -1;
     private static final int INVALID = -1;
 
+    private static final int FREE_FRAGMENT_COUNT = 32;
+    private static final int SOURCE_BYTES_PER_FRAGMENT = 256;
+
     // The fields of a state in `states`.
     private static final int SUCCESSOR = 0;
     private static final int OTHER_SUCCESSOR = 1;
@@ -36,6 +39,7 @@ public final class DocumentSplitter {
 
     private final SchemaBuilder schema = new SchemaBuilder();
     private final IntArrayList skeletonIndices = new IntArrayList();
+    private final IntArrayList sourceEnds = new IntArrayList();
     private int[] states = {NO_FRAGMENT, NO_FRAGMENT, 0, 0, NO_TEXT};
     private byte[] literals = new byte[0];
     private byte[] bytes;
@@ -79,6 +83,7 @@ public final class DocumentSplitter {
             skeleton = schema.internSkeleton(fragments, 1);
         }
         skeletonIndices.add(skeleton);
+        sourceEnds.add(length);
     }
 
     public int getRowCount() {
@@ -89,15 +94,36 @@ public final class DocumentSplitter {
         return length;
     }
 
+    /** Returns the array that holds the sources. */
+    public byte[] getBuffer() {
+        return bytes;
+    }
+
+    /** Returns the offset of a source in {@link #getBuffer}. */
+    public int getSourceOffset(int row) {
+        return row == 0 ? 0 : sourceEnds.get(row - 1);
+    }
+
+    public int getSourceLength(int row) {
+        return sourceEnds.get(row) - getSourceOffset(row);
+    }
+
+    public void addToDigest(SourceDigest digest) {
+        for (int row = 0; row < getRowCount(); row++) {
+            digest.addSource(bytes, getSourceOffset(row), getSourceLength(row));
+        }
+    }
+
+    /** Returns false if the distinct fields so far would cost more, in a block of {@code sourceBytes}, than compressing rows does. */
+    public boolean hasRepeatedFields(int sourceBytes) {
+        return schema.getFragmentCount() <= FREE_FRAGMENT_COUNT + sourceBytes / SOURCE_BYTES_PER_FRAGMENT;
+    }
+
     /** Returns the rows so far. Later rows do not change the table. */
     public ColumnTable buildTable() {
         Schema built = schema.build();
         int[] rowSkeletons = skeletonIndices.toArray();
-        int[] rowCounts = new int[built.getSkeletonCount()];
-        for (int skeleton : rowSkeletons) {
-            rowCounts[skeleton]++;
-        }
-        int[] valueCounts = built.countValues(rowCounts);
+        int[] valueCounts = built.countValues(rowSkeletons, rowSkeletons.length);
         int[][] columnBounds = new int[valueCounts.length][];
         for (int column = 0; column < valueCounts.length; column++) {
             columnBounds[column] = new int[2 * valueCounts[column]];

@@ -2,6 +2,9 @@ package io.seqstore.common.column;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+
 /**
  * The paths, columns and skeletons of a table. A skeleton is a document without its values: a sequence of fragments, each
  * a literal that is followed by a slot for one value of the fragment's column. The last fragment has no slot. Skeletons share
@@ -81,8 +84,16 @@ public final class Schema {
         return fragmentColumns[skeletons[skeletonIndex][slotIndex]];
     }
 
-    /** Returns the number of values in each column for rows that use each skeleton {@code rowCounts[skeleton]} times. */
-    int[] countValues(int[] rowCounts) {
+    /** Returns the number of values in each column for the rows before {@code endRow}. */
+    int[] countValues(int[] skeletonIndices, int endRow) {
+        int[] rowCounts = new int[skeletons.length];
+        if (skeletons.length == 1) {
+            rowCounts[0] = endRow;
+        } else {
+            for (int row = 0; row < endRow; row++) {
+                rowCounts[skeletonIndices[row]]++;
+            }
+        }
         int[] valueCounts = new int[columnCodes.length];
         for (int skeleton = 0; skeleton < skeletons.length; skeleton++) {
             for (int slot = 0; rowCounts[skeleton] != 0 && slot < getSlotCount(skeleton); slot++) {
@@ -90,6 +101,65 @@ public final class Schema {
             }
         }
         return valueCounts;
+    }
+
+    void writeTo(WireWriter structure, WireWriter text) {
+        writeStrings(pathCodes, pathNames, structure, text);
+        writeDeltas(columnCodes, structure);
+        writeStrings(fragmentColumns, literals, structure, text);
+        structure.writeVarInt(skeletons.length);
+        for (int[] fragments : skeletons) {
+            writeDeltas(fragments, structure);
+        }
+    }
+
+    /** The result shares the padded array of {@code text}. */
+    static Schema readFrom(WireReader structure, WireReader text) {
+        int[] pathCodes = readDeltas(structure);
+        ByteStrings pathNames = readStrings(pathCodes.length, structure, text);
+        int[] columnCodes = readDeltas(structure);
+        int[] fragmentColumns = readDeltas(structure);
+        ByteStrings literals = readStrings(fragmentColumns.length, structure, text);
+        int[][] skeletons = new int[Directory.readCount(structure)][];
+        for (int index = 0; index < skeletons.length; index++) {
+            skeletons[index] = readDeltas(structure);
+        }
+        return new Schema(pathCodes, pathNames, columnCodes, fragmentColumns, literals, skeletons);
+    }
+
+    private static void writeStrings(int[] codes, ByteStrings strings, WireWriter structure, WireWriter text) {
+        writeDeltas(codes, structure);
+        for (int index = 0; index < codes.length; index++) {
+            structure.writeVarInt(strings.getLength(index));
+            text.writeRawBytes(strings.getBytes(), strings.getStart(index), strings.getLength(index));
+        }
+    }
+
+    private static ByteStrings readStrings(int count, WireReader structure, WireReader text) {
+        int[] bounds = new int[2 * count];
+        for (int bound = 0; bound < bounds.length; bound += 2) {
+            bounds[bound] = text.skipBytes(structure.readVarInt());
+            bounds[bound + 1] = text.getPosition();
+        }
+        return new ByteStrings(text.getBuffer(), bounds);
+    }
+
+    private static void writeDeltas(int[] values, WireWriter structure) {
+        structure.writeVarInt(values.length);
+        long previous = 0;
+        for (int value : values) {
+            structure.writeSignedVarLong(value - previous);
+            previous = value;
+        }
+    }
+
+    private static int[] readDeltas(WireReader structure) {
+        int[] values = new int[Directory.readCount(structure)];
+        for (int index = 0, value = 0; index < values.length; index++) {
+            value += (int) structure.readSignedVarLong();
+            values[index] = value;
+        }
+        return values;
     }
 
     private JsonPath createPath(int pathIndex) {

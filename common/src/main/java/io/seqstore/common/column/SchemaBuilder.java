@@ -97,9 +97,11 @@ final class SchemaBuilder {
         return skeleton;
     }
 
-    /** Returns the total length of the distinct skeletons. */
-    int getSkeletonFragmentCount() {
-        return skeletonFragmentCount;
+    /** Returns about how many bytes the schema, and the layouts of its columns, take once they are decoded. */
+    long estimateBytes() {
+        return literals.getStart(literals.getSize())
+                + (long) Integer.BYTES * skeletonFragmentCount
+                + (long) Directory.HEAP_BYTES_PER_COLUMN * columnCodes.size();
     }
 
     /** Adds everything in {@code other}, and fills in the new index of each of its columns and skeletons. */

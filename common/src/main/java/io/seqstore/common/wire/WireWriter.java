@@ -7,6 +7,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -170,6 +171,11 @@ public final class WireWriter {
 
     public int getLength() {
         return length;
+    }
+
+    /** Drops the bytes from {@code newLength} on. */
+    public void truncate(int newLength) {
+        length = Objects.checkIndex(newLength, length + 1);
     }
 
     public void clear() {

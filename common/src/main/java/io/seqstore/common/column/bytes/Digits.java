@@ -76,7 +76,8 @@ public final class Digits {
         return (quads | quads >>> 16) & 0xFFFFFFFFL;
     }
 
-    private static long spellHex(long value, char firstLetter) {
+    /** Returns the eight digits of a value below 2^32, the first in the lowest byte. */
+    public static long spellHex(long value, char firstLetter) {
         long quads = (value | value << 16) & 0x0000FFFF0000FFFFL;
         long pairs = (quads | quads << 8) & 0x00FF00FF00FF00FFL;
         long nibbles = (pairs | pairs << 4) & 0x0F0F0F0F0F0F0F0FL;

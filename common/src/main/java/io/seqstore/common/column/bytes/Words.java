@@ -7,7 +7,7 @@ import java.util.Arrays;
 
 /** Operations on eight bytes at a time. Every array needs {@link #PADDING_BYTES} after the range that is accessed. */
 public final class Words {
-    public static final int PADDING_BYTES = 32;
+    public static final int PADDING_BYTES = 64;
     public static final long HASH_MULTIPLIER = 0x9E3779B97F4A7C15L;
     public static final long LOW_BITS = 0x0101010101010101L;
     public static final long HIGH_BITS = 0x8080808080808080L;

@@ -1,0 +1,176 @@
+package io.seqstore.common.batch;
+
+import io.seqstore.common.column.ColumnBlock;
+import io.seqstore.common.column.ColumnBlockWriter;
+import io.seqstore.common.column.ColumnTable;
+import io.seqstore.common.column.DocumentSplitter;
+import io.seqstore.common.column.SourceAssembler;
+import io.seqstore.common.column.SourceDigest;
+import java.util.Arrays;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Encodes sources as column blocks, or as rows where columns would not pay. A column block is used only after it has been decoded
+ * and compared with its sources. Not thread-safe.
+ */
+class ColumnBlocksBuilder implements SourceAppender {
+    /** A longer source stays a row. It gains nothing from its neighbors, and splitting it could take several times its size. */
+    static final int MAX_SOURCE_BYTES = 256 << 10;
+
+    /** The sources that are split together. It exceeds the size of a write request, so that one is a single block. */
+    static final int MAX_SPLIT_BYTES = 3 << 19;
+
+    private static final Logger LOG = LoggerFactory.getLogger(ColumnBlocksBuilder.class);
+
+    protected final SourceBlocks.Builder blocks = new SourceBlocks.Builder();
+
+    private final long expectedSourceBytes;
+    private final Function<ColumnTable, byte[]> encoder;
+    private @Nullable DocumentSplitter splitter;
+    private int sourceCount;
+    private long sourceBytes;
+
+    /** Sources stay rows until {@link #sourceBytes} reaches this, because earlier ones did not fit. */
+    private long rowsEndBytes;
+
+    ColumnBlocksBuilder(long expectedSourceBytes) {
+        this(expectedSourceBytes, table -> ColumnBlockWriter.writeBlock(table, null));
+    }
+
+    ColumnBlocksBuilder(long expectedSourceBytes, Function<ColumnTable, byte[]> encoder) {
+        this.expectedSourceBytes = expectedSourceBytes;
+        this.encoder = encoder;
+    }
+
+    @Override
+    public int addSource(byte[] bytes, int offset, int length) {
+        if (length > MAX_SOURCE_BYTES || sourceBytes < rowsEndBytes) {
+            closeColumns();
+            blocks.addSource(bytes, offset, length);
+        } else {
+            splitSource(bytes, offset, length);
+        }
+        sourceBytes += length;
+        return sourceCount++;
+    }
+
+    /** Returns whether {@link #addBlock} can take all sources of {@code block} without assembling them. */
+    boolean acceptsBlock(Block block) {
+        return block.columns() != null
+                || (sourceBytes < rowsEndBytes && block.rawLength() >= SourceBlocks.TARGET_BLOCK_BYTES)
+                || (block.sourceCount() == 1 && block.rawLength() > MAX_SOURCE_BYTES);
+    }
+
+    /** Returns the index of the block's first source. */
+    final int addBlock(Block block) {
+        appendBlock(block);
+        sourceBytes += block.rawLength();
+        sourceCount += block.sourceCount();
+        return sourceCount - block.sourceCount();
+    }
+
+    @Override
+    public SourceBlocks build() {
+        closeColumns();
+        sourceCount = 0;
+        sourceBytes = 0;
+        rowsEndBytes = 0;
+        return blocks.build();
+    }
+
+    protected void appendBlock(Block block) {
+        closeColumns();
+        blocks.addBlock(block);
+    }
+
+    /** Writes every pending source to {@link #blocks}. */
+    protected void closeColumns() {
+        closeSplitter();
+    }
+
+    protected final void closeSplitter() {
+        DocumentSplitter closed = splitter;
+        splitter = null;
+        if (closed != null) {
+            appendSplitSources(closed);
+        }
+    }
+
+    protected void appendSplitSources(DocumentSplitter sources) {
+        Block block = fitsColumns(sources) ? tryEncodeBlock(sources) : null;
+        if (block == null) {
+            appendRows(sources);
+        } else {
+            blocks.addBlock(block);
+        }
+    }
+
+    protected static boolean fitsColumns(DocumentSplitter sources) {
+        return sources.getSourceBytes() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES
+                && sources.hasRepeatedFields(sources.getSourceBytes());
+    }
+
+    protected final void appendRows(DocumentSplitter sources) {
+        for (int row = 0; row < sources.getRowCount(); row++) {
+            blocks.addSource(sources.getBuffer(), sources.getSourceOffset(row), sources.getSourceLength(row));
+        }
+    }
+
+    private void splitSource(byte[] bytes, int offset, int length) {
+        DocumentSplitter target = splitter;
+        long earlierBytes = sourceBytes - (target == null ? 0 : target.getSourceBytes());
+        int expectedBytes = Math.clamp(expectedSourceBytes - earlierBytes, 0, MAX_SPLIT_BYTES);
+        if (target == null) {
+            target = new DocumentSplitter(Math.min(expectedBytes, getInitialSplitBytes()));
+            splitter = target;
+        }
+        target.addSource(bytes, offset, length);
+        if (!target.hasRepeatedFields(Math.max(expectedBytes, target.getSourceBytes()))) {
+            rowsEndBytes = earlierBytes + 4L * MAX_SPLIT_BYTES;
+            closeSplitter();
+        } else if (target.getSourceBytes() >= MAX_SPLIT_BYTES || target.getRowCount() == ColumnBlock.MAX_ROW_COUNT) {
+            closeSplitter();
+        }
+    }
+
+    protected int getInitialSplitBytes() {
+        return MAX_SPLIT_BYTES;
+    }
+
+    /** Returns null if the block does not restore every source, which only a bug can cause. */
+    private @Nullable Block tryEncodeBlock(DocumentSplitter sources) {
+        try {
+            SourceDigest digest = new SourceDigest();
+            sources.addToDigest(digest);
+            Block block = Block.ofColumns(
+                    sources.getRowCount(),
+                    sources.getSourceBytes(),
+                    digest.getValue(),
+                    encoder.apply(sources.buildTable()));
+            SourceAssembler assembler = new SourceAssembler(block.openColumns(/* isCached= */ false));
+            for (int row = 0; row < sources.getRowCount(); row++) {
+                int start = sources.getSourceOffset(row);
+                int length = assembler.assembleSource(row);
+                if (!Arrays.equals(
+                        assembler.getBuffer(),
+                        0,
+                        length,
+                        sources.getBuffer(),
+                        start,
+                        start + sources.getSourceLength(row))) {
+                    throw new IllegalStateException("the decoded source differs in row=" + row);
+                }
+            }
+            return block;
+        } catch (RuntimeException e) {
+            LOG.error(
+                    "a column block failed its verification; its sourceCount={} sources are stored as rows",
+                    sources.getRowCount(),
+                    e);
+            return null;
+        }
+    }
+}

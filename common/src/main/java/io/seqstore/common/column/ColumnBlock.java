@@ -1,0 +1,207 @@
+package io.seqstore.common.column;
+
+import io.seqstore.common.Checksums;
+import io.seqstore.common.column.Directory.ColumnLayout;
+import io.seqstore.common.column.StringPages.Encoding;
+import io.seqstore.common.column.message.MessageDecoder;
+import io.seqstore.common.column.message.MessageDictionary;
+import io.seqstore.common.wire.WireReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** An open column block. It loads and verifies pages on use, and throws {@code CorruptDataException} for damage. Not thread-safe. */
+public final class ColumnBlock {
+    public static final int MAX_ROW_COUNT = 32_768;
+
+    /** The header lets a salvage find a block whose batch metadata is lost. Other readers skip it. */
+    public static final int MAGIC_NUMBER = 0xC0F5_51B1;
+
+    public static final int DIRECTORY_CHECKSUM_OFFSET = 4;
+    public static final int DIRECTORY_LENGTH_OFFSET = 8;
+    public static final int HEADER_BYTES = 12;
+
+    private static final DecodedPageCache<Directory> DIRECTORIES =
+            new DecodedPageCache<>(Directory::new, Directory::getHeapBytes);
+    private static final DecodedPageCache<MessageDictionary> TEMPLATES =
+            new DecodedPageCache<>(MessageDictionary::readFrom, MessageDictionary::getHeapBytes);
+
+    final Directory directory;
+
+    private final RangeLoader loader;
+    private final int pagesOffset;
+    private final boolean isCached;
+    private final IntegerPages integers = new IntegerPages(IntegerPages.MAX_VALUE_COUNT);
+
+    /** Reads unverified bytes at an offset from the start of the block. */
+    @FunctionalInterface
+    public interface RangeLoader {
+        WireReader loadRange(int offset, int length);
+    }
+
+    /** A range of a block, at an offset from its start, with its CRC32C. */
+    public record ChecksummedRange(int offset, int length, int checksum) {}
+
+    /** A page as it is stored. */
+    record StoredPage(WireReader bytes, int valueCount) {
+        /** Returns a reader that does not consume {@link #bytes}. */
+        WireReader openBytes() {
+            return new WireReader(bytes.getBuffer(), bytes.getPosition(), bytes.getRemainingBytes());
+        }
+    }
+
+    /** @param isCached whether the decoded directory and templates are shared with later readers, which pays for single rows */
+    public ColumnBlock(RangeLoader loader, int directoryLength, int directoryChecksum, boolean isCached) {
+        this.loader = loader;
+        this.isCached = isCached;
+        pagesOffset = HEADER_BYTES + directoryLength;
+        WireReader stored = loader.loadRange(HEADER_BYTES, directoryLength);
+        Checksums.verifyCrc32c(
+                stored.getBuffer(), stored.getPosition(), directoryLength, directoryChecksum, "column directory");
+        directory = DIRECTORIES.decodePage(stored, directoryChecksum, isCached);
+    }
+
+    public int getRowCount() {
+        return directory.skeletonIndices.length;
+    }
+
+    public int getStoredLength() {
+        return pagesOffset + directory.getPageBytes();
+    }
+
+    public List<ChecksummedRange> listPages() {
+        List<ChecksummedRange> ranges = new ArrayList<>();
+        for (PageIndex pages : directory.pageIndices) {
+            for (int page = 0; page < pages.getPageCount(); page++) {
+                ranges.add(new ChecksummedRange(
+                        pagesOffset + pages.getOffset(page), pages.getLength(page), pages.getChecksum(page)));
+            }
+        }
+        return ranges;
+    }
+
+    /** Returns a table that decodes each column from one range per sequence of pages. */
+    public ColumnTable readTable() {
+        return new ColumnTable(
+                directory.schema, directory.skeletonIndices, directory.maxSourceLength, new ColumnTable.ColumnSource() {
+                    @Override
+                    public Column loadColumn(int columnIndex) {
+                        return readColumn(directory.columns[columnIndex]);
+                    }
+
+                    @Override
+                    public List<StoredPage> findTextFrames(int columnIndex) {
+                        ColumnLayout column = directory.columns[columnIndex];
+                        return column.type == ValueType.TEXT && column.stringEncoding == Encoding.FRAMES
+                                ? loadPages(column.stringPages, 0, column.stringPages.getPageCount())
+                                : List.of();
+                    }
+                });
+    }
+
+    private Column readColumn(ColumnLayout column) {
+        return switch (column.type) {
+            case NONE -> Column.ofCount(column.valueCount);
+            case NUMBER, TIMESTAMP -> readNumbers(column, 0, column.integerPages.getPageCount());
+            case DICTIONARY -> Column.ofDictionary(readAllStrings(column), readAllOrdinals(column));
+            case HEX, TEXT -> Column.ofStrings(readAllStrings(column), column.type == ValueType.HEX);
+        };
+    }
+
+    Column readNumbers(ColumnLayout column, int startPage, int endPage) {
+        PageIndex pages = column.integerPages;
+        long[] numbers = new long[pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage)];
+        byte[] fractionDigits = column.hasVaryingFractionDigits ? new byte[numbers.length] : null;
+        int start = 0;
+        for (StoredPage page : loadPages(pages, startPage, endPage)) {
+            if (fractionDigits != null) {
+                integers.readPage(page.bytes, numbers, start, page.valueCount);
+                for (int index = start; index < start + page.valueCount; index++) {
+                    fractionDigits[index] = (byte) numbers[index];
+                }
+            }
+            integers.readPage(page.bytes, numbers, start, page.valueCount);
+            start += page.valueCount;
+        }
+        return Column.ofNumbers(numbers, column.scale, fractionDigits, column.timestampFormat);
+    }
+
+    int[] readOrdinals(PageIndex pages, int startPage, int endPage) {
+        int[] ordinals = new int[pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage)];
+        int start = 0;
+        for (StoredPage page : loadPages(pages, startPage, endPage)) {
+            integers.readPage(page.bytes, ordinals, start, page.valueCount);
+            start += page.valueCount;
+        }
+        return ordinals;
+    }
+
+    /** The strings are not inline. */
+    ByteStrings readStrings(ColumnLayout column, int startPage, int endPage, TemplateReader templates) {
+        PageIndex pages = column.stringPages;
+        StringPages strings = new StringPages(pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage));
+        for (StoredPage page : loadPages(pages, startPage, endPage)) {
+            switch (column.stringEncoding) {
+                case HEX -> strings.addHexPage(page.bytes, page.valueCount);
+                case TEMPLATES -> strings.addTemplatePage(templates.openPage(page), page.valueCount);
+                default -> strings.addFramePage(page.bytes, page.valueCount);
+            }
+        }
+        return strings.build();
+    }
+
+    /** Loads adjacent pages as one range, and verifies them. */
+    List<StoredPage> loadPages(PageIndex pages, int startPage, int endPage) {
+        int firstOffset = pages.getOffset(startPage);
+        WireReader range = loader.loadRange(pagesOffset + firstOffset, pages.getOffset(endPage) - firstOffset);
+        List<StoredPage> loaded = new ArrayList<>(endPage - startPage);
+        for (int page = startPage; page < endPage; page++) {
+            int length = pages.getLength(page);
+            int offset = range.skipBytes(length);
+            Checksums.verifyCrc32c(range.getBuffer(), offset, length, pages.getChecksum(page), "column page");
+            loaded.add(new StoredPage(new WireReader(range.getBuffer(), offset, length), pages.getValueCount(page)));
+        }
+        return loaded;
+    }
+
+    private ByteStrings readAllStrings(ColumnLayout column) {
+        return column.stringEncoding == Encoding.INLINE
+                ? column.inlineStrings
+                : readStrings(column, 0, column.stringPages.getPageCount(), new TemplateReader(column));
+    }
+
+    private int[] readAllOrdinals(ColumnLayout column) {
+        if (column.stringCount == 1) {
+            return new int[column.valueCount];
+        }
+        PageIndex pages =
+                (column.keyColumn == Directory.NO_KEY ? column : directory.columns[column.keyColumn]).integerPages;
+        int[] ordinals = readOrdinals(pages, 0, pages.getPageCount());
+        for (int index = 0; column.keyColumn != Directory.NO_KEY && index < ordinals.length; index++) {
+            ordinals[index] = column.ordinalsByKey[ordinals[index]];
+        }
+        return ordinals;
+    }
+
+    /** Opens the template pages of one column. It loads their dictionary on first use. */
+    final class TemplateReader {
+        private final ColumnLayout column;
+        private @Nullable MessageDictionary dictionary;
+        private @Nullable MessageDecoder decoder;
+
+        TemplateReader(ColumnLayout column) {
+            this.column = column;
+        }
+
+        MessageDecoder openPage(StoredPage page) {
+            if (dictionary == null || decoder == null) {
+                WireReader stored = loadPages(column.templatePage, 0, 1).getFirst().bytes;
+                dictionary = TEMPLATES.decodePage(stored, column.templatePage.getChecksum(0), isCached);
+                decoder = new MessageDecoder();
+            }
+            decoder.openPage(
+                    dictionary, page.bytes.getBuffer(), page.bytes.getPosition(), page.bytes.getRemainingBytes());
+            return decoder;
+        }
+    }
+}

@@ -1,0 +1,184 @@
+package io.seqstore.common.column;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.column.Directory.ColumnLayout;
+import io.seqstore.common.column.StringPages.Encoding;
+import io.seqstore.common.column.bytes.Timestamps;
+import io.seqstore.common.column.bytes.Words;
+import io.seqstore.common.column.message.MessageDecoder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Restores the sources of a column block, in any order. It keeps one page per column, so reading in order decodes each page once.
+ * A damaged page fails only the rows that need it. Not thread-safe.
+ */
+public final class SourceAssembler {
+    private static final int[] NO_ORDINALS = new int[0];
+    private static final Column NO_NUMBERS = Column.ofCount(0);
+
+    // How a cursor writes a value.
+    private static final int NOTHING = 0;
+    private static final int NUMBER = 1;
+    private static final int TIMESTAMP = 2;
+    private static final int CONSTANT = 3;
+    private static final int ENTRY = 4;
+    private static final int PAGED_ENTRY = 5;
+    private static final int STRING = 6;
+    private static final int TEMPLATE = 7;
+
+    private final ColumnBlock block;
+    private final Directory directory;
+    private final Timestamps timestamps = new Timestamps();
+    private final @Nullable Cursor[] cursors;
+    private final byte[] buffer;
+
+    /** For each column, the index of the first value of {@link #nextRow}. */
+    private int[] valueIndices;
+
+    /** -1 after a failure. */
+    private int nextRow;
+
+    public SourceAssembler(ColumnBlock block) {
+        this.block = block;
+        directory = block.directory;
+        cursors = new Cursor[directory.columns.length];
+        valueIndices = new int[cursors.length];
+        buffer = new byte[directory.maxSourceLength + Column.MAX_NUMERIC_TEXT_BYTES + Words.PADDING_BYTES];
+    }
+
+    /** Returns the array that holds the last assembled source at offset 0. */
+    public byte[] getBuffer() {
+        return buffer;
+    }
+
+    /** Returns the length of the source. */
+    public int assembleSource(int row) {
+        Schema schema = directory.schema;
+        if (row != nextRow) {
+            valueIndices = schema.countValues(directory.skeletonIndices, row);
+        }
+        nextRow = -1;
+        int[] fragments = schema.skeletons[directory.skeletonIndices[row]];
+        int[] fragmentColumns = schema.fragmentColumns;
+        int[] indices = valueIndices;
+        ByteStrings literals = schema.literals;
+        byte[] target = buffer;
+        int offset = 0;
+        for (int slot = 0; slot < fragments.length - 1; slot++) {
+            offset = literals.copyString(fragments[slot], target, offset);
+            int column = fragmentColumns[fragments[slot]];
+            offset = getCursor(column).writeValue(indices[column]++, target, offset);
+        }
+        nextRow = row + 1;
+        return literals.copyString(fragments[fragments.length - 1], target, offset);
+    }
+
+    private Cursor getCursor(int columnIndex) {
+        Cursor cursor = cursors[columnIndex];
+        if (cursor == null) {
+            cursor = new Cursor(directory.columns[columnIndex]);
+            cursors[columnIndex] = cursor;
+        }
+        return cursor;
+    }
+
+    /** The current page of a column, which has the values from {@link #startIndex} to before {@link #endIndex}. */
+    private final class Cursor {
+        private final ColumnLayout layout;
+        private final int method;
+        private final ColumnBlock.TemplateReader templates;
+        private int startIndex;
+        private int endIndex;
+        private Column numbers = NO_NUMBERS;
+        private int[] ordinals = NO_ORDINALS;
+        private ByteStrings strings;
+        private @Nullable MessageDecoder decoder;
+
+        /** The pages of a dictionary, of which all but the last have {@code 1 << entryPageShift} entries. */
+        private final @Nullable ByteStrings[] entryPages;
+
+        private final int entryPageShift;
+
+        Cursor(ColumnLayout layout) {
+            this.layout = layout;
+            templates = block.new TemplateReader(layout);
+            strings = layout.inlineStrings;
+            boolean isInline = layout.stringEncoding == Encoding.INLINE;
+            method = switch (layout.type) {
+                case NONE -> NOTHING;
+                case NUMBER -> NUMBER;
+                case TIMESTAMP -> TIMESTAMP;
+                case DICTIONARY -> !isInline ? PAGED_ENTRY : layout.stringCount == 1 ? CONSTANT : ENTRY;
+                case HEX, TEXT -> layout.stringEncoding == Encoding.TEMPLATES ? TEMPLATE : STRING;
+            };
+            entryPages = new ByteStrings[method == PAGED_ENTRY ? layout.stringPages.getPageCount() : 0];
+            entryPageShift = method == PAGED_ENTRY ? Words.countBits(layout.stringPages.getValueCount(0) - 1L) : 0;
+            if (method == NOTHING || method == CONSTANT || (method == STRING && isInline)) {
+                endIndex = layout.valueCount;
+            }
+        }
+
+        int writeValue(int valueIndex, byte[] target, int offset) {
+            if (valueIndex < startIndex || valueIndex >= endIndex) {
+                loadPage(valueIndex);
+            }
+            int index = valueIndex - startIndex;
+            return switch (method) {
+                case NUMBER -> numbers.writeNumber(index, target, offset);
+                case TIMESTAMP -> numbers.writeTimestamp(index, timestamps, target, offset);
+                case CONSTANT -> strings.copyString(0, target, offset);
+                case ENTRY -> strings.copyString(ordinals[index], target, offset);
+                case PAGED_ENTRY -> writePagedEntry(ordinals[index], target, offset);
+                case STRING -> strings.copyString(index, target, offset);
+                case TEMPLATE -> requireNonNull(decoder).writeValue(index, target, offset);
+                default -> offset;
+            };
+        }
+
+        private int writePagedEntry(int ordinal, byte[] target, int offset) {
+            int page = ordinal >>> entryPageShift;
+            ByteStrings entries = entryPages[page];
+            if (entries == null) {
+                entries = block.readStrings(layout, page, page + 1, templates);
+                entryPages[page] = entries;
+            }
+            return entries.copyString(ordinal - (page << entryPageShift), target, offset);
+        }
+
+        private void loadPage(int valueIndex) {
+            endIndex = 0;
+            if (layout.keyColumn != Directory.NO_KEY) {
+                mapKeyPage(valueIndex);
+                return;
+            }
+            PageIndex pages = method == STRING || method == TEMPLATE ? layout.stringPages : layout.integerPages;
+            int page = pages.findPage(valueIndex);
+            switch (method) {
+                case NUMBER, TIMESTAMP -> numbers = block.readNumbers(layout, page, page + 1);
+                case STRING -> strings = block.readStrings(layout, page, page + 1, templates);
+                case TEMPLATE ->
+                    decoder = templates.openPage(
+                            block.loadPages(pages, page, page + 1).getFirst());
+                default -> ordinals = block.readOrdinals(pages, page, page + 1);
+            }
+            startIndex = pages.getFirstIndex(page);
+            endIndex = pages.getFirstIndex(page + 1);
+        }
+
+        private void mapKeyPage(int valueIndex) {
+            Cursor key = getCursor(layout.keyColumn);
+            if (valueIndex < key.startIndex || valueIndex >= key.endIndex) {
+                key.loadPage(valueIndex);
+            }
+            if (ordinals.length < key.ordinals.length) {
+                ordinals = new int[key.ordinals.length];
+            }
+            for (int index = 0; index < key.ordinals.length; index++) {
+                ordinals[index] = layout.ordinalsByKey[key.ordinals[index]];
+            }
+            startIndex = key.startIndex;
+            endIndex = key.endIndex;
+        }
+    }
+}

@@ -4,6 +4,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
@@ -77,11 +78,7 @@ public final class ShardHost {
             new TreeMap<ShardId, CopyStore>(context.getPorts().storage().getRecoveredCopies()).forEach(this::addShard);
             context.getPorts().storage().getUnrecoveredShards().forEach(shardId -> addShard(shardId, null));
         }
-        for (ShardMetadata shard : metadata.getShards()) {
-            if (shard.findAssignedCopy(config.nodeName()) != null) {
-                addShard(shard.shardId(), null);
-            }
-        }
+        metadata.getShards().forEach(this::addAssignedShard);
         // A new LocalShard has read the previous metadata.
         context.setMetadata(metadata);
         shards.values().forEach(LocalShard::applyMetadata);
@@ -89,10 +86,33 @@ public final class ShardHost {
         completeShutdownIfReady();
     }
 
-    /** As {@link #applyMetadata}, in constant time, for a version that changes no node, no index and no local copy. */
-    public void applyUnrelatedMetadata(ClusterMetadata metadata) {
-        if (started && metadata.getVersion() > context.getMetadata().getVersion()) {
-            context.setMetadata(metadata);
+    /** As {@link #applyMetadata(ClusterMetadata)}, but visits only the shards that {@code delta}, which leads to {@code metadata}, affects. */
+    public void applyMetadata(ClusterMetadata metadata, MetadataDelta delta) {
+        ClusterMetadata previous = context.getMetadata();
+        if (!started
+                || delta.baseVersion() != previous.getVersion()
+                || !delta.changedNodes().isEmpty()
+                || !delta.deletedNodes().isEmpty()) {
+            applyMetadata(metadata);
+            return;
+        }
+        Set<ShardId> shardIds = new LinkedHashSet<>();
+        for (ShardMetadata shard : delta.changedShards()) {
+            addAssignedShard(shard);
+            shardIds.add(shard.shardId());
+        }
+        delta.changedIndices().forEach(index -> shardIds.addAll(index.getShardIds()));
+        delta.deletedIndexIds().stream()
+                .map(previous::findIndex)
+                .filter(Objects::nonNull)
+                .forEach(index -> shardIds.addAll(index.getShardIds()));
+        context.setMetadata(metadata);
+        List<LocalShard> affected =
+                shardIds.stream().map(shards::get).filter(Objects::nonNull).toList();
+        if (!affected.isEmpty()) {
+            affected.forEach(LocalShard::applyMetadata);
+            updateCatchUpWeight();
+            completeShutdownIfReady();
         }
     }
 
@@ -266,6 +286,12 @@ public final class ShardHost {
             if (shard.isDeleted()) {
                 shards.remove(shard.getShardId(), shard);
             }
+        }
+    }
+
+    private void addAssignedShard(ShardMetadata shard) {
+        if (shard.findAssignedCopy(config.nodeName()) != null) {
+            addShard(shard.shardId(), null);
         }
     }
 

@@ -27,7 +27,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
-import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -61,7 +60,8 @@ public final class AdminService implements AutoCloseable {
         feed = new OperationFeed(peers, copies, feedExecutor);
         peers.registerHandler(
                 MessageTypes.COPY_STATISTICS,
-                request -> collectLocalStatistics(Set.copyOf(request.readList(WireReader::readShardId))::contains)
+                request -> copies.getStatuses(Set.copyOf(request.readList(WireReader::readShardId)))
+                        .thenApply(this::createStatistics)
                         .thenApply(
                                 statistics -> new WireWriter().writeCollection(statistics, CopyStatistics::writeTo)));
     }
@@ -84,7 +84,7 @@ public final class AdminService implements AutoCloseable {
 
     /** Returns all copies on this node. */
     public CompletableFuture<List<CopyStatistics>> getLocalCopyStatistics() {
-        return collectLocalStatistics(shardId -> true);
+        return copies.getStatuses().thenApply(this::createStatistics);
     }
 
     /** Checkpoints the WAL, and makes every copy index and commit its whole backlog. */
@@ -123,15 +123,11 @@ public final class AdminService implements AutoCloseable {
         feedExecutor.shutdown();
     }
 
-    private CompletableFuture<List<CopyStatistics>> collectLocalStatistics(Predicate<ShardId> shardFilter) {
-        return copies.getStatuses()
-                .thenApply(statuses -> statuses.stream()
-                        .filter(status -> shardFilter.test(status.shardId()))
-                        .map(this::createStatistics)
-                        .toList());
+    private List<CopyStatistics> createStatistics(List<CopyStatus> statuses) {
+        return statuses.stream().map(this::createCopyStatistics).toList();
     }
 
-    private CopyStatistics createStatistics(CopyStatus status) {
+    private CopyStatistics createCopyStatistics(CopyStatus status) {
         LocalCopy copy = copies.findCopy(status.shardId());
         if (copy == null) {
             return new CopyStatistics(

@@ -2,6 +2,7 @@ package io.seqstore.node.shard;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.CopyListener;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.replication.port.CopyState;
@@ -12,9 +13,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The open copies of this node, for everything that reads their history. Thread-safe. */
@@ -65,10 +68,20 @@ public final class LocalCopies {
 
     /** Returns the replication state of every local copy, failed ones included. */
     public CompletableFuture<List<CopyStatus>> getStatuses() {
+        return collectStatuses(ShardHost::getStatuses);
+    }
+
+    /** As {@link #getStatuses()}, for the local copies among {@code shardIds}. */
+    public CompletableFuture<List<CopyStatus>> getStatuses(Collection<ShardId> shardIds) {
+        return collectStatuses(host ->
+                shardIds.stream().map(host::getStatus).filter(Objects::nonNull).toList());
+    }
+
+    private CompletableFuture<List<CopyStatus>> collectStatuses(Function<ShardHost, List<CopyStatus>> reader) {
         return Futures.collectResults(
                         loops.getLoops(),
                         loop -> loop.<List<CopyStatus>>callHost(
-                                (host, callback) -> callback.onSuccess(host.getStatuses())))
+                                (host, callback) -> callback.onSuccess(reader.apply(host))))
                 .thenApply(statuses -> statuses.stream().flatMap(List::stream).toList());
     }
 

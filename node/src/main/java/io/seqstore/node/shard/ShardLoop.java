@@ -4,6 +4,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.FatalErrors;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.Outbox;
@@ -109,11 +110,9 @@ public final class ShardLoop implements Executor {
     }
 
     /** Only on this loop. */
-    void applyMetadata(ClusterMetadata metadata, boolean affectsHost) {
-        if (host != null && affectsHost) {
-            host.applyMetadata(metadata);
-        } else if (host != null) {
-            host.applyUnrelatedMetadata(metadata);
+    void applyMetadata(ClusterMetadata metadata, MetadataDelta delta) {
+        if (host != null) {
+            host.applyMetadata(metadata, delta);
         }
         pollers.forEach(ShardLoop::runLogged);
     }

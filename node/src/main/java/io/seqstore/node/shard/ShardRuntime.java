@@ -162,11 +162,8 @@ public final class ShardRuntime implements Closeable {
             loop.execute(() -> loop.setHost(host));
             health.attachHost(loop, host);
         }
-        LocalChangeFilter filter = new LocalChangeFilter(peers.getLocalNodeName());
-        controller.addListener((metadata, delta) -> {
-            boolean affectsHosts = filter.applyDelta(delta);
-            allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, affectsHosts)));
-        });
+        controller.addListener(
+                (metadata, delta) -> allLoops.forEach(loop -> loop.execute(() -> loop.applyMetadata(metadata, delta))));
         controller.setWriteCounters(this::collectWriteCounters);
         health.start(controller);
     }

@@ -6,6 +6,7 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.CopyStatus;
@@ -237,8 +238,11 @@ public final class NodeProcess {
 
     void receiveMetadata(ClusterMetadata received) {
         runOnHost(target -> {
-            metadata = received.getVersion() > metadata.getVersion() ? received : metadata;
-            target.applyMetadata(received);
+            if (received.getVersion() > metadata.getVersion()) {
+                MetadataDelta delta = received.computeDeltaFrom(metadata);
+                metadata = received;
+                target.applyMetadata(received, delta);
+            }
         });
     }
 

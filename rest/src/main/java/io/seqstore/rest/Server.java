@@ -10,6 +10,7 @@ import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.LifecycleService;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.catalog.WriteBlocks;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.rest.allocation.AllocationEndpoints;
 import io.seqstore.rest.cat.CatEndpoints;
@@ -32,6 +33,7 @@ import io.seqstore.rest.http.RequestResources;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.indices.AliasEndpoints;
+import io.seqstore.rest.indices.BlockEndpoint;
 import io.seqstore.rest.indices.DataStreamEndpoints;
 import io.seqstore.rest.indices.IndexEndpoints;
 import io.seqstore.rest.indices.ReplicationEndpoints;
@@ -153,6 +155,7 @@ public final class Server implements AutoCloseable {
                         node.getSearchService()::refreshShards)
                 .register(router);
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
+        new BlockEndpoint(metadataAccess, new WriteBlocks(metadataAccess, node.getAdminService())).register(router);
         SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
         new SecurityEndpoints(metadataAccess, revocations).register(router);
         new SnapshotEndpoints(snapshots).register(router);

@@ -36,6 +36,14 @@ public final class IndexSettings {
     public static final Setting<Integer> TOTAL_FIELDS_LIMIT =
             Setting.ofInt("index.mapping.total_fields.limit", 1_000, 0, 1_000_000);
     public static final Setting<Boolean> HIDDEN = Setting.ofBoolean("index.hidden", false);
+    /** Earlier releases stored [false] and [_none], in any case. */
+    public static final Setting<Boolean> BLOCKS_WRITE =
+            new Setting<>("index.blocks.write", "false", IndexSettings::parseBlock);
+
+    /** In bytes per second, or -1 for no limit. */
+    public static final Setting<Long> WRITE_RATE_LIMIT =
+            new Setting<>("index.write.rate_limit", "-1", IndexSettings::parseRateLimit);
+
     public static final String NO_PIPELINE = "_none";
     public static final Setting<String> DEFAULT_PIPELINE =
             new Setting<>("index.default_pipeline", NO_PIPELINE, IndexSettings::parsePipelineName);
@@ -61,6 +69,8 @@ public final class IndexSettings {
             TOTAL_FIELDS_LIMIT,
             DEFAULT_PIPELINE,
             FINAL_PIPELINE,
+            BLOCKS_WRITE,
+            WRITE_RATE_LIMIT,
             HIDDEN);
 
     /** The lifecycle of a data stream, which its write index carries. No client can set these keys. */
@@ -69,8 +79,8 @@ public final class IndexSettings {
     public static final String DATA_STREAM_RETENTION_KEY = "index.lifecycle.data_stream.data_retention";
 
     /** The feature level that introduced each setting, if it is above the first. */
-    private static final Map<String, Integer> FEATURE_LEVELS =
-            Map.of(DATA_STREAM_ENABLED_KEY, Release.FEATURE_LEVEL_0_4_0);
+    private static final Map<String, Integer> FEATURE_LEVELS = Map.of(
+            DATA_STREAM_ENABLED_KEY, Release.FEATURE_LEVEL_0_4_0, WRITE_RATE_LIMIT.key(), Release.FEATURE_LEVEL_0_4_0);
 
     private static final String PREFIX = "index.";
 
@@ -104,6 +114,8 @@ public final class IndexSettings {
     private final long refreshIntervalMillis;
     private final String defaultPipeline;
     private final String finalPipeline;
+    private final boolean isWriteBlocked;
+    private final long writeRateLimit;
 
     private IndexSettings(SortedMap<String, String> values) {
         this.values = Collections.unmodifiableSortedMap(values);
@@ -117,6 +129,10 @@ public final class IndexSettings {
         refreshIntervalMillis = get(REFRESH_INTERVAL).toMillis();
         defaultPipeline = get(DEFAULT_PIPELINE);
         finalPipeline = get(FINAL_PIPELINE);
+        // A restore writes the documents through the primaries.
+        boolean isRestoring = values.containsKey(RESTORE_SOURCE_KEY);
+        isWriteBlocked = !isRestoring && get(BLOCKS_WRITE);
+        writeRateLimit = isRestoring ? -1 : readStoredRateLimit();
     }
 
     /** Validates {@code values}, whose keys may omit {@code index.}. Throws a status 400 error that names a bad key. */
@@ -144,6 +160,9 @@ public final class IndexSettings {
                 FeatureLevels.requireLevel(metadata, level, "setting [" + key + "]");
             }
         });
+        if (get(BLOCKS_WRITE)) {
+            FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "setting [" + BLOCKS_WRITE.key() + "]");
+        }
         // Release 0.3.0 accepts these settings if they name no pipeline.
         for (Setting<String> setting : List.of(DEFAULT_PIPELINE, FINAL_PIPELINE)) {
             if (!get(setting).equals(NO_PIPELINE)) {
@@ -217,6 +236,15 @@ public final class IndexSettings {
         return finalPipeline;
     }
 
+    public boolean isWriteBlocked() {
+        return isWriteBlocked;
+    }
+
+    /** Returns the source bytes per second that the whole index accepts, or -1 for no limit. */
+    public long getWriteRateLimit() {
+        return writeRateLimit;
+    }
+
     public static IndexSettings readFrom(WireReader reader) {
         return new IndexSettings(readValues(reader));
     }
@@ -269,6 +297,31 @@ public final class IndexSettings {
             }
         } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY)) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
+        }
+    }
+
+    private static boolean parseBlock(String text) {
+        return switch (text.toLowerCase(Locale.ROOT)) {
+            case "true" -> true;
+            case "false", "_none" -> false;
+            default -> throw new IllegalArgumentException("expected true or false");
+        };
+    }
+
+    private static long parseRateLimit(String text) {
+        long bytesPerSecond = text.matches("-?\\d+") ? Long.parseLong(text) : Quantities.parseByteSize(text);
+        if (bytesPerSecond < 1 && bytesPerSecond != -1) {
+            throw new IllegalArgumentException("expected at least 1 byte per second, or -1 for no limit");
+        }
+        return bytesPerSecond;
+    }
+
+    /** Earlier releases stored any value under this key, and ignored it. */
+    private long readStoredRateLimit() {
+        try {
+            return values.containsKey(WRITE_RATE_LIMIT.key()) ? get(WRITE_RATE_LIMIT) : -1;
+        } catch (StoreException _) {
+            return -1;
         }
     }
 

@@ -35,6 +35,16 @@ public final class CatalogLevels {
                             .requireFeatureLevel(metadata);
                     checkMapping(metadata, parseJson(create.mappingJson()));
                 }
+                case MetadataChange.UpdateSettings update ->
+                    IndexSettings.ofStoredValues(new TreeMap<>(update.values())).requireFeatureLevel(metadata);
+                case MetadataChange.PutEntry put
+                when put.kind().equals(LifecyclePolicy.ENTRIES.getKind()) -> {
+                    if (LifecyclePolicy.parseStored(parseJson(put.json()).path("policy"))
+                                    .readOnlyAge()
+                            != null) {
+                        requireLevel(metadata, "action [readonly]");
+                    }
+                }
                 case MetadataChange.PutMapping put -> checkMapping(metadata, parseJson(put.mappingJson()));
                 case MetadataChange.PutEntry put
                 when put.kind().equals(Pipeline.ENTRIES.getKind()) -> requireLevel(metadata, "an ingest pipeline");

@@ -174,6 +174,7 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
                         .put("max_age", selectRolloverAge(deleteAge))
                         .put("max_primary_shard_size", "50gb")
                         .put("max_primary_shard_docs", 200_000_000)),
+                null,
                 deleteAge,
                 null);
     }

@@ -42,6 +42,7 @@ public record IndexDefinition(
             IndexSettings.ROLLOVER_SOURCE_ID_KEY,
             RolloverPlanner.REQUEST_KEY,
             LifecyclePolicy.UNCONFIRMED_DATE_KEY,
+            LifecyclePolicy.READ_ONLY_APPLIED_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,
             IndexSettings.DATA_STREAM_ENABLED_KEY,

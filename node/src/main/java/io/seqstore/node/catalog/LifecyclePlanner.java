@@ -3,6 +3,8 @@ package io.seqstore.node.catalog;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.admin.CopyStatistics;
 import java.util.ArrayList;
 import java.util.List;
@@ -28,6 +30,8 @@ final class LifecyclePlanner {
                     .isSatisfied();
         }
     }
+
+    record BlockWrites() implements Action {}
 
     record Delete() implements Action {}
 
@@ -57,6 +61,8 @@ final class LifecyclePlanner {
             actions.add(new RollOver(groupName, policy.rollover()));
         } else if (isDeletable(metadata, index, nowMillis)) {
             actions.add(new Delete());
+        } else if (isBlockable(metadata, index, nowMillis)) {
+            actions.add(new BlockWrites());
         }
         return actions;
     }
@@ -67,6 +73,25 @@ final class LifecyclePlanner {
         if (index != null && isDeletable(planner.getMetadata(), index, earliestMillis)) {
             planner.deleteIndex(index);
         }
+    }
+
+    /** As {@link #planDeletion}, for the action {@code readonly}. */
+    static void planWriteBlock(IndexPlanner planner, long indexId, long earliestMillis) {
+        IndexMetadata index = planner.getMetadata().findIndex(indexId);
+        if (index != null && isBlockable(planner.getMetadata(), index, earliestMillis)) {
+            planner.addChange(new MetadataChange.UpdateSettings(
+                    indexId,
+                    Map.of(IndexSettings.BLOCKS_WRITE.key(), "true", LifecyclePolicy.READ_ONLY_APPLIED_KEY, "true"),
+                    List.of()));
+        }
+    }
+
+    /** A pending successor is about to become a write index. */
+    private static boolean isBlockable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        return RestoreBlock.findSource(index) == null
+                && !index.settings().getValues().containsKey(IndexSettings.ROLLOVER_SOURCE_ID_KEY)
+                && LifecyclePolicy.getPolicy(metadata, index).isReadOnlyDue(index, nowMillis)
+                && !isWriteIndex(metadata, index);
     }
 
     /** Returns the data stream that has {@code index} under its own name, which is then its only group. */

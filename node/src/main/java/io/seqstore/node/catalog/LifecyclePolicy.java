@@ -19,10 +19,12 @@ import org.jspecify.annotations.Nullable;
  * The parts of an index lifecycle policy that have an effect here.
  *
  * @param deleteAge counts from the rollover, or from the creation of the index if the policy has no rollover
+ * @param readOnlyAge counts as {@code deleteAge} does
  * @param problem why a policy that an earlier release stored is invalid, or null. Such a policy deletes nothing.
  */
 public record LifecyclePolicy(
         @Nullable RolloverConditions rollover,
+        @Nullable Duration readOnlyAge,
         @Nullable Duration deleteAge,
         @Nullable String problem) {
     public static final EntryType<JsonNode> ENTRIES = new EntryType<>("lifecycle_policy", JsonNode.class);
@@ -37,6 +39,9 @@ public record LifecyclePolicy(
     /** Set while the start or rollover date comes from too few clocks. The age starts again once enough answer. */
     public static final String UNCONFIRMED_DATE_KEY = "index.lifecycle.unconfirmed_date";
 
+    /** Set by the action {@code readonly}, which runs once, so that an operator can lift its block. */
+    public static final String READ_ONLY_APPLIED_KEY = "index.lifecycle.readonly_applied";
+
     public static final Setting<Boolean> SKIP = Setting.ofBoolean("index.lifecycle.skip", false);
 
     /** The policy of the built-in data stream template, until a client stores one of this name. */
@@ -45,6 +50,7 @@ public record LifecyclePolicy(
     private static final LifecyclePolicy BUILT_IN = new LifecyclePolicy(
             RolloverConditions.parse(
                     Json.MAPPER.createObjectNode().put("max_age", "30d").put("max_primary_shard_size", "50gb")),
+            null,
             null,
             null);
 
@@ -80,7 +86,7 @@ public record LifecyclePolicy(
         if (stored != null) {
             return parseStored(stored.path("policy"));
         }
-        return name.equals(BUILT_IN_NAME) ? BUILT_IN : new LifecyclePolicy(null, null, null);
+        return name.equals(BUILT_IN_NAME) ? BUILT_IN : new LifecyclePolicy(null, null, null, null);
     }
 
     static LifecyclePolicy parseStored(JsonNode json) {
@@ -91,16 +97,25 @@ public record LifecyclePolicy(
             }
             return parse(json);
         } catch (StoreException failure) {
-            return new LifecyclePolicy(rollover, null, failure.getReason());
+            return new LifecyclePolicy(rollover, null, null, failure.getReason());
         }
     }
 
     boolean isExpired(IndexMetadata index, long nowMillis) {
-        return deleteAge != null
+        return hasReachedAge(index, deleteAge, nowMillis);
+    }
+
+    boolean isReadOnlyDue(IndexMetadata index, long nowMillis) {
+        return !index.settings().getValues().containsKey(READ_ONLY_APPLIED_KEY)
+                && hasReachedAge(index, readOnlyAge, nowMillis);
+    }
+
+    private boolean hasReachedAge(IndexMetadata index, @Nullable Duration age, long nowMillis) {
+        return age != null
                 && !awaitsRollover(index)
                 && !index.settings().get(SKIP)
                 && !index.settings().getValues().containsKey(UNCONFIRMED_DATE_KEY)
-                && nowMillis - getAgeOriginMillis(index) >= deleteAge.toMillis();
+                && nowMillis - getAgeOriginMillis(index) >= age.toMillis();
     }
 
     boolean awaitsRollover(IndexMetadata index) {
@@ -123,6 +138,7 @@ public record LifecyclePolicy(
         policy.ignoreKeys("_meta", "deprecated");
         policy.rejectUnreadKeys();
         RolloverConditions rollover = null;
+        Duration readOnlyAge = null;
         Duration deleteAge = null;
         // Phases run in order, so one without a min_age starts no earlier than its predecessor.
         Duration phaseAge = Duration.ZERO;
@@ -150,11 +166,19 @@ public record LifecyclePolicy(
                 JsonFields.ofSupportedKeys("delete", actions.requireNode("delete"), "delete_searchable_snapshot");
                 deleteAge = phaseAge;
             }
+            if (!phaseName.equals("delete") && actions.getNode("readonly") != null) {
+                JsonFields.ofSupportedKeys("readonly", actions.requireNode("readonly"));
+                if (phaseName.equals("hot") && rollover == null) {
+                    throw StoreException.ofIllegalArgument(
+                            "the [readonly] action may not be used in the [hot] phase without an accompanying [rollover] action");
+                }
+                readOnlyAge = readOnlyAge != null ? readOnlyAge : phaseAge;
+            }
             actions.ignoreKeys("set_priority", "forcemerge", "shrink", "allocate", "migrate", "unfollow");
             actions.rejectUnreadKeys();
             phase.rejectUnreadKeys();
         }
         phases.rejectUnreadKeys();
-        return new LifecyclePolicy(rollover, deleteAge, null);
+        return new LifecyclePolicy(rollover, readOnlyAge, deleteAge, null);
     }
 }

@@ -12,6 +12,7 @@ import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.catalog.LifecyclePlanner.Action;
+import io.seqstore.node.catalog.LifecyclePlanner.BlockWrites;
 import io.seqstore.node.catalog.LifecyclePlanner.ConfirmDate;
 import io.seqstore.node.catalog.LifecyclePlanner.Delete;
 import io.seqstore.node.catalog.LifecyclePlanner.ExpandReplicas;
@@ -134,6 +135,7 @@ public final class LifecycleService implements AutoCloseable {
                     case ExpandReplicas _ -> expandReplicas(index, streamName);
                     case ConfirmDate _ -> confirmDate(index, streamName);
                     case RollOver rollover -> rollOverIndex(index, rollover);
+                    case BlockWrites _ -> blockWrites(index, streamName);
                     case Delete _ -> deleteIndex(index, streamName);
                 }
             }
@@ -182,16 +184,29 @@ public final class LifecycleService implements AutoCloseable {
         }
     }
 
-    private void deleteIndex(IndexMetadata index, @Nullable String streamName) {
+    private void blockWrites(IndexMetadata index, @Nullable String streamName) {
+        long earliestMillis = sampleEarliestMillis();
+        catalog.commitGroupPlan(
+                streamName,
+                /* acceptsDataLoss= */ false,
+                planner -> LifecyclePlanner.planWriteBlock(planner, index.indexId(), earliestMillis));
+    }
+
+    private long sampleEarliestMillis() {
         ClockSample clocks = catalog.getMetadataAccess().sampleClocks();
         if (!clocks.isConfirmed()) {
             throw StoreException.ofUnavailableShard(
                     "too few nodes have answered with their clocks, so the age of the index is unknown");
         }
+        return clocks.earliestMillis();
+    }
+
+    private void deleteIndex(IndexMetadata index, @Nullable String streamName) {
+        long earliestMillis = sampleEarliestMillis();
         ClusterMetadata committed = catalog.commitGroupPlan(
                 streamName,
                 /* acceptsDataLoss= */ false,
-                planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), clocks.earliestMillis()));
+                planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), earliestMillis));
         if (committed.findIndex(index.indexId()) == null) {
             LOGGER.info("deleted index [{}]: it reached the delete phase of its lifecycle policy", index.name());
         }

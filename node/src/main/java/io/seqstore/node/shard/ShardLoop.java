@@ -40,6 +40,7 @@ public final class ShardLoop implements Executor {
     private final Runnable tickTask = this::runTick;
     private final LoopTimer timer;
     private @Nullable ShardHost host;
+    private ClusterMetadata latestMetadata = ClusterMetadata.EMPTY;
 
     ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
         this.thread = thread;
@@ -83,6 +84,11 @@ public final class ShardLoop implements Executor {
         return result;
     }
 
+    /** Only on this loop. */
+    public ClusterMetadata getMetadata() {
+        return latestMetadata;
+    }
+
     /** Only on this loop. Throws a status 503 error unless the node is a member of the cluster. */
     public ShardHost getHost() {
         if (host == null) {
@@ -111,6 +117,7 @@ public final class ShardLoop implements Executor {
 
     /** Only on this loop. */
     void applyMetadata(ClusterMetadata metadata, MetadataDelta delta) {
+        latestMetadata = metadata;
         if (host != null) {
             host.applyMetadata(metadata, delta);
         }

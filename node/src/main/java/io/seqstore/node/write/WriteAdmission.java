@@ -2,11 +2,14 @@ package io.seqstore.node.write;
 
 import static java.util.Objects.requireNonNullElse;
 
+import io.seqstore.common.RetryAfter;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.shard.NodePressure;
 import io.seqstore.node.shard.PressureMonitor;
 import io.seqstore.node.shard.ShardLoop;
@@ -35,6 +38,7 @@ final class WriteAdmission {
     private static final long RESERVED_SHARD_BYTES = 256 << 10;
 
     private final List<InFlightLimiter> limitersByLoop;
+    private final List<WriteRateLimiter> rateLimitersByLoop;
     private final ShardLoops loops;
     private final PressureMonitor pressure;
     private final WriteMetrics metrics;
@@ -45,6 +49,8 @@ final class WriteAdmission {
         limitersByLoop = loops.getLoops().stream()
                 .map(loop -> createLimiter(loop, pressure))
                 .toList();
+        rateLimitersByLoop =
+                loops.getLoops().stream().map(WriteAdmission::createRateLimiter).toList();
         this.pressure = pressure;
         this.metrics = metrics;
         budget = new AdmissionBudget(maxAdmittedBytes, RESERVED_SHARD_BYTES);
@@ -70,6 +76,12 @@ final class WriteAdmission {
                 new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES, pressure::hasSaturatedLink);
         loop.addPoller(limiter::startWaitingWrites);
         loop.addPoller(() -> limiter.rejectExpiredWrites(ShardLoop.getMonotonicMillis()));
+        return limiter;
+    }
+
+    private static WriteRateLimiter createRateLimiter(ShardLoop loop) {
+        WriteRateLimiter limiter = new WriteRateLimiter();
+        loop.addPoller(() -> limiter.removeRepaidDebts(ShardLoop.getMonotonicMillis()));
         return limiter;
     }
 
@@ -136,12 +148,35 @@ final class WriteAdmission {
 
         void reserveMemory() {
             if (budget.tryReserveBytes(shardId, memoryBytes, hasPriority())) {
-                loop.execute(this::checkPressure);
+                loop.execute(this::checkRateLimit);
             } else {
                 metrics.recordRejection(WriteMetrics.Rejection.MEMORY);
                 onResult.accept(new AttemptResult.Rejected(StoreException.ofOverload(
                         "the primary of shard " + shardId + " has " + budget.describeUsage() + "; retry later")));
             }
+        }
+
+        private void checkRateLimit() {
+            IndexMetadata index = loop.getMetadata().findIndex(shardId.indexId());
+            long indexLimit = index == null ? -1 : index.settings().getWriteRateLimit();
+            if (index != null && indexLimit > 0) {
+                WriteRateLimiter rateLimiter = rateLimitersByLoop.get(loops.getLoopIndex(shardId));
+                double shardLimit = (double) indexLimit / index.getShardCount();
+                long nowMillis = ShardLoop.getMonotonicMillis();
+                long waitMillis = rateLimiter.computeWaitMillis(shardId, shardLimit, nowMillis);
+                if (waitMillis > 0 && !hasPriority()) {
+                    rejectAttempt(
+                            WriteMetrics.Rejection.RATE_LIMIT,
+                            RetryAfter.createError(
+                                    "shard [" + index.name() + "][" + shardId.shardNumber() + "] is above its part of "
+                                            + IndexSettings.WRITE_RATE_LIMIT.key() + "=" + indexLimit
+                                            + " bytes per second",
+                                    waitMillis));
+                    return;
+                }
+                rateLimiter.recordBytes(shardId, request.getSources().getRawBytes(), shardLimit, nowMillis);
+            }
+            checkPressure();
         }
 
         private void checkPressure() {

@@ -16,7 +16,8 @@ final class WriteMetrics {
         MEMORY,
         QUEUE_TIMEOUT,
         INDEXING_BACKLOG,
-        FLOOD_STAGE
+        FLOOD_STAGE,
+        RATE_LIMIT
     }
 
     private final Counter acknowledgedItems;

@@ -139,10 +139,43 @@ class LifecyclePlannerTest {
         assertThat(selectActions(0)).isEmpty();
     }
 
+    @Test
+    void readOnlyBlocksOnceAndNeverAWriteIndex() {
+        catalog.commitPlan(null, putPhases("'warm':{'min_age':'2d','actions':{'readonly':{}}}"));
+        catalog.commitPlan(
+                STREAM,
+                planner ->
+                        RolloverPlanner.planSuccessor(planner, createRequest(STREAM), getMember(STREAM, 0), _ -> true));
+        catalog.advanceClock(3 * DAY_MILLIS);
+        assertThat(catalog.getMetadata().getIndices())
+                .hasSize(2)
+                .allSatisfy(index -> assertThat(
+                                LifecyclePlanner.selectActions(catalog.getMetadata(), index, catalog.getNowMillis()))
+                        .isEmpty());
+        commitTogether(List.of(STREAM), this::planSwitch);
+        long indexId = getMember(STREAM, 0).indexId();
+        assertThat(selectActions(0)).isEmpty();
+
+        catalog.advanceClock(3 * DAY_MILLIS);
+        assertThat(selectActions(0)).containsExactly(new LifecyclePlanner.BlockWrites());
+        catalog.commitPlan(
+                STREAM, planner -> LifecyclePlanner.planWriteBlock(planner, indexId, catalog.getNowMillis()));
+        assertThat(getMember(STREAM, 0).settings().isWriteBlocked()).isTrue();
+
+        catalog.commitPlan(
+                null,
+                planner -> planner.addChange(
+                        new MetadataChange.UpdateSettings(indexId, Map.of(), List.of("blocks.write"))));
+        assertThat(selectActions(0)).isEmpty();
+    }
+
     private static Consumer<IndexPlanner> putPolicy(String deleteAge) {
-        String json = ("{'policy':{'phases':{'hot':{'actions':{'rollover':{'max_age':'1d'}}}," + "'delete':{'min_age':'"
-                        + deleteAge + "','actions':{'delete':{}}}}}}")
-                .replace('\'', '"');
+        return putPhases("'hot':{'actions':{'rollover':{'max_age':'1d'}}},'delete':{'min_age':'" + deleteAge
+                + "','actions':{'delete':{}}}");
+    }
+
+    private static Consumer<IndexPlanner> putPhases(String phases) {
+        String json = ("{'policy':{'phases':{" + phases + "}}}").replace('\'', '"');
         return planner -> planner.addChange(new MetadataChange.PutEntry(
                 LifecyclePolicy.ENTRIES.getKind(), LifecyclePolicy.BUILT_IN_NAME, json, MetadataEntry.ANY_VERSION));
     }

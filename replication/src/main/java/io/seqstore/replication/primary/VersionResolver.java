@@ -14,6 +14,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.log.CopyLog;
@@ -59,7 +60,10 @@ final class VersionResolver {
     private final SourceReader historyReader = new SourceReader();
     private boolean executedBefore;
     private long recoveredTerm;
-    private boolean isFenced;
+
+    /** Why no item may be applied, or null. */
+    private @Nullable StoreException refusal;
+
     private boolean isAliasStale;
     private long updatedSourceBytes;
     private boolean deferring;
@@ -93,8 +97,8 @@ final class VersionResolver {
                 : request.getMappingVersion();
         long heldSeqNo = log.findRequest(request.getRequestId());
         boolean isAliasStale = AliasFence.isStale(request, copy.getIndex());
-        boolean isFenced = isAliasStale && heldSeqNo < 0;
-        if (heldSeqNo < 0 && !isFenced && request.hasOnlyGeneratedIds()) {
+        StoreException refusal = heldSeqNo < 0 ? findRefusal(copy.getIndex(), isAliasStale) : null;
+        if (heldSeqNo < 0 && refusal == null && request.hasOnlyGeneratedIds()) {
             long firstSeqNo = log.getMaxSeqNo() + 1;
             return new Resolution(
                     BatchBuilder.stampGenerated(request, log.getTerm(), firstSeqNo, mappingVersion),
@@ -103,7 +107,7 @@ final class VersionResolver {
                     -1);
         }
         VersionResolver resolver = new VersionResolver(copy, retryGuard, request, attempt);
-        resolver.isFenced = isFenced;
+        resolver.refusal = refusal;
         resolver.isAliasStale = isAliasStale;
         if (heldSeqNo >= 0) {
             resolver.recoverResults(heldSeqNo);
@@ -114,6 +118,14 @@ final class VersionResolver {
             resolver.failUnansweredItems(COMPACTED_DETAIL);
         }
         return resolver.resolveRemainingItems(mappingVersion);
+    }
+
+    /** The alias comes first, because its new index may accept the write. */
+    private static @Nullable StoreException findRefusal(IndexMetadata index, boolean isAliasStale) {
+        if (isAliasStale) {
+            return AliasFence.createRefusal();
+        }
+        return index.settings().isWriteBlocked() ? WriteBlock.createRefusal(index) : null;
     }
 
     /** Answers the items that an earlier attempt stored. */
@@ -198,8 +210,8 @@ final class VersionResolver {
 
     private void resolveItem(int itemIndex, WriteItem item) {
         String id = item.id();
-        if (id == null && isFenced) {
-            results.setFailure(itemIndex, AliasFence.createRefusal());
+        if (id == null && refusal != null) {
+            results.setFailure(itemIndex, refusal);
             return;
         }
         if (id == null) {
@@ -229,8 +241,8 @@ final class VersionResolver {
         }
         // The coordinator sends a refused item again under a new request id, so the checks for an earlier attempt come
         // first.
-        if (isFenced) {
-            results.setFailure(itemIndex, AliasFence.createRefusal());
+        if (refusal != null) {
+            results.setFailure(itemIndex, refusal);
             return;
         }
         if (deferring) {

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.ByteBufOutputStream;
 import io.netty.buffer.Unpooled;
 import io.seqstore.common.Json;
+import io.seqstore.common.RetryAfter;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -83,6 +84,10 @@ public record RestResponse(
             LOGGER.warn("HTTP request failed", error);
         }
         RestResponse response = ofJson(error.getStatus(), createErrorBody(error));
+        String retrySeconds = RetryAfter.findSeconds(error);
+        if (retrySeconds != null) {
+            return response.withHeader("Retry-After", retrySeconds);
+        }
         return error.getStatus() == 401
                 ? response.withHeader("WWW-Authenticate", "Basic realm=\"seqstore\", charset=\"UTF-8\"")
                 : response;

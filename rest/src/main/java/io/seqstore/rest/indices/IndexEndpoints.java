@@ -200,6 +200,7 @@ public final class IndexEndpoints {
         values.remove(LifecyclePolicy.START_DATE.key());
         values.remove(LifecyclePolicy.UNCONFIRMED_DATE_KEY);
         values.remove(RolloverPlanner.REQUEST_KEY);
+        values.remove(LifecyclePolicy.READ_ONLY_APPLIED_KEY);
         values.remove(AliasFence.EPOCH.key());
         DataStreamLifecycle.SETTING_KEYS.forEach(values::remove);
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientChecker {
     private static final int UNKNOWN_OUTCOME_STATUS = 503;
-    private static final int OVERLOAD_STATUS = 429;
+    /** Overload or a moved alias, and a write block. */
+    private static final Set<Integer> REFUSAL_STATUSES = Set.of(429, 403);
 
     private final ShardModel model;
     private final Coverage coverage;
@@ -106,7 +108,8 @@ public final class ClientChecker {
         long seqNo = results.getSeqNo(index);
         if (outcome == WriteOutcome.FAILED && results.getFailure(index).getStatus() == UNKNOWN_OUTCOME_STATUS) {
             coverage.countState(Coverage.State.RETRY_WITH_UNKNOWN_OUTCOME);
-        } else if (outcome == WriteOutcome.FAILED && results.getFailure(index).getStatus() == OVERLOAD_STATUS) {
+        } else if (outcome == WriteOutcome.FAILED
+                && REFUSAL_STATUSES.contains(results.getFailure(index).getStatus())) {
             model.recordNotApplied(key);
         } else if (hasStored(results, index)) {
             coverage.countState(Coverage.State.ACKNOWLEDGED_WRITE);

@@ -38,6 +38,12 @@ class RestoreFeatureLevelIT {
                     "built-in-component",
                     "/_index_template/t {'index_patterns':['t'],'composed_of':['ecs@mappings']}",
                     "/_index_template/t"),
+            new Feature("write-block", "/app {'settings':{'blocks.write':true}}", "/app"),
+            new Feature("rate-limit", "/app {'settings':{'write.rate_limit':'1mb'}}", "/app"),
+            new Feature(
+                    "readonly",
+                    "/_ilm/policy/p {'policy':{'phases':{'warm':{'actions':{'readonly':{}}}}}}",
+                    "/_ilm/policy/p"),
             new Feature("later-mapping", """
                     /app {'settings':{'analysis.analyzer.words.tokenizer':'whitespace'}}
                     /app/_doc/1 {}

@@ -1,0 +1,34 @@
+package io.seqstore.replication.primary;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.port.CopyStatus;
+import org.jspecify.annotations.Nullable;
+
+/** The rules of {@code index.blocks.write}. A primary that has the setting stamps no operation. See journal/686-write-block.md. */
+public final class WriteBlock {
+    private WriteBlock() {}
+
+    /**
+     * Returns whether the history of a blocked shard is final. Every slot of its primary is then stable, which includes the voids
+     * over what a deposed primary may have stamped, and every later primary is named by metadata that has the block.
+     *
+     * @param shard from metadata that has the block
+     * @param status of the primary that {@code shard} names, read after its node had applied that metadata
+     */
+    public static boolean isSettled(ShardMetadata shard, @Nullable CopyStatus status) {
+        return shard.primaryTerm() == 0
+                || (status != null
+                        && status.primary()
+                        && status.term() == shard.primaryTerm()
+                        && status.globalCheckpoint() == status.maxSeqNo());
+    }
+
+    static StoreException createRefusal(IndexMetadata index) {
+        return new StoreException(
+                403,
+                "cluster_block_exception",
+                "index [" + index.name() + "] blocked by: [FORBIDDEN/8/index write (api)];");
+    }
+}

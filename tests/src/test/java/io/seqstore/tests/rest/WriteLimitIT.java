@@ -1,0 +1,160 @@
+package io.seqstore.tests.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@code index.blocks.write} and {@code index.write.rate_limit}. */
+class WriteLimitIT {
+    private static TestCluster cluster;
+    private static List<RestChecker> nodes;
+    private static RestChecker first;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path repository) throws Exception {
+        cluster = TestCluster.builder(3)
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .withSetting("path.repo", repository.toString())
+                .start();
+        nodes = IntStream.rangeClosed(1, 3)
+                .mapToObj(number -> new RestChecker(cluster.getClient("node-" + number)))
+                .toList();
+        first = nodes.getFirst();
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    @Test
+    void blockRefusesEveryKindOfWriteUntilItIsLifted() {
+        first.sendRequest("PUT /closed/_doc/1 {'a':1}");
+
+        first.checkResponse(
+                "PUT /closed/_block/write",
+                200,
+                "{'acknowledged':true,'shards_acknowledged':true,'indices':[{'name':'closed','blocked':true}]}");
+
+        for (String request : List.of(
+                "POST /closed/_doc {}",
+                "PUT /closed/_doc/1 {}",
+                "POST /closed/_update/1 {'doc':{'a':2}}",
+                "DELETE /closed/_doc/1")) {
+            nodes.getLast().checkError(request, 403, "index [closed] blocked by: [FORBIDDEN/8/index write (api)];");
+        }
+        first.checkResponse(
+                "POST /_bulk {'index':{'_index':'closed'}}\n{}\n{'index':{'_index':'open'}}\n{}\n",
+                200,
+                "{'errors':true,'items':[{'index':{'status':403,'error':{'type':'cluster_block_exception'}}},{'index':{'status':201}}]}");
+        first.checkStatus("POST /closed/_delete_by_query {'query':{'match_all':{}}}", 403);
+        first.checkResponse("GET /closed/_doc/1", 200, "{'_version':1}");
+        first.checkError("PUT /closed/_block/read", 400, "block [read] is not supported");
+        first.checkError("PUT /closed/_settings {'blocks.write':'maybe'}", 400, "index.blocks.write");
+        first.checkError("PUT /absent/_block/write", 404, "no such index");
+
+        first.sendRequest("PUT /closed/_settings {'blocks.write':false}");
+        nodes.getLast().sendRequest("POST /closed/_doc {}");
+    }
+
+    @Test
+    void countIsFinalOnceTheBlockIsAcknowledged() {
+        first.sendRequest("PUT /busy {'settings':{'number_of_shards':3}}");
+        AtomicLong storedCount = new AtomicLong();
+        List<CompletableFuture<Void>> writers = IntStream.range(0, 12)
+                .mapToObj(number -> CompletableFuture.runAsync(
+                        () -> {
+                            JsonClient client = nodes.get(number % 3).client();
+                            JsonResponse response = client.post("/busy/_doc", "{}");
+                            while (response.isSuccessful()) {
+                                storedCount.incrementAndGet();
+                                response = client.post("/busy/_doc", "{}");
+                            }
+                            assertThat(response.status()).isEqualTo(403);
+                        },
+                        Thread::startVirtualThread))
+                .toList();
+        Polling.waitUntil("writes are stored", () -> storedCount.get() > 200);
+
+        first.checkResponse("PUT /busy/_block/write", 200, "{'acknowledged':true}");
+        long documentCount = first.countDocuments("busy");
+
+        writers.forEach(CompletableFuture::join);
+        assertThat(documentCount).isEqualTo(storedCount.get());
+    }
+
+    @Test
+    void restoreWritesThroughTheBlockAndTheLimitAndKeepsThem() {
+        first.sendRequest("PUT /saved/_doc/1 {}");
+        first.sendRequest("PUT /saved/_settings {'blocks.write':true,'write.rate_limit':1}");
+        first.sendRequest("PUT /_snapshot/backups {'type':'fs','settings':{'location':'backups'}}");
+        first.sendRequest("PUT /_snapshot/backups/first?wait_for_completion=true {'indices':'saved'}");
+        first.sendRequest("DELETE /saved");
+
+        first.sendRequest("POST /_snapshot/backups/first/_restore?wait_for_completion=true");
+
+        assertThat(first.countDocuments("saved")).isOne();
+        first.checkStatus("POST /saved/_doc {}", 403);
+    }
+
+    @Test
+    void policyBlocksAnIndexAfterItsRollover() {
+        first.checkError(
+                "PUT /_ilm/policy/p {'policy':{'phases':{'hot':{'actions':{'readonly':{}}}}}}",
+                400,
+                "accompanying [rollover]");
+        first.sendRequest(
+                "PUT /_ilm/policy/p {'policy':{'phases':{'hot':{'actions':{'rollover':{'max_docs':1},'readonly':{}}}}}}");
+        first.sendRequest(
+                "PUT /_index_template/aged {'index_patterns':'aged','data_stream':{},'template':{'settings':{'lifecycle.name':'p'}}}");
+        String indexName =
+                first.sendRequest("PUT /aged/_create/1 {}").path("_index").asText();
+
+        Polling.waitUntil(
+                "the first index is blocked",
+                () -> first.client().delete("/" + indexName + "/_doc/absent").status() == 403);
+
+        first.sendRequest("PUT /aged/_create/2 {}");
+    }
+
+    @Test
+    void rateLimitHoldsAcrossAllNodes() {
+        first.checkError("PUT /limited {'settings':{'write.rate_limit':0}}", 400, "index.write.rate_limit");
+        first.sendRequest("PUT /limited {'settings':{'number_of_shards':3,'write.rate_limit':'3kb'}}");
+        String document = "{\"message\":\"" + "x".repeat(986) + "\"}";
+        long startNanos = System.nanoTime();
+
+        List<JsonResponse> responses = IntStream.range(0, 300)
+                .mapToObj(number ->
+                        nodes.get(number % 3).client().post("/limited/_bulk", "{\"index\":{}}\n" + document + "\n"))
+                .toList();
+
+        long seconds = 1 + TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos);
+        long storedCount = responses.stream().filter(JsonResponse::isSuccessful).count();
+        assertThat(storedCount * document.length()).isBetween(3_000L, (seconds + 1) * 3_072 + 3_000);
+        assertThat(first.countDocuments("limited")).isEqualTo(storedCount);
+        assertThat(responses)
+                .filteredOn(response -> !response.isSuccessful())
+                .isNotEmpty()
+                .allSatisfy(response -> {
+                    assertThat(response.status()).isEqualTo(429);
+                    assertThat(response.headers().firstValue("Retry-After")).hasValue("1");
+                });
+        first.sendRequest("PUT /limited/_settings {'write.rate_limit':null}");
+        IntStream.range(0, 20)
+                .forEach(_ -> first.client().post("/limited/_doc", document).requireSuccess());
+    }
+}

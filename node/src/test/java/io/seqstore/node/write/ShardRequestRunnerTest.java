@@ -21,9 +21,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 class ShardRequestRunnerTest {
-    private static final StoreException UNAVAILABLE = StoreException.ofUnavailableShard("not the primary");
-    private static final AttemptResult REJECTED = new AttemptResult.Rejected(UNAVAILABLE);
-
     private record SentAttempt(ShardId shardId, RequestId requestId, Consumer<AttemptResult> onResult) {}
 
     private final ClusterMetadata metadata = TestClusters.createMetadata(2, 2);
@@ -43,7 +40,7 @@ class ShardRequestRunnerTest {
     @Test
     void movesRejectedGeneratedIdsToAnotherShard() {
         startRequest(WriteItem.GENERATED);
-        attempts.getLast().onResult().accept(REJECTED);
+        attempts.getLast().onResult().accept(new AttemptResult.Rejected(createFailure()));
 
         SentAttempt moved = attempts.getLast();
         assertThat(moved.shardId().shardNumber()).isEqualTo(1);
@@ -60,8 +57,8 @@ class ShardRequestRunnerTest {
     @Test
     void keepsARequestThatMayHaveExecutedOnItsShard() {
         startRequest(WriteItem.GENERATED);
-        answerAndWaitForRetry(new AttemptResult.Uncertain(UNAVAILABLE));
-        answerAndWaitForRetry(REJECTED);
+        answerAndWaitForRetry(new AttemptResult.Uncertain(createFailure()));
+        answerAndWaitForRetry(new AttemptResult.Rejected(createFailure()));
 
         assertThat(attempts)
                 .extracting(SentAttempt::requestId)
@@ -71,7 +68,7 @@ class ShardRequestRunnerTest {
     @Test
     void keepsClientIdsOnTheirShard() {
         startRequest(WriteItem.of(WriteAction.INDEX, "id", null));
-        answerAndWaitForRetry(REJECTED);
+        answerAndWaitForRetry(new AttemptResult.Rejected(createFailure()));
 
         assertThat(attempts.getLast().shardId().shardNumber()).isZero();
     }
@@ -79,9 +76,13 @@ class ShardRequestRunnerTest {
     @Test
     void keepsRoutedGeneratedIdsOnTheirShard() {
         startRequest(WriteItem.of(WriteAction.CREATE, null, "tenant"));
-        answerAndWaitForRetry(REJECTED);
+        answerAndWaitForRetry(new AttemptResult.Rejected(createFailure()));
 
         assertThat(attempts.getLast().shardId().shardNumber()).isZero();
+    }
+
+    private static StoreException createFailure() {
+        return StoreException.ofUnavailableShard("not the primary");
     }
 
     private void startRequest(WriteItem item) {

@@ -1,6 +1,6 @@
 # Fair scheduling of searches
 
-**Not on main;** the code is in commit 3c681986. Fair scheduling is not ported yet.
+The first sections describe commit 3c681986, and [the last](#the-port) what main has.
 
 Beside four wildcard searches on another index, a search of 20 ms takes 22 to 23 ms instead of 2.9 s, and bulks take 12 to 14 ms instead of 16.
 
@@ -47,3 +47,28 @@ One more run of the table above gave 23 â†’ 22 / 44 ms for the other index, 17 â
 A cheap search waits once its own index has 16 started jobs per slot. `ExpensiveSearchIT` uses that to make a scroll page time out; it had relied on any two heavy searches blocking the page.
 That showed a page that was still queued after its timeout getting 503 instead of 504, which is fixed.
 Shares are per index, so a tenant with many indices gets many, though one search gets only one.
+
+## The port
+
+| Change | Reason |
+|---|---|
+| No thread priorities, and no hedges | [561](561-hedged-searches.md) |
+| A share is an index, a data stream, or the set of those that one search reads | The first index had paid for a whole wide search, and each backing index had its own share. Charging each job to its own index would give a search of 2,000 streams 2,000 shares. |
+| The queue is a `SharedQuota` | The limit of open contexts had refused whoever came last. The rule for scrolls, "no more than stays free", refuses the heavy share and needs no eviction. |
+| The unstarted job of an expired or cancelled request takes one extra slot | It had waited behind the started jobs of its share, held its position in the queue, and answered after the coordinator's timeout. The ported `ExpensiveSearchIT` failed on that. |
+| A shard adds slices while a thread is free | Fixed slices by size would make cheap searches set up their query several times. A slice is added between segments, if the estimated remainder is ten times its setup. All slices take from one queue, and merge only if all succeed. |
+| Slices only if they change no result | Each slice would truncate `terms` to `shard_size`, so the result would depend on the load. |
+| CPU time per index, from the thread's clock | The scheduler still charges the time for which a job holds a slot, which includes page faults and needs no system call. |
+
+One node with two cores, on a shared machine. Ten clients repeat `terms` with percentiles on 700,000 documents, 250 ms each. One client searches an index of 20,000 documents. Single runs, milliseconds:
+
+| Build | Small alone, p50 / p99 | Small beside them | Heavy per second |
+|---|---|---|---|
+| Before | 4.5 / 9.3 | 1,436 / 1,615 | 7.9 |
+| Scheduler without `Thread.yield` | 4.2 / 10.3 | 13.0 / 218 | 8.0 |
+| Scheduler | 5.1 / 11.9 | 9.2 / 59 | 8.8 |
+
+With three nodes of one core and two slots each, the small search took 12 / 84 ms instead of 1,658 / 1,994, but the heavy ones fell from 6.9 to 3.9 per second.
+The suspect is that two jobs on one core yield to each other every 0.25 ms; it was not profiled.
+
+Searches of different shares interleave even when memory is scarce, so many indices with large aggregations at once can get 429 where the old pool ran them in turn.

@@ -3,21 +3,26 @@ package io.seqstore.node.read;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
-import io.seqstore.common.metadata.AssignedCopy;
-import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.ShardMetadata;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code preference} parameter: which shards are read, and on which copies. */
-public record Preference(Set<String> shardNumbers, List<String> nodePatterns, boolean onlyListedNodes) {
-    public static final Preference DEFAULT = new Preference(Set.of(), List.of(), false);
+/**
+ * The {@code preference} parameter: which shards are read, and on which copies.
+ *
+ * @param isStable whether the choice of a copy must not depend on the load
+ */
+public record Preference(
+        Set<String> shardNumbers, List<String> nodePatterns, boolean onlyListedNodes, boolean isStable) {
+    public static final Preference DEFAULT = new Preference(Set.of(), List.of(), false, false);
+    private static final Preference CUSTOM = new Preference(Set.of(), List.of(), false, true);
 
     public static Preference parse(@Nullable String text, String localNodeName) {
-        if (text == null || !text.startsWith("_")) {
-            return DEFAULT; // A custom string asks for a stable choice, which the default is.
+        if (text == null || text.isEmpty()) {
+            return DEFAULT;
+        }
+        if (!text.startsWith("_")) {
+            return CUSTOM;
         }
         Set<String> shardNumbers = Set.of();
         List<String> nodePatterns = List.of();
@@ -33,29 +38,15 @@ public record Preference(Set<String> shardNumbers, List<String> nodePatterns, bo
             }
             onlyListedNodes |= part.startsWith("_only_");
         }
-        return new Preference(shardNumbers, nodePatterns, onlyListedNodes);
+        return new Preference(shardNumbers, nodePatterns, onlyListedNodes, false);
     }
 
     public boolean includesShard(ShardId shardId) {
         return shardNumbers.isEmpty() || shardNumbers.contains(Integer.toString(shardId.shardNumber()));
     }
 
-    /**
-     * Returns the nodes to try, in order. Every coordinator computes the same order, so only one copy of a shard pays for
-     * frequent view renewals: listed nodes, then search-ready copies, and the primary among equals.
-     */
-    public List<String> listCandidates(ClusterMetadata metadata, ShardMetadata shard) {
-        return shard.assignedCopies().stream()
-                .map(AssignedCopy::nodeName)
-                // A listed node decides itself whether it is in sync: this node's metadata may be older.
-                .filter(name -> onlyListedNodes ? isListed(name) : metadata.isCopyStarted(shard, name))
-                .sorted(Comparator.comparing((String name) -> !isListed(name))
-                        .thenComparing(name -> !metadata.isCopySearchReady(shard, name))
-                        .thenComparing(name -> !name.equals(shard.primaryNode())))
-                .toList();
-    }
-
-    private boolean isListed(String nodeName) {
-        return nodePatterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, nodeName));
+    boolean isListed(String nodeName) {
+        return !nodePatterns.isEmpty()
+                && nodePatterns.stream().anyMatch(pattern -> Wildcards.matches(pattern, nodeName));
     }
 }

@@ -20,10 +20,12 @@ public final class ReadRouter {
     private static final long MAX_BACKOFF_MILLIS = 100;
 
     private final Peers peers;
+    private final CopyChooser chooser;
     private final Preference localFirst;
 
     public ReadRouter(Peers peers) {
         this.peers = peers;
+        chooser = new CopyChooser(peers::isSilent);
         localFirst = Preference.parse("_local", peers.getLocalNodeName());
     }
 
@@ -64,9 +66,8 @@ public final class ReadRouter {
             boolean isLocalFirst = attemptNumber == 0
                     && preference.equals(localFirst)
                     && metadata.isCopyStarted(shard, peers.getLocalNodeName());
-            List<String> nodeNames = isLocalFirst
-                    ? localFirst.nodePatterns()
-                    : peers.moveSilentNodesLast(preference.listCandidates(metadata, shard));
+            List<String> nodeNames =
+                    isLocalFirst ? localFirst.nodePatterns() : chooser.listCopies(metadata, shard, preference);
             CompletableFuture<T> attempt = nodeNames.isEmpty()
                     ? CompletableFuture.failedFuture(new StoreException(
                             503,

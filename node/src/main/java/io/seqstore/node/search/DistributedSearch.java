@@ -17,6 +17,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.execution.QueryResult;
@@ -55,6 +56,7 @@ public final class DistributedSearch implements AutoCloseable {
     private static final int MAX_LOGGED_BODY_LENGTH = 4000;
 
     private final Peers peers;
+    private final CopyChooser chooser;
     private final SearchStatistics statistics;
     private final SearchRequest request;
     private final Preference preference;
@@ -70,7 +72,8 @@ public final class DistributedSearch implements AutoCloseable {
     private @Nullable Hit previousLastHit;
     private long scrollTotalHits = -1;
 
-    DistributedSearch(Peers peers, SearchStatistics statistics, SearchRequest request) {
+    DistributedSearch(Peers peers, CopyChooser chooser, SearchStatistics statistics, SearchRequest request) {
+        this.chooser = chooser;
         this.statistics = statistics;
         this.peers = peers;
         this.request = request;
@@ -279,6 +282,7 @@ public final class DistributedSearch implements AutoCloseable {
                     List.of(remainingTime, Objects.requireNonNullElse(source.timeout(), remainingTime)));
             super(
                     peers,
+                    chooser,
                     task,
                     SearchMessage.QUERY,
                     preference,
@@ -326,7 +330,9 @@ public final class DistributedSearch implements AutoCloseable {
         }
 
         @Override
-        void readResponse(String nodeName, long contextId, List<ShardTarget> succeededTargets, WireReader reader) {
+        @Nullable
+        NodeTiming readResponse(
+                String nodeName, long contextId, List<ShardTarget> succeededTargets, WireReader reader) {
             RemoteContext context = new RemoteContext(nodeName, contextId);
             if (scrollTotalHits < 0) {
                 openContexts.put(context, succeededTargets);
@@ -340,6 +346,7 @@ public final class DistributedSearch implements AutoCloseable {
                 renderedHits.put(context, reader);
                 recordFetchCompletion(context);
             }
+            return NodeTiming.findAfterHits(reader);
         }
 
         private RemoteContext getContext(Hit hit) {

@@ -4,6 +4,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.execution.SliceExecutor;
@@ -13,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds a metadata version that has the dynamic fields of all writes that a search would see. Opening a view indexes them,
@@ -27,16 +29,26 @@ final class FieldCollection implements ShardRunner.ShardOperation {
     }
 
     /** Asks one copy of every shard. Blocks. */
-    long findMetadataVersion(Collection<IndexMetadata> indices, SearchTask task) throws InterruptedException {
+    long findMetadataVersion(Collection<IndexMetadata> indices, CopyChooser chooser, SearchTask task)
+            throws InterruptedException {
         ShardFanOut fanOut =
                 new ShardFanOut(
-                        peers, task, SearchMessage.LIST_FIELDS, Preference.DEFAULT, false, task.getRemainingTime()) {
+                        peers,
+                        chooser,
+                        task,
+                        SearchMessage.LIST_FIELDS,
+                        Preference.DEFAULT,
+                        false,
+                        task.getRemainingTime()) {
                     @Override
                     void writeRequest(String nodeName, long contextId, WireWriter writer) {}
 
                     @Override
-                    void readResponse(String nodeName, long contextId, List<ShardTarget> targets, WireReader reader) {
+                    @Nullable
+                    NodeTiming readResponse(
+                            String nodeName, long contextId, List<ShardTarget> targets, WireReader reader) {
                         metadataVersion.accumulateAndGet(reader.readVarLong(), Math::max);
+                        return null;
                     }
                 };
         List<ShardTarget> targets = new ArrayList<>();

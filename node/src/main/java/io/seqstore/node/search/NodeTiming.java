@@ -36,6 +36,10 @@ record NodeTiming(long totalNanos, long barrierNanos, long indexingNanos, long e
                 .writeVarLong(executionNanos);
     }
 
+    long getQueueNanos() {
+        return totalNanos - barrierNanos - indexingNanos - executionNanos;
+    }
+
     /** Adds spans whose names start with {@code prefix}, for a response that took {@code roundTripNanos}. */
     void recordSpans(RequestTrace trace, String prefix, long roundTripNanos) {
         trace.recordSpan(prefix + "network", roundTripNanos - totalNanos);
@@ -43,7 +47,7 @@ record NodeTiming(long totalNanos, long barrierNanos, long indexingNanos, long e
             trace.recordSpan(prefix + "barrier", barrierNanos);
             trace.recordSpan(prefix + "indexing", indexingNanos);
         }
-        trace.recordSpan(prefix + "queue", totalNanos - barrierNanos - indexingNanos - executionNanos);
+        trace.recordSpan(prefix + "queue", getQueueNanos());
         trace.recordSpan(prefix + "execution", executionNanos);
     }
 }

@@ -13,6 +13,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class PendingResponses<T> {
     private static final long POLL_INTERVAL_MILLIS = 50;
 
-    record Exchange<T>(String nodeName, T request, CompletableFuture<WireReader> response) {
+    /** @param roundTripNanos set when the response has arrived */
+    record Exchange<T>(String nodeName, T request, CompletableFuture<WireReader> response, AtomicLong roundTripNanos) {
         /** Throws the {@link StoreException} of a failed request. */
         WireReader getPayload() {
             if (response.isCompletedExceptionally()) {
@@ -45,15 +47,32 @@ final class PendingResponses<T> {
     }
 
     void sendRequest(String nodeName, T request, SearchMessage message, WireWriter payload, Duration timeout) {
+        sendRequest(nodeName, request, message, payload, timeout, () -> {});
+    }
+
+    /** @param completionListener runs on any thread, also if the caller no longer polls */
+    void sendRequest(
+            String nodeName,
+            T request,
+            SearchMessage message,
+            WireWriter payload,
+            Duration timeout,
+            Runnable completionListener) {
+        long sendNanos = System.nanoTime();
         Exchange<T> exchange = new Exchange<>(
                 nodeName,
                 request,
                 message.sendRequest(peers, nodeName, payload, timeout).thenApply(reader -> {
                     task.reserveBytes(reader.getRemainingBytes());
                     return reader;
-                }));
+                }),
+                new AtomicLong());
         outstanding.add(exchange);
-        exchange.response.whenComplete((_, _) -> completed.add(exchange));
+        exchange.response.whenComplete((_, _) -> {
+            exchange.roundTripNanos.set(System.nanoTime() - sendNanos);
+            completionListener.run();
+            completed.add(exchange);
+        });
     }
 
     boolean isEmpty() {

@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.execution.SliceExecutor;
@@ -20,15 +21,18 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Opens and closes points in time, as the coordinator and as a data node. Thread-safe. */
 public final class PointsInTime {
     private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(5);
 
     private final Peers peers;
+    private final CopyChooser chooser;
     private final SearchContexts contexts;
 
-    PointsInTime(Peers peers, ShardRunner runner) {
+    PointsInTime(Peers peers, CopyChooser chooser, ShardRunner runner) {
+        this.chooser = chooser;
         this.peers = peers;
         this.contexts = runner.contexts();
         SearchMessage.RENEW_POINT_IN_TIME.registerHandler(peers, message -> {
@@ -65,7 +69,13 @@ public final class PointsInTime {
         Set<RemoteContext> unusedContexts = new HashSet<>();
         ShardFanOut fanOut =
                 new ShardFanOut(
-                        peers, task, SearchMessage.OPEN_POINT_IN_TIME, preference, false, task.getRemainingTime()) {
+                        peers,
+                        chooser,
+                        task,
+                        SearchMessage.OPEN_POINT_IN_TIME,
+                        preference,
+                        false,
+                        task.getRemainingTime()) {
                     @Override
                     void writeRequest(String nodeName, long contextId, WireWriter writer) {
                         unusedContexts.add(new RemoteContext(nodeName, contextId));
@@ -73,9 +83,12 @@ public final class PointsInTime {
                     }
 
                     @Override
-                    void readResponse(String nodeName, long contextId, List<ShardTarget> targets, WireReader reader) {
+                    @Nullable
+                    NodeTiming readResponse(
+                            String nodeName, long contextId, List<ShardTarget> targets, WireReader reader) {
                         targets.forEach(target ->
                                 contextsByShardIndex.put(target.shardIndex(), new RemoteContext(nodeName, contextId)));
+                        return null;
                     }
                 };
         try {

@@ -8,7 +8,6 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.transport.InboundMessage;
@@ -122,7 +121,14 @@ final class Refresher {
         Map<ShardId, List<String>> startedCopies = new HashMap<>();
         for (ShardId shardId : shardIds) {
             ShardMetadata shard = metadata.findShard(shardId);
-            startedCopies.put(shardId, shard == null ? List.of() : Preference.DEFAULT.listCandidates(metadata, shard));
+            startedCopies.put(
+                    shardId,
+                    shard == null
+                            ? List.of()
+                            : shard.assignedCopies().stream()
+                                    .map(AssignedCopy::nodeName)
+                                    .filter(name -> metadata.isCopyStarted(shard, name))
+                                    .toList());
         }
         PendingResponses<List<ShardId>> pending = new PendingResponses<>(peers, task);
         groupByNode(startedCopies)

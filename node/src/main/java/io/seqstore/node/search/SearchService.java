@@ -16,6 +16,7 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
@@ -50,6 +51,7 @@ public final class SearchService implements AutoCloseable {
 
     private final Peers peers;
     private final SearchStatistics statistics = new SearchStatistics();
+    private final CopyChooser chooser;
     private final Duration maxDuration;
     private final SearchScheduler scheduler;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
@@ -64,6 +66,7 @@ public final class SearchService implements AutoCloseable {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
         this.peers = peers;
+        chooser = new CopyChooser(peers::isSilent);
         maxDuration = settings.get(SearchSettings.MAX_DURATION);
         contexts = new SearchContexts(
                 settings.get(SearchSettings.QUEUE_SIZE),
@@ -88,7 +91,7 @@ public final class SearchService implements AutoCloseable {
             }
         });
         ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, scheduler);
-        pointsInTime = new PointsInTime(peers, runner);
+        pointsInTime = new PointsInTime(peers, chooser, runner);
         QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata, statistics);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
         SearchMessage.FETCH.registerHandler(peers, queryHandler::handleFetch);
@@ -193,7 +196,7 @@ public final class SearchService implements AutoCloseable {
         if (request.scrollKeepAlive() != null) {
             Scrolls.validateKeepAlive("scroll", request.scrollKeepAlive());
         }
-        return new DistributedSearch(peers, statistics, request);
+        return new DistributedSearch(peers, chooser, statistics, request);
     }
 
     public PointsInTime getPointsInTime() {
@@ -226,7 +229,7 @@ public final class SearchService implements AutoCloseable {
                 .join();
         try (SearchTask task = createTask()) {
             ClusterMetadata metadata =
-                    fieldTypes.waitForMetadata(new FieldCollection(peers).findMetadataVersion(indices, task));
+                    fieldTypes.waitForMetadata(new FieldCollection(peers).findMetadataVersion(indices, chooser, task));
             Map<String, FieldCatalog> catalogs = new TreeMap<>();
             for (IndexMetadata index : indices) {
                 catalogs.put(
@@ -276,6 +279,7 @@ public final class SearchService implements AutoCloseable {
         scrolls.removeExpiredScrolls();
         contexts.removeExpiredContexts();
         refresher.removeExpiredRemovals();
+        chooser.removeExpiredEntries(System.nanoTime());
     }
 
     @Override

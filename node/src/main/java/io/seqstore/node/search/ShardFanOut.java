@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.index.ViewFields;
@@ -49,6 +50,7 @@ abstract class ShardFanOut {
     private record Destination(String nodeName, Duration viewTimeout, boolean awaitsReindexing) {}
 
     private final Peers peers;
+    private final CopyChooser chooser;
     private final SearchMessage message;
     private final Preference preference;
     private final boolean allowsFailures;
@@ -58,16 +60,19 @@ abstract class ShardFanOut {
     private final Map<ShardTarget, Attempts> attemptsByTarget = new HashMap<>();
     private final List<ShardTarget> unassignedTargets = new ArrayList<>();
     private final List<ShardFailure> failures = new ArrayList<>();
+    private String shareKey = "";
 
     /** @param allowsFailures if false, the first final failure other than a timeout is thrown */
     ShardFanOut(
             Peers peers,
+            CopyChooser chooser,
             SearchTask task,
             SearchMessage message,
             Preference preference,
             boolean allowsFailures,
             Duration timeout) {
         this.peers = peers;
+        this.chooser = chooser;
         this.message = message;
         this.preference = preference;
         this.allowsFailures = allowsFailures;
@@ -77,11 +82,17 @@ abstract class ShardFanOut {
 
     abstract void writeRequest(String nodeName, long contextId, WireWriter writer);
 
-    /** @param targets the shards that succeeded, possibly none */
-    abstract void readResponse(String nodeName, long contextId, List<ShardTarget> targets, WireReader reader);
+    /**
+     * Returns the node's timing, if the response has one.
+     *
+     * @param targets the shards that succeeded, possibly none
+     */
+    abstract @Nullable NodeTiming readResponse(
+            String nodeName, long contextId, List<ShardTarget> targets, WireReader reader);
 
     final void addTargets(Collection<ShardTarget> targets) {
         unassignedTargets.addAll(targets);
+        shareKey = ShardTarget.getShareKey(peers.getMetadata(), unassignedTargets);
     }
 
     /** Reads the views of an existing context. No other copy can replace those. */
@@ -117,6 +128,7 @@ abstract class ShardFanOut {
     /** @param hasPaused whether time has passed, so that a copy that failed may be tried again */
     private void assignTargets(boolean hasPaused) {
         ClusterMetadata metadata = peers.getMetadata();
+        long nowNanos = System.nanoTime();
         Map<Destination, List<ShardTarget>> assignments = new HashMap<>();
         unassignedTargets.removeIf(target -> {
             ShardMetadata shard = metadata.findShard(target.shardId());
@@ -126,7 +138,7 @@ abstract class ShardFanOut {
                             target, metadata.getIndex(target.shardId().indexId()))
                     || assignTarget(
                             target,
-                            peers.moveSilentNodesLast(preference.listCandidates(metadata, shard)),
+                            chooser.chooseCopies(metadata, shard, preference, shareKey, nowNanos),
                             hasPaused,
                             assignments);
         });
@@ -209,8 +221,15 @@ abstract class ShardFanOut {
     private void sendRequest(String nodeName, NodeRequest request) {
         WireWriter writer = request.encode();
         writeRequest(nodeName, request.contextId(), writer);
+        CopyChooser.NodeQueue queue = new CopyChooser.NodeQueue(nodeName, shareKey);
+        chooser.recordRequest(queue);
         pending.sendRequest(
-                nodeName, request, message, writer, request.timeout().plus(RESPONSE_GRACE_PERIOD));
+                nodeName,
+                request,
+                message,
+                writer,
+                request.timeout().plus(RESPONSE_GRACE_PERIOD),
+                () -> chooser.recordCompletion(queue));
     }
 
     private void handleResponse(PendingResponses.Exchange<NodeRequest> exchange) {
@@ -228,7 +247,15 @@ abstract class ShardFanOut {
             succeededTargets.remove(failure.target());
             handleFailure(exchange, failure);
         }
-        readResponse(exchange.nodeName(), request.contextId(), List.copyOf(succeededTargets), reader);
+        NodeTiming timing =
+                readResponse(exchange.nodeName(), request.contextId(), List.copyOf(succeededTargets), reader);
+        if (timing != null) {
+            chooser.recordWaits(
+                    new CopyChooser.NodeQueue(exchange.nodeName(), shareKey),
+                    exchange.roundTripNanos().get() - timing.totalNanos(),
+                    timing.getQueueNanos(),
+                    System.nanoTime());
+        }
     }
 
     private void handleFailure(PendingResponses.Exchange<NodeRequest> exchange, ShardFailure failure) {

@@ -1,6 +1,7 @@
 package io.seqstore.node.search;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.node.read.CopyChooser;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Map;
@@ -24,7 +25,7 @@ final class ViewRenewer {
 
     static final String NOT_READY_ERROR_TYPE = "shard_not_search_ready_exception";
 
-    private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
+    private static final Duration IDLE_TIMEOUT = Duration.ofNanos(CopyChooser.WARM_NANOS);
     private static final Duration MIN_RENEWAL_LEAD = Duration.ofMillis(50);
 
     /** A renewal may start this fraction of the maximum age early. */

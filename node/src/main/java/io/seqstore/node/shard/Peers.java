@@ -11,8 +11,6 @@ import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
 import io.seqstore.transport.TransportException;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -55,15 +53,6 @@ public final class Peers {
     /** Returns whether the node has stopped answering this one, although the controllers reach it. */
     public boolean isSilent(String nodeName) {
         return silentNodes.contains(nodeName);
-    }
-
-    /** Keeps the order otherwise. */
-    public List<String> moveSilentNodesLast(List<String> nodeNames) {
-        return silentNodes.isEmpty()
-                ? nodeNames
-                : nodeNames.stream()
-                        .sorted(Comparator.comparing(this::isSilent))
-                        .toList();
     }
 
     /** Registers a handler that answers each request with the outcome of a future. */

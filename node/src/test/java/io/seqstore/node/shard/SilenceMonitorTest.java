@@ -86,8 +86,9 @@ class SilenceMonitorTest {
         TransportException failure = awaitFailure(sendWrite("lost"));
         assertThat(failure).hasMessageContaining("link to that node is broken");
         assertThat(failure.isPossiblyDelivered()).isTrue();
-        assertThat(coordinator.moveSilentNodesLast(List.of("primary", "second", "first")))
-                .containsExactly("second", "first", "primary");
+        assertThat(List.of("primary", "second", "first"))
+                .filteredOn(coordinator::isSilent)
+                .containsExactly("primary");
 
         assertThat(sendWrite("write").join().readString()).isEqualTo("write");
         assertThat(deliveries.take()).isEqualTo("write from second");

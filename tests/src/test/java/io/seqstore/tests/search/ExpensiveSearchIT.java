@@ -21,7 +21,7 @@ import org.junit.jupiter.api.Test;
 /** Other requests while searches occupy all search threads of a node. */
 class ExpensiveSearchIT {
     /** Compares each document with 5,000 ranges, and passes it to a metric in each. */
-    private static final String EXPENSIVE_BODY = IntStream.range(0, 5_000)
+    static final String EXPENSIVE_BODY = IntStream.range(0, 5_000)
             .mapToObj(index -> "{\"from\":" + index + "}")
             .collect(Collectors.joining(
                     ",",

@@ -58,6 +58,44 @@ class SearchApiIT {
     }
 
     @Test
+    void searchesUseReplicasOfABusyPrimaryUnlessTheyHaveACustomPreference() {
+        SampleLogs.createIndex(cluster, "busy", "{\"number_of_shards\":1}", 0, DOCUMENT_COUNT);
+        Polling.waitUntil("one copy serves a custom preference", () -> countNodesOfSearches("&preference=a") == 1);
+        Polling.waitUntil("several copies serve the default preference", () -> countNodesOfSearches("") > 1);
+        cluster.getClient().delete("/busy").requireSuccess();
+    }
+
+    /** Returns how many nodes run the query phase for 12 clients that repeat an expensive search. */
+    private static long countNodesOfSearches(String parameters) {
+        List<Long> previousCounts = readQueryCounts();
+        JsonClient coordinator = cluster.getClient(cluster.getDataNodeNames().getFirst());
+        assertThat(IntStream.range(0, 48)
+                        .boxed()
+                        .gather(Gatherers.mapConcurrent(
+                                12,
+                                _ -> coordinator
+                                        .post(
+                                                "/busy/_search?timeout=500ms" + parameters,
+                                                ExpensiveSearchIT.EXPENSIVE_BODY)
+                                        .status())))
+                .contains(200);
+        List<Long> counts = readQueryCounts();
+        return IntStream.range(0, counts.size())
+                .filter(index -> counts.get(index) > previousCounts.get(index))
+                .count();
+    }
+
+    private static List<Long> readQueryCounts() {
+        return cluster.getDataNodeNames().stream()
+                .map(name -> cluster.getClient(name)
+                        .get("/_nodes/" + name + "/stats/indices")
+                        .requireSuccess()
+                        .findValue("query_total")
+                        .asLong())
+                .toList();
+    }
+
+    @Test
     void appliesOffsetOnceInsideEmptyBuckets() {
         String children = """
                 {"months":{"date_histogram":{"field":"@timestamp","calendar_interval":"1M","offset":"-20m",

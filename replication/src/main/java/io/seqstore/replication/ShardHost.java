@@ -111,7 +111,10 @@ public final class ShardHost {
                 shardIds.stream().map(shards::get).filter(Objects::nonNull).toList();
         if (!affected.isEmpty()) {
             affected.forEach(LocalShard::applyMetadata);
-            updateCatchUpWeight();
+            // Only such a copy raises the weight. The next sweep lowers it.
+            if (delta.changedShards().stream().anyMatch(this::needsCatchUp)) {
+                updateCatchUpWeight();
+            }
             completeShutdownIfReady();
         }
     }
@@ -287,6 +290,12 @@ public final class ShardHost {
                 shards.remove(shard.getShardId(), shard);
             }
         }
+    }
+
+    private boolean needsCatchUp(ShardMetadata shard) {
+        return shard.primaryTerm() > 0
+                && shards.containsKey(shard.shardId())
+                && !shard.isInSync(config.nodeName(), config.incarnation());
     }
 
     private void addAssignedShard(ShardMetadata shard) {

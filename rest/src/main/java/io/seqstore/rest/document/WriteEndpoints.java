@@ -6,6 +6,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.column.JsonValidator;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.write.WriteService;
+import io.seqstore.rest.http.FairWorkers;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestRequest;
@@ -24,6 +25,7 @@ public final class WriteEndpoints {
     private static final int MAX_INLINE_BYTES = 16 * 1024;
 
     private final RequestWriter.Services services;
+    private final FairWorkers workers;
     private final int maxDocumentBytes;
 
     /** @param refresher makes the acknowledged writes of some shards visible to searches */
@@ -31,10 +33,11 @@ public final class WriteEndpoints {
             Catalog catalog,
             WriteService writeService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
-            Executor workers,
+            FairWorkers workers,
             Executor pipelineWorkers,
             int maxDocumentBytes) {
         services = new RequestWriter.Services(catalog, writeService, refresher, workers, pipelineWorkers);
+        this.workers = workers;
         this.maxDocumentBytes = maxDocumentBytes;
     }
 
@@ -84,7 +87,7 @@ public final class WriteEndpoints {
             writer.holdRequestFor(clientType);
             writer.reserveShardRequests(parser.hasNextSlice());
             return parser.hasNextSlice()
-                    ? new SlicedBulk(parser, writer, summary, request.getBody(), services.workers())
+                    ? new SlicedBulk(parser, writer, summary, request.getBody(), workers.createExecutor(request))
                             .writeSlices(items, startNanos)
                     : writeItems(request, writer, items, response -> response.renderBulkResults(summary, startNanos));
         });
@@ -149,6 +152,6 @@ public final class WriteEndpoints {
     }
 
     private Executor selectExecutor(RestRequest request) {
-        return request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : services.workers();
+        return request.getBody().getLength() <= MAX_INLINE_BYTES ? Runnable::run : workers.createExecutor(request);
     }
 }

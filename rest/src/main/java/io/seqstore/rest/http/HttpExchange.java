@@ -121,7 +121,9 @@ final class HttpExchange {
         CompletableFuture<RestResponse> response = encoding == null || !request.hasBody()
                 ? authorization.thenComposeAsync(
                         _ -> invokeHandler(), authorization.isDone() ? Runnable::run : request.getEventLoop())
-                : authorization.thenComposeAsync(_ -> decodeAndInvokeHandler(encoding), resources.workers());
+                : authorization.thenComposeAsync(
+                        _ -> decodeAndInvokeHandler(encoding),
+                        resources.workers().createExecutor(request));
         return response.thenCompose(this::formatResponse).handle((result, failure) -> {
             services.statistics().activeRequests.decrement();
             resources.handlerKibibytes().release(kibibytes);

@@ -1,8 +1,6 @@
 package io.seqstore.rest.http;
 
 import io.netty.channel.Channel;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
 /**
@@ -14,13 +12,13 @@ import java.util.concurrent.Semaphore;
  */
 public record RequestResources(
         MemoryBudget budget,
-        ExecutorService workers,
+        FairWorkers workers,
         Semaphore handlerKibibytes,
         UnsentResponses<Channel> unsentResponses) {
     public static RequestResources createForWrites(HttpLimits limits, int threadCount) {
         return new RequestResources(
                 new MemoryBudget(HttpLimits.MAX_IN_FLIGHT_BYTES.key(), limits.maxInFlightBytes()),
-                createWorkers("http-write-", threadCount),
+                new FairWorkers("http-write-", threadCount),
                 createHandlerLimit(limits),
                 new UnsentResponses<>(limits.maxInFlightBytes() / 4));
     }
@@ -28,7 +26,7 @@ public record RequestResources(
     public static RequestResources createForReads(HttpLimits limits, int threadCount) {
         return new RequestResources(
                 new MemoryBudget(HttpLimits.MAX_IN_FLIGHT_READ_BYTES.key(), limits.maxInFlightReadBytes()),
-                createWorkers("http-read-", threadCount),
+                new FairWorkers("http-read-", threadCount),
                 createHandlerLimit(limits),
                 new UnsentResponses<>(limits.maxInFlightReadBytes() / 2));
     }
@@ -37,10 +35,5 @@ public record RequestResources(
     private static Semaphore createHandlerLimit(HttpLimits limits) {
         long kibibytes = Math.max(Runtime.getRuntime().maxMemory() / 16 / 1024, 8L * limits.maxConnections());
         return new Semaphore((int) Math.min(kibibytes, Integer.MAX_VALUE));
-    }
-
-    private static ExecutorService createWorkers(String namePrefix, int threadCount) {
-        return Executors.newFixedThreadPool(
-                threadCount, Thread.ofPlatform().name(namePrefix, 0).daemon().factory());
     }
 }

@@ -83,7 +83,7 @@ class HttpServerTest {
         server.close();
 
         for (RequestResources resources : List.of(services.writeResources(), services.readResources())) {
-            resources.workers().shutdownNow();
+            resources.workers().shutdown();
             assertThat(resources.budget().getReservedBytes()).isZero();
         }
     }

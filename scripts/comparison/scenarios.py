@@ -340,6 +340,7 @@ SCENARIOS: dict[str, Scenario] = {
         ("documents_per_second", "peak_rate", "failed_documents", "removed_copies"),
     ),
     "beside-flood": Scenario(partial(measure_beside_flood, "--writers=64"), FLOOD_METRICS),
+    "beside-large-flood": Scenario(partial(measure_beside_flood, "--writers=160"), FLOOD_METRICS),
     "beside-unindexed-flood": Scenario(partial(measure_beside_flood, "--writers=256 --mapping=disabled"), FLOOD_METRICS),
     "beside-heavy-searches": Scenario(disturbances.measure_heavy_searches, DISTURBANCE_METRICS),
     "rolling-restart": Scenario(disturbances.measure_rolling_restart, DISTURBANCE_METRICS, seqstore_only=True),

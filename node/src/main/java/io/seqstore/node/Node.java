@@ -27,6 +27,7 @@ import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardRuntime;
 import io.seqstore.node.shard.SilenceMonitor;
 import io.seqstore.node.snapshot.blob.BlobStores;
+import io.seqstore.node.write.BacklogCharges;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.storage.StorageSettings;
@@ -110,8 +111,13 @@ public final class Node implements AutoCloseable {
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
 
         writeService = new WriteService(
-                peers, shards.getLoops(), shards.getLocalCopies(), shards.getPressureMonitor(), metricsRegistry);
-        controller.addListener((metadata, delta) -> writeService.applyMetadata(metadata));
+                peers,
+                shards.getLoops(),
+                shards.getLocalCopies(),
+                shards.getPressureMonitor(),
+                new BacklogCharges(peers, shards.getLocalCopies(), indexingService),
+                metricsRegistry);
+        controller.addListener(writeService::applyMetadata);
         getService = new GetService(
                 peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(getService);

@@ -31,6 +31,7 @@ public final class MessageTypes {
     public static final int RELAY = 175;
 
     public static final int TASKS = 170;
+    public static final int BACKLOG_CHARGES = 218;
 
     private MessageTypes() {}
 }

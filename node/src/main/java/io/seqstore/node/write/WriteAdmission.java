@@ -41,10 +41,16 @@ final class WriteAdmission {
     private final List<WriteRateLimiter> rateLimitersByLoop;
     private final ShardLoops loops;
     private final PressureMonitor pressure;
+    private final BacklogCharges charges;
     private final WriteMetrics metrics;
     private final AdmissionBudget budget;
 
-    WriteAdmission(ShardLoops loops, PressureMonitor pressure, WriteMetrics metrics, long maxAdmittedBytes) {
+    WriteAdmission(
+            ShardLoops loops,
+            PressureMonitor pressure,
+            BacklogCharges charges,
+            WriteMetrics metrics,
+            long maxAdmittedBytes) {
         this.loops = loops;
         limitersByLoop = loops.getLoops().stream()
                 .map(loop -> createLimiter(loop, pressure))
@@ -52,6 +58,7 @@ final class WriteAdmission {
         rateLimitersByLoop =
                 loops.getLoops().stream().map(WriteAdmission::createRateLimiter).toList();
         this.pressure = pressure;
+        this.charges = charges;
         this.metrics = metrics;
         budget = new AdmissionBudget(maxAdmittedBytes, RESERVED_SHARD_BYTES);
     }
@@ -192,7 +199,7 @@ final class WriteAdmission {
                 rejectAttempt(
                         WriteMetrics.Rejection.FLOOD_STAGE,
                         new StoreException(429, "cluster_block_exception", block.reason()));
-            } else if (delayMillis == 0) {
+            } else if (delayMillis == 0 || charges.isExempt(shardId, backlogPercent)) {
                 limiter.submitWrite(this);
             } else if (ShardLoop.getMonotonicMillis() + delayMillis < getDeadlineMillis()) {
                 delayed = true;

@@ -6,6 +6,7 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
@@ -35,7 +36,12 @@ public final class WriteService {
     private final Map<Long, ShardSelector> selectorsByIndexId = new ConcurrentHashMap<>();
 
     public WriteService(
-            Peers peers, ShardLoops loops, LocalCopies copies, PressureMonitor pressure, PrometheusRegistry registry) {
+            Peers peers,
+            ShardLoops loops,
+            LocalCopies copies,
+            PressureMonitor pressure,
+            BacklogCharges charges,
+            PrometheusRegistry registry) {
         this.peers = peers;
         this.loops = loops;
         metrics = new WriteMetrics(registry);
@@ -47,7 +53,7 @@ public final class WriteService {
         PrimaryClient primaries = new PrimaryClient(
                 peers,
                 new WriteAdmission(
-                        loops, pressure, metrics, Runtime.getRuntime().maxMemory() / 16));
+                        loops, pressure, charges, metrics, Runtime.getRuntime().maxMemory() / 16));
         writers = loops.getLoops().stream()
                 .map(loop -> new ShardWriter(
                         loop, new ShardRequestRunner(loop, peers::getMetadata, primaries, metrics), metrics))
@@ -90,8 +96,10 @@ public final class WriteService {
     }
 
     /** Releases the state of deleted indices. */
-    public void applyMetadata(ClusterMetadata metadata) {
-        selectorsByIndexId.keySet().removeIf(indexId -> metadata.findIndex(indexId) == null);
+    public void applyMetadata(ClusterMetadata metadata, MetadataDelta delta) {
+        if (!delta.deletedIndexIds().isEmpty()) {
+            selectorsByIndexId.keySet().removeIf(indexId -> metadata.findIndex(indexId) == null);
+        }
     }
 
     private static long estimateOperationCount(LocalCopies copies, ShardMetadata shard) {

@@ -132,7 +132,7 @@ final class HealthMonitor implements AutoCloseable {
                 sample.loops(),
                 sample.backlogPercent(),
                 maxSyncMillis.getAndSet(0),
-                readCollectionPauseMillis());
+                sample.collectionPauseMillis());
     }
 
     private NodeSample takeSample() {
@@ -141,6 +141,7 @@ final class HealthMonitor implements AutoCloseable {
         return new NodeSample(
                 ShardLoop.getMonotonicMillis(),
                 loopSamples,
+                readCollectionPauseMillis(),
                 pressure.getLocalPressure().backlogPercent(),
                 peers.getTransport().countCongestedLinks(Lane.DATA),
                 storage.getDurablePosition(),
@@ -162,7 +163,7 @@ final class HealthMonitor implements AutoCloseable {
 
     private static void logChanges(HealthVerdict previous, HealthVerdict current) {
         if (current.overloaded() != previous.overloaded()) {
-            LOG.info("overload of this node or a peer {}", current.overloaded() ? "began" : "ended");
+            LOG.info("overload of this node or its peers {}", current.overloaded() ? "began" : "ended");
         }
         if (!current.impairedPeers().equals(previous.impairedPeers())) {
             LOG.warn("the nodes behind slow or broken links are now {}", current.impairedPeers());

@@ -35,7 +35,7 @@ public final class PressureMonitor {
     private final Map<String, CompletableFuture<Long>> lastPollsByNode = new ConcurrentHashMap<>();
     private volatile DoubleSupplier backlogRatio = () -> 0;
     private volatile @Nullable String floodStageReason;
-    private volatile boolean cpuStarved;
+    private volatile NodeLoad localLoad = NodeLoad.NONE;
 
     PressureMonitor(Peers peers) {
         this.peers = peers;
@@ -102,7 +102,7 @@ public final class PressureMonitor {
         if (reason == null) {
             reason = "the disk of node [" + nodeName + "] is at its flood-stage watermark";
             if (!nodeName.equals(peers.getLocalNodeName())) {
-                recordPeerPressure(nodeName, new NodePressure(0, reason, false));
+                recordPeerPressure(nodeName, new NodePressure(0, reason, NodeLoad.NONE));
             }
         }
         return reason;
@@ -134,7 +134,7 @@ public final class PressureMonitor {
     }
 
     public NodePressure getLocalPressure() {
-        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason, cpuStarved);
+        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason, localLoad);
     }
 
     /** See {@link DerivedIndices#getBacklogRatio}. */
@@ -147,7 +147,7 @@ public final class PressureMonitor {
     }
 
     void setLocalLoad(NodeLoad load) {
-        cpuStarved = load.cpuBound() || load.congested();
+        localLoad = load;
     }
 
     void recordPeerPressure(String nodeName, NodePressure pressure) {
@@ -195,8 +195,7 @@ public final class PressureMonitor {
     /** Returns the load of each peer under pressure. */
     Map<String, NodeLoad> getPeerLoads() {
         Map<String, NodeLoad> loads = new HashMap<>();
-        peerPressures.forEach((nodeName, pressure) ->
-                loads.put(nodeName, new NodeLoad(pressure.backlogPercent(), false, pressure.cpuStarved())));
+        peerPressures.forEach((nodeName, pressure) -> loads.put(nodeName, pressure.load()));
         return loads;
     }
 }

@@ -63,7 +63,6 @@ public final class HostContext {
 
     public void setHealthVerdict(HealthVerdict verdict) {
         healthVerdict = verdict;
-        syncHistory.setOverloaded(verdict.overloaded());
     }
 
     public void addLaggingNode(String nodeName) {

@@ -1,5 +1,7 @@
 package io.seqstore.replication.health;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.copy.Timeouts;
 import java.util.ArrayList;
@@ -23,21 +25,14 @@ public final class HealthPolicy {
     public static final long PING_TIMEOUT_MILLIS = 1_500;
 
     private static final long CPU_INTERVAL_MILLIS = 500;
+
+    /** A thread that is blocked or paused neither runs nor waits for a processor, so only load reaches these shares of its time. */
     private static final double MIN_RUN_QUEUE_SHARE = 0.6;
 
-    /** At this backlog, admission delays each write by 64 ms. */
-    private static final int OVERLOAD_BACKLOG_PERCENT = 70;
-
-    /** Longer than the detection of a slow disk, so that a backlog which that disk causes cannot excuse it. */
-    private static final long BACKLOG_ONSET_MILLIS = 2_000;
-
-    /** Covers the oscillation of the backlog, and the queues that remain when the load ends. */
-    private static final long OVERLOAD_HOLD_MILLIS = 5_000;
+    private static final double MIN_BUSY_SHARE = 0.8;
 
     /** A longer gap between two samples is a pause of this process, and says nothing about the disk. */
     private static final long MAX_STEP_MILLIS = 1_000;
-
-    private static final long NEVER = Long.MIN_VALUE / 2;
 
     /**
      * The result of one sample.
@@ -59,22 +54,22 @@ public final class HealthPolicy {
                 new Decision(HealthVerdict.NORMAL, NodeLoad.NONE, false, List.of(), List.of(), List.of());
     }
 
+    private final String localNode;
     private final KeepAliveHistory keepAlives;
 
     /** The watched links. All are pinged until all have proven fast, so a slow one is compared with current measurements. */
     private final Map<String, LinkHistory> linksByNode = new TreeMap<>();
 
     private final Map<String, Long> newRoundTripsMillis = new HashMap<>();
+    private final Map<String, LoadHistory> loadsByNode = new HashMap<>();
     private @Nullable NodeSample previousSample;
     private @Nullable NodeSample cpuIntervalStart;
     private boolean cpuBound;
-    private long lastKeepAliveMillis = NEVER;
-    private long firstBacklogMillis = NEVER;
-    private long lastBacklogMillis = NEVER;
-    private long lastSaturationMillis = NEVER;
+    private long lastKeepAliveMillis = Long.MIN_VALUE / 2;
     private long logStallMillis;
 
     public HealthPolicy(String localNode) {
+        this.localNode = localNode;
         keepAlives = new KeepAliveHistory(localNode);
     }
 
@@ -96,11 +91,14 @@ public final class HealthPolicy {
         long nowMillis = sample.nowMillis();
         updateCpuBound(sample);
         updateLogStall(sample);
+        boolean paused = previousSample != null
+                && nowMillis - previousSample.nowMillis() > SAMPLE_INTERVAL_MILLIS + Timeouts.LAG_MILLIS;
         previousSample = sample;
         // One congested link can be a fault of its peer.
-        NodeLoad load = new NodeLoad(sample.backlogPercent(), sample.congestedLinkCount() > 1, cpuBound);
-        recordLoad(load, nowMillis);
-        sample.peerLoads().values().forEach(peerLoad -> recordLoad(peerLoad, nowMillis));
+        NodeLoad load = new NodeLoad(sample.backlogPercent(), sample.congestedLinkCount() > 1, cpuBound, paused);
+        recordLoad(localNode, load, nowMillis);
+        sample.peerLoads().forEach((nodeName, peerLoad) -> recordLoad(nodeName, peerLoad, nowMillis));
+        loadsByNode.values().removeIf(history -> history.isExpired(nowMillis));
         List<String> pingTargets = updateLinks(sample);
 
         // The keep-alives of a node with a blocked shard thread stop, so that its idle replicas are tested.
@@ -127,9 +125,16 @@ public final class HealthPolicy {
             cpuIntervalStart = sample;
             cpuBound = false;
             for (int index = 0; index < sample.loops().size(); index++) {
-                long runQueueMillis = sample.loops().get(index).runQueueMillis()
-                        - start.loops().get(index).runQueueMillis();
-                cpuBound |= runQueueMillis >= MIN_RUN_QUEUE_SHARE * elapsedMillis;
+                NodeSample.Loop loop = sample.loops().get(index);
+                NodeSample.Loop startLoop = start.loops().get(index);
+                long runQueueMillis = loop.runQueueMillis() - startLoop.runQueueMillis();
+                long busyMillis = runQueueMillis
+                        + loop.runMillis()
+                        - startLoop.runMillis()
+                        + sample.collectionPauseMillis()
+                        - start.collectionPauseMillis();
+                cpuBound |= runQueueMillis >= MIN_RUN_QUEUE_SHARE * elapsedMillis
+                        || busyMillis >= MIN_BUSY_SHARE * elapsedMillis;
             }
         }
     }
@@ -142,17 +147,21 @@ public final class HealthPolicy {
                 waiting ? logStallMillis + Math.min(sample.nowMillis() - previous.nowMillis(), MAX_STEP_MILLIS) : 0;
     }
 
-    private void recordLoad(NodeLoad load, long nowMillis) {
-        if (load.congested() || load.cpuBound()) {
-            lastSaturationMillis = nowMillis;
+    private void recordLoad(String nodeName, NodeLoad load, long nowMillis) {
+        loadsByNode.computeIfAbsent(nodeName, _ -> new LoadHistory()).recordLoad(load, nowMillis);
+        if (load.paused() && !nodeName.equals(localNode)) {
+            // If the node has only primaries, no replica lags.
+            watchNodes(List.of(nodeName), nowMillis);
         }
-        if (load.backlogPercent() >= OVERLOAD_BACKLOG_PERCENT) {
-            firstBacklogMillis = nowMillis - lastBacklogMillis < OVERLOAD_HOLD_MILLIS ? firstBacklogMillis : nowMillis;
-            lastBacklogMillis = nowMillis;
-            if (nowMillis - firstBacklogMillis >= BACKLOG_ONSET_MILLIS) {
-                lastSaturationMillis = nowMillis;
-            }
-        }
+    }
+
+    /** One backlog can be that of a new JVM, which is no reason to tolerate delays of the other nodes. */
+    private boolean isOverloaded(long nowMillis) {
+        return loadsByNode.values().stream().anyMatch(history -> history.isCongested(nowMillis))
+                || loadsByNode.values().stream()
+                                .filter(history -> history.isBacklogged(nowMillis))
+                                .count()
+                        > 1;
     }
 
     /** Returns the nodes to ping. */
@@ -183,16 +192,27 @@ public final class HealthPolicy {
     private HealthVerdict createVerdict(long nowMillis) {
         Map<String, Long> roundTripsMillis = new HashMap<>();
         Set<String> impairedPeers = new HashSet<>();
+        Set<String> silentPeers = new HashSet<>();
         linksByNode.forEach((nodeName, link) -> {
             if (link.isMeasured()) {
                 roundTripsMillis.put(nodeName, link.getMeanRoundTripMillis());
+            }
+            if (link.isSilent(nowMillis)) {
+                silentPeers.add(nodeName);
             }
             if (link.isImpaired()) {
                 impairedPeers.add(nodeName);
             }
         });
+        Set<String> loadedNodes = new HashSet<>(loadsByNode.keySet());
+        loadedNodes.removeIf(
+                nodeName -> !requireNonNull(loadsByNode.get(nodeName)).isLoaded(nowMillis));
+        boolean loaded = loadedNodes.remove(localNode);
         return new HealthVerdict(
-                nowMillis - lastSaturationMillis < OVERLOAD_HOLD_MILLIS,
+                isOverloaded(nowMillis),
+                loaded,
+                loadedNodes,
+                silentPeers,
                 keepAlives.isIsolated(nowMillis),
                 roundTripsMillis,
                 impairedPeers);

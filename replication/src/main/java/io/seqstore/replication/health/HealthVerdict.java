@@ -8,28 +8,51 @@ import java.util.Set;
 /**
  * What a node concludes from observations outside the protocol. It affects only which copies count as slow.
  *
- * @param overloaded this node or a peer is starved of CPU time, has congested links, or has been delaying writes for its indexing backlog
+ * @param overloaded this node or a peer has congested links, or several have been delaying writes for their indexing backlogs. That
+ *     saturates the weakest node first, so it excuses every peer.
+ * @param loaded this node is short of processor time for a shard thread or for indexing
+ * @param loadedPeers the peers that report the same
+ * @param silentPeers the nodes that have not answered a ping for a second, which no shortage of processor time explains
  * @param isolated most of the nodes that send keep-alives to this node are silent, although they are live
  * @param roundTripsMillis the recent mean round trip to each node whose link is being measured, which includes {@code impairedPeers}
  * @param impairedPeers the nodes whose pings have been slow or failed for seconds
  */
 public record HealthVerdict(
-        boolean overloaded, boolean isolated, Map<String, Long> roundTripsMillis, Set<String> impairedPeers) {
-    public static final HealthVerdict NORMAL = new HealthVerdict(false, false, Map.of(), Set.of());
+        boolean overloaded,
+        boolean loaded,
+        Set<String> loadedPeers,
+        Set<String> silentPeers,
+        boolean isolated,
+        Map<String, Long> roundTripsMillis,
+        Set<String> impairedPeers) {
+    public static final HealthVerdict NORMAL =
+            new HealthVerdict(false, false, Set.of(), Set.of(), false, Map.of(), Set.of());
 
     /** Jitter can put one of two equal links above {@link Timeouts#LAG_MILLIS}, but not this far above the other. */
     private static final int MIN_ROUND_TRIP_RATIO = 3;
 
     public HealthVerdict withOverload() {
-        return new HealthVerdict(true, isolated, roundTripsMillis, impairedPeers);
+        return new HealthVerdict(true, loaded, loadedPeers, silentPeers, isolated, roundTripsMillis, impairedPeers);
     }
 
     public HealthVerdict withIsolated(boolean newIsolated) {
-        return new HealthVerdict(overloaded, newIsolated, roundTripsMillis, impairedPeers);
+        return new HealthVerdict(
+                overloaded, loaded, loadedPeers, silentPeers, newIsolated, roundTripsMillis, impairedPeers);
     }
 
     public HealthVerdict withLinks(Map<String, Long> newRoundTripsMillis, Set<String> newImpairedPeers) {
-        return new HealthVerdict(overloaded, isolated, newRoundTripsMillis, newImpairedPeers);
+        return new HealthVerdict(
+                overloaded, loaded, loadedPeers, silentPeers, isolated, newRoundTripsMillis, newImpairedPeers);
+    }
+
+    /** Returns whether load explains delays on the node of a peer, its slow fsyncs included. */
+    public boolean isPeerLoaded(String nodeName) {
+        return overloaded || (loadedPeers.contains(nodeName) && !silentPeers.contains(nodeName));
+    }
+
+    /** Returns whether load on either node explains late answers of a peer. */
+    public boolean explainsLag(String nodeName) {
+        return isPeerLoaded(nodeName) || (loaded && !silentPeers.contains(nodeName));
     }
 
     public boolean isLinkImpaired(String nodeName) {
@@ -46,6 +69,6 @@ public record HealthVerdict(
 
     /** Returns whether a shard thread is blocked, so that its primaries cannot resign. The timeouts are those of a replica. */
     public boolean isLoopStalled(long millisSinceTick) {
-        return millisSinceTick > (overloaded ? Timeouts.MAX_STALL_MILLIS : Timeouts.STALL_MILLIS);
+        return millisSinceTick > (overloaded || loaded ? Timeouts.MAX_STALL_MILLIS : Timeouts.STALL_MILLIS);
     }
 }

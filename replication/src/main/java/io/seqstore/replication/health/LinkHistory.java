@@ -16,8 +16,12 @@ final class LinkHistory {
     /** With fewer samples, jitter can make one of two equal links appear fast. */
     private static final int MIN_SAMPLE_COUNT = 8;
 
+    /** Below {@link Timeouts#STALL_MILLIS} by more than the delay of the first ping. */
+    private static final long SILENCE_MILLIS = 1_000;
+
     private final Queue<Long> roundTripsMillis = new ArrayDeque<>();
     private long lastResultMillis;
+    private long lastAnswerMillis;
 
     /** The time that slow pings have taken since the link last proved fast, each counted from the previous result. */
     private long slowMillis;
@@ -28,6 +32,7 @@ final class LinkHistory {
 
     LinkHistory(long startMillis) {
         lastResultMillis = startMillis;
+        lastAnswerMillis = startMillis;
     }
 
     /** Returns false if a ping is in flight. Otherwise the caller sends one. */
@@ -54,6 +59,11 @@ final class LinkHistory {
         }
         wasLastPingSlow = isSlow;
         lastResultMillis = nowMillis;
+        lastAnswerMillis = roundTripMillis < HealthPolicy.PING_TIMEOUT_MILLIS ? nowMillis : lastAnswerMillis;
+    }
+
+    boolean isSilent(long nowMillis) {
+        return nowMillis - lastAnswerMillis >= SILENCE_MILLIS;
     }
 
     /** Returns whether the mean round trip is known well enough to be compared. */

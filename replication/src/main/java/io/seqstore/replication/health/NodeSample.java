@@ -10,6 +10,7 @@ import java.util.Map;
  * The measurements of one node at {@code nowMillis}, on a monotonic clock.
  *
  * @param loops one element per shard thread, in the same order in every sample
+ * @param collectionPauseMillis the sum of all garbage collection pauses of the process
  * @param backlogPercent the indexing backlog as a percentage of its bound
  * @param congestedLinkCount the peers whose DATA connection makes progress, but has had a backlog for a while
  * @param durablePosition the fsynced position of the WAL
@@ -19,6 +20,7 @@ import java.util.Map;
 public record NodeSample(
         long nowMillis,
         List<Loop> loops,
+        long collectionPauseMillis,
         int backlogPercent,
         long congestedLinkCount,
         long durablePosition,

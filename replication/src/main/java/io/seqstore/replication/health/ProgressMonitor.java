@@ -15,7 +15,7 @@ public final class ProgressMonitor {
 
     private long markMillis;
 
-    /** The sum of the lags above {@link Timeouts#EXCESSIVE_LAG_MILLIS}. Each shorter lag reduces it by a quarter. */
+    /** The sum of the lags above the limit. Each shorter lag reduces it by a quarter. */
     private long accumulatedLagMillis;
 
     private long previousLagMillis;
@@ -32,7 +32,7 @@ public final class ProgressMonitor {
         }
         if (!behind || value >= Math.min(markedTarget, target)) {
             previousLagMillis = behind ? nowMillis - markMillis : 0;
-            if (previousLagMillis > Timeouts.EXCESSIVE_LAG_MILLIS) {
+            if (previousLagMillis > getLagLimitMillis()) {
                 accumulatedLagMillis += previousLagMillis;
             } else if (value != lastValue) {
                 accumulatedLagMillis = accumulatedLagMillis * 3 / 4;
@@ -70,8 +70,12 @@ public final class ProgressMonitor {
     private boolean hasUsedDeadlineShare(double share) {
         return getStallMillis() >= share * Math.max(Timeouts.STALL_MILLIS, disk.toleranceMillis())
                 || (isLagging() && disk.slowMillis() >= share * Timeouts.SLOW_DISK_MILLIS)
-                || (getLagMillis() > Math.max(Timeouts.EXCESSIVE_LAG_MILLIS, disk.toleranceMillis())
+                || (getLagMillis() > getLagLimitMillis()
                         && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
+    }
+
+    private long getLagLimitMillis() {
+        return Math.max(Timeouts.EXCESSIVE_LAG_MILLIS, disk.toleranceMillis());
     }
 
     /** While the value stays behind, the previous lag holds until the present one is complete or longer. */

@@ -39,14 +39,9 @@ public final class SyncHistory {
     private double meanMillis;
     private long lastSyncMillis;
     private long previousPauseMillis;
-    private boolean overloaded;
 
     public SyncHistory(String localNodeName) {
         this.localNodeName = localNodeName;
-    }
-
-    public void setOverloaded(boolean newOverloaded) {
-        overloaded = newOverloaded;
     }
 
     /**
@@ -77,9 +72,19 @@ public final class SyncHistory {
         timesByNode.put(nodeName, times);
     }
 
-    public Comparison compareDisks(String nodeName, String referenceNodeName) {
+    /** Judges the disk of a replica by that of this node. */
+    public Comparison comparePeerDisk(String nodeName, HealthVerdict verdict) {
+        Comparison disk = compareDisks(nodeName, localNodeName, verdict.isPeerLoaded(nodeName));
+        return verdict.explainsLag(nodeName) ? new Comparison(disk.slowMillis(), Timeouts.MAX_STALL_MILLIS) : disk;
+    }
+
+    public Comparison compareLocalDisk(String referenceNodeName, HealthVerdict verdict) {
+        return compareDisks(localNodeName, referenceNodeName, verdict.overloaded() || verdict.loaded());
+    }
+
+    private Comparison compareDisks(String nodeName, String referenceNodeName, boolean loaded) {
         SyncTimes times = getSyncTimes(nodeName);
-        if (overloaded && times.slowMillis() < OVERLOADED_SLOW_SYNC_MILLIS) {
+        if (loaded && times.slowMillis() < OVERLOADED_SLOW_SYNC_MILLIS) {
             return new Comparison(0, Timeouts.MAX_STALL_MILLIS);
         }
         long toleranceMillis = Math.min(

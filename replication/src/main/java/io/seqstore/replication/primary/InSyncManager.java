@@ -89,7 +89,10 @@ final class InSyncManager {
         for (Peer peer : group.getPeers()) {
             if (peer.getLocalCheckpoint() > expectedCheckpoint) {
                 expectedCheckpoint = peer.getLocalCheckpoint();
-                disk = copy.getHost().getSyncHistory().compareDisks(copy.getNodeName(), peer.identity.nodeName());
+                disk = copy.getHost()
+                        .getSyncHistory()
+                        .compareLocalDisk(
+                                peer.identity.nodeName(), copy.getHost().getHealthVerdict());
             }
         }
         ownDiskProgress.setDiskComparison(disk);

@@ -249,9 +249,10 @@ final class PeerSession implements HistoryStream.Target {
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : getLocalCheckpoint();
         HostContext host = copy.getHost();
-        Comparison disk = host.getSyncHistory().compareDisks(peer.identity.nodeName(), copy.getNodeName());
+        Comparison disk = host.getSyncHistory().comparePeerDisk(peer.identity.nodeName(), host.getHealthVerdict());
         health.setDiskComparison(disk, nowMillis);
-        health.setConfirmationTolerance(host.getHealthVerdict().overloaded() ? disk.toleranceMillis() : 0);
+        health.setConfirmationTolerance(
+                host.getHealthVerdict().explainsLag(peer.identity.nodeName()) ? disk.toleranceMillis() : 0);
         health.addSample(
                 checkpoint,
                 peer.isRequired() || isLive() ? log.getLocalCheckpoint() : checkpoint,

@@ -28,6 +28,7 @@ class HealthPolicyTest {
     private boolean loopBlocked;
     private long runMillis = 7_000;
     private long runQueueMillis = 9_000;
+    private long collectionPauseMillis = 3_000;
     private int backlogPercent;
     private int congestedLinkCount;
     private long durablePosition = 10;
@@ -144,7 +145,7 @@ class HealthPolicyTest {
         }
 
         @Test
-        void overloadOutlastsADipOfTheBacklog() {
+        void loadOutlastsADipOfTheBacklog() {
             assertThat(sampleBacklog(80, 2_250)).isTrue();
             assertThat(sampleBacklog(0, 4_000)).isTrue();
             assertThat(sampleBacklog(80, 250)).isTrue();
@@ -152,9 +153,14 @@ class HealthPolicyTest {
         }
 
         @Test
-        void backlogOfAPeerIsOverload() {
-            peerLoads.put("peer", new NodeLoad(80, false, false));
-            assertThat(sampleBacklog(0, 2_250)).isTrue();
+        void oneBacklogExcusesItsNodeAndTwoAreOverload() {
+            peerLoads.put("peer", new NodeLoad(80, false, false, false));
+            assertThat(sampleBacklog(0, 2_250)).isFalse();
+            assertThat(getVerdict().isPeerLoaded("peer")).isTrue();
+            assertThat(getVerdict().explainsLag("other")).isFalse();
+            sampleBacklog(80, 2_250);
+            assertThat(getVerdict().overloaded()).isTrue();
+            assertThat(getVerdict().isPeerLoaded("other")).isTrue();
         }
 
         @Test
@@ -163,6 +169,7 @@ class HealthPolicyTest {
             assertThat(sampleBacklog(0, 3_000)).isFalse();
             congestedLinkCount = 2;
             assertThat(sampleBacklog(0, 250)).isTrue();
+            assertThat(getVerdict().overloaded()).isTrue();
             assertThat(decision.load().congested()).isTrue();
             congestedLinkCount = 0;
             assertThat(sampleBacklog(0, 4_750)).isTrue();
@@ -170,12 +177,50 @@ class HealthPolicyTest {
         }
 
         @Test
-        void cpuStarvationCountsAtOnce() {
-            peerLoads.put("peer", new NodeLoad(0, false, true));
-            assertThat(sampleBacklog(0, 250)).isTrue();
-            peerLoads.clear();
-            assertThat(sampleBacklog(0, 4_750)).isTrue();
+        void cpuBoundPeerExcusesOnlyItselfAndAtOnce() {
+            peerLoads.put("peer", new NodeLoad(0, false, true, false));
             assertThat(sampleBacklog(0, 250)).isFalse();
+            assertThat(getVerdict().isPeerLoaded("peer")).isTrue();
+            assertThat(getVerdict().explainsLag("other")).isFalse();
+            peerLoads.clear();
+            assertThat(evaluateAfter(750).verdict().isPeerLoaded("peer")).isTrue();
+            assertThat(evaluateAfter(250).verdict().explainsLag("peer")).isFalse();
+        }
+
+        @Test
+        void cpuBoundNodeExcusesTheLagButNotTheDiskOfPeersThatAnswer() {
+            policy.watchNodes(List.of("peer", "other"), nowMillis);
+            for (int sampleNumber = 0; sampleNumber < 5; sampleNumber++) {
+                runMillis += 250;
+                policy.recordPing("peer", 1);
+                evaluateAfter(250);
+            }
+            assertThat(getVerdict().overloaded()).isFalse();
+            assertThat(getVerdict().isLoopStalled(7_000)).isFalse();
+            assertThat(getVerdict().explainsLag("peer")).isTrue();
+            assertThat(getVerdict().isPeerLoaded("peer")).isFalse();
+            assertThat(getVerdict().explainsLag("other")).isFalse();
+        }
+
+        @Test
+        void threadIsCpuBoundIfItRunsWaitsOrIsCollectedMostOfTheTime() {
+            evaluateAfter(0);
+            for (int intervalRunMillis : new int[] {150, 200}) {
+                runMillis += intervalRunMillis;
+                runQueueMillis += 100;
+                collectionPauseMillis += 100;
+                assertThat(evaluateAfter(500).load().cpuBound()).isEqualTo(intervalRunMillis == 200);
+            }
+        }
+
+        @Test
+        void pausedProcessHasItsLinksMeasured() {
+            evaluateAfter(0);
+            assertThat(evaluateAfter(400).load().paused()).isFalse();
+            assertThat(evaluateAfter(1_000).load().paused()).isTrue();
+            peerLoads.put("peer", decision.load());
+            assertThat(evaluateAfter(250).pingTargets()).containsExactly("peer");
+            assertThat(getVerdict().explainsLag("peer")).isFalse();
         }
 
         @Test
@@ -195,7 +240,7 @@ class HealthPolicyTest {
             for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
                 evaluateAfter(250);
             }
-            return getVerdict().overloaded();
+            return getVerdict().overloaded() || getVerdict().loaded();
         }
     }
 
@@ -259,6 +304,7 @@ class HealthPolicyTest {
                 List.of(
                         new NodeSample.Loop(0, 0, nowMillis),
                         new NodeSample.Loop(runMillis, runQueueMillis, lastTickMillis)),
+                collectionPauseMillis,
                 backlogPercent,
                 congestedLinkCount,
                 durablePosition,

@@ -105,6 +105,7 @@ public final class SimulatedHealthMonitor {
         decision = policy.evaluateSample(new NodeSample(
                 scheduler.getNowMillis(),
                 List.of(new NodeSample.Loop((long) runMillis, (long) runQueueMillis, lastTickMillis)),
+                0,
                 backlogPercent,
                 congestedLinkCount,
                 process.getDurablePosition(),

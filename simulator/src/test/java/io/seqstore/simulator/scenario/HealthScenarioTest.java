@@ -1,9 +1,11 @@
 package io.seqstore.simulator.scenario;
 
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.simulator.check.Coverage;
+import io.seqstore.simulator.cluster.SimulatedHealthMonitor;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -44,6 +46,20 @@ class HealthScenarioTest extends Scenario {
         assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isOne();
         writeFor(3_000);
         assertThat(isInSyncSet(replicaA)).isTrue();
+    }
+
+    @Test
+    void replicaWhoseShardThreadIsBusyStaysInSyncButABlockedOneDoesNot() {
+        writePeriodically(cluster::getShardIds);
+        SimulatedHealthMonitor monitor = requireNonNull(replicaA.getProcess().findHealthMonitor());
+        for (double runShare : new double[] {1, 0}) {
+            monitor.setCpuShares(runShare, 0);
+            replicaA.getProcess().blockShardThread(3_000);
+            scheduler.runFor(2_900);
+            assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL))
+                    .isEqualTo(runShare == 1 ? 0 : 1);
+            scheduler.runFor(1_000);
+        }
     }
 
     private void writeFor(long durationMillis) {

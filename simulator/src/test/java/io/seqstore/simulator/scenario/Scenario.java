@@ -26,6 +26,7 @@ import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -88,6 +89,17 @@ abstract class Scenario {
         Reply<WriteResults> reply = sendWrite(List.of(WriteItem.of(action, id, null)));
         scheduler.runFor(15);
         return reply;
+    }
+
+    /** Sends a new document to each of {@code shardIds} five times a second, from now on. */
+    void writePeriodically(Supplier<List<ShardId>> shardIds) {
+        scheduler.scheduleRepeatedly(200, () -> {
+            for (ShardId id : shardIds.get()) {
+                WriteItem item = WriteItem.of(WriteAction.INDEX, "id-" + scheduler.getNowMillis(), null);
+                cluster.getClient().sendWrite(id, cluster.getClient().createRequest(id, List.of(item)));
+            }
+            return true;
+        });
     }
 
     WriteResults writeItems(WriteItem... items) {

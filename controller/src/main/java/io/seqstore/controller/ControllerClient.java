@@ -19,6 +19,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.CatchUpTracker;
 import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
+import io.seqstore.controller.client.LinkReportSchedule;
 import io.seqstore.controller.client.MetadataSubscription;
 import io.seqstore.controller.client.PositionQuery;
 import io.seqstore.controller.client.ShardRequestBatcher;
@@ -90,6 +91,7 @@ public final class ControllerClient implements AutoCloseable {
     private final MetadataSubscription subscription;
     private final ShardRequestBatcher shardRequests;
     private final UsageSampler usageSampler = new UsageSampler();
+    private final LinkReportSchedule linkReports = new LinkReportSchedule();
     private final VersionReader versionReader;
     private final VoterLinks voterLinks;
     private volatile LongSupplier durableLogPosition = () -> 0;
@@ -494,7 +496,8 @@ public final class ControllerClient implements AutoCloseable {
         boolean failed = diskFailed.getAsBoolean();
         if (node != null
                 && (node.isAtFloodStage() != floodStage.getAsBoolean()
-                        || (node.diskState() == DiskState.FAILED && !failed))) {
+                        || (node.diskState() == DiskState.FAILED && !failed)
+                        || linkReports.tryStartReport(impairedPeers.get(), ports.getMonotonicMillis()))) {
             requestUsageReport();
         }
         NodeAddress leader = leaderRequests.getLeader();

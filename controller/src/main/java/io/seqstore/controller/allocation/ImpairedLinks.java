@@ -29,6 +29,13 @@ public final class ImpairedLinks {
         reportsByNode.put(nodeName, new Reports(impairedPeers, confirmedPeers));
     }
 
+    /** Returns for each node the peers that two consecutive reports have named. */
+    public Map<String, Set<String>> getConfirmedPeersByNode() {
+        return reportsByNode.entrySet().stream()
+                .collect(Collectors.toMap(
+                        Map.Entry::getKey, entry -> entry.getValue().confirmedPeers()));
+    }
+
     public void clearReports() {
         reportsByNode.clear();
     }

@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.ImpairedLinks;
 import io.seqstore.controller.allocation.Move;
 import io.seqstore.controller.allocation.Rebalancer;
+import io.seqstore.controller.allocation.SlowNodes;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.state.Command;
 import java.time.Duration;
@@ -20,10 +21,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Turns usage reports into disk states and smoothed write rates, and decides when to plan. Not thread-safe. */
 public final class RebalanceScheduler {
     public static final long INTERVAL_MILLIS = 1_000;
+
+    private static final Logger LOG = LoggerFactory.getLogger(RebalanceScheduler.class);
 
     /** A burst must last minutes before it justifies copying a shard. */
     private static final double SMOOTHING_SECONDS = 600;
@@ -43,6 +48,7 @@ public final class RebalanceScheduler {
     private final Map<String, Long> lastFaultMillisByNode = new HashMap<>();
     private final Map<MoveTarget, Long> floodStageMillisByTarget = new HashMap<>();
     private final ImpairedLinks impairedLinks = new ImpairedLinks();
+    private final SlowNodes slowNodes = new SlowNodes();
     private long leaderSinceMillis;
     private long plannedVersion;
     private long roundCount;
@@ -58,6 +64,7 @@ public final class RebalanceScheduler {
         leaderSinceMillis = nowMillis;
         usageByNode.clear();
         impairedLinks.clearReports();
+        slowNodes.clearRemovals();
         writeRates.clear();
         lastFaultMillisByNode.clear();
         floodStageMillisByTarget.clear();
@@ -70,6 +77,7 @@ public final class RebalanceScheduler {
 
     /** A node that resigns a primary or has a copy removed is slow or partly cut off, and gets no more work for now. */
     public void recordChanges(ClusterMetadata previous, MetadataDelta delta, long nowMillis) {
+        slowNodes.recordChanges(previous, delta);
         for (NodeMetadata node : delta.changedNodes()) {
             NodeMetadata before = previous.findNode(node.name());
             if (before != null && before.incarnation() != node.incarnation()) {
@@ -122,7 +130,17 @@ public final class RebalanceScheduler {
                 }
             }
         }
-        if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
+        Set<String> slowNodeNames = slowNodes.findSlowNodes(metadata, impairedLinks.getConfirmedPeersByNode());
+        // Primaries return by balancing, once the node has been healthy for the rebalance delay.
+        slowNodeNames.forEach(nodeName -> lastFaultMillisByNode.put(nodeName, nowMillis));
+        List<Move> handoffs = SlowNodes.planHandoffs(metadata, slowNodeNames);
+        if (!handoffs.isEmpty()) {
+            LOG.info(
+                    "moving {} primaries off the nodes {}, which their peers find slow",
+                    handoffs.size(),
+                    slowNodeNames);
+            commands.addAll(toCommands(handoffs));
+        } else if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
             plannedVersion = metadata.getVersion();
             // With bad links but no responsible node, the whole network is slow, and a drain must still end.
             BiPredicate<ShardId, String> isExcludedTarget =

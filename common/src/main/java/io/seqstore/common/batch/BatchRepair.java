@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
 public final class BatchRepair {
     private static final int REFLECTED_POLYNOMIAL = 0x82F63B78;
 
-    /** Keeps the chance of a wrong match below 1%. */
-    private static final int MAX_REPAIRED_BYTES = 128 << 10;
+    /** Covers the metadata of a sealed batch with client ids, and keeps the chance of a wrong match below 3%. */
+    private static final int MAX_REPAIRED_BYTES = 384 << 10;
 
     private BatchRepair() {}
 

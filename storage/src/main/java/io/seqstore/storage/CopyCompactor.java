@@ -14,7 +14,6 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
@@ -35,6 +34,8 @@ final class CopyCompactor {
     private final LoggedState log;
     private final StableHistory history;
     private final CopyWriter writer;
+    private final CopySealer sealer;
+    private final DiskReservations.Reservation reservation;
 
     /** Its monitor makes the check of the leases atomic with the publication of a compaction. */
     private final Set<AtomicLong> leases = new HashSet<>();
@@ -55,7 +56,6 @@ final class CopyCompactor {
     private long plannedLastSeqNo = -1;
     private boolean lacksSpace;
     private long requiredFreeBytes;
-    private long reservedBytes;
     private long lastCompactionMillis = -RECENT_COMPACTION_MILLIS;
 
     CopyCompactor(
@@ -64,13 +64,16 @@ final class CopyCompactor {
             CopyGuard guard,
             LoggedState log,
             StableHistory history,
-            CopyWriter writer) {
+            CopyWriter writer,
+            CopySealer sealer) {
         this.directory = directory;
         this.context = context;
         this.guard = guard;
         this.log = log;
         this.history = history;
         this.writer = writer;
+        this.sealer = sealer;
+        reservation = context.diskReservations.createReservation();
     }
 
     HistoryLease acquireLease(long seqNo) {
@@ -113,12 +116,12 @@ final class CopyCompactor {
         return measuredObsoleteBytes;
     }
 
-    /** Runs {@code action}, which may replace any file, once no merge or compaction is running. */
+    /** Runs {@code action}, which may replace any file, once no merge, compaction or sealing is running. */
     void runExclusively(CopyGuard.IoAction action) throws IOException {
         rewriteLock.lock();
         try {
             resetScan();
-            action.run();
+            sealer.runExclusively(action);
         } finally {
             rewriteLock.unlock();
         }
@@ -144,7 +147,7 @@ final class CopyCompactor {
             List<IdRun> runs = IdRunMerger.selectRuns(history.getFiles().runs());
             if (!runs.isEmpty()) {
                 IdRun mergedRun = IdRunMerger.mergeRuns(directory, runs, entry -> {
-                    checkNotCancelled();
+                    guard.checkNotCancelled();
                     return true;
                 });
                 FaultPoints.hit("compaction.runs_merged");
@@ -182,7 +185,7 @@ final class CopyCompactor {
                     || canDropOperations(files, limitSeqNo, threshold)
                     || (planDue
                             && canReleaseBytes(files, limitSeqNo, files.getSizeBytes() * thirdCount / 3, nowMillis))) {
-                runCompaction(nowMillis, /* waitsForOthers= */ false);
+                sealer.runExclusively(() -> runCompaction(nowMillis, /* waitsForOthers= */ false));
             }
         });
     }
@@ -216,7 +219,12 @@ final class CopyCompactor {
     }
 
     private CompactionPlan createPlan(FileSet files, long limitSeqNo) throws IOException {
-        return new CompactionPlan(files, limitSeqNo, context.config.segmentBytes(), this::checkNotCancelled);
+        return new CompactionPlan(
+                files,
+                limitSeqNo,
+                context.config.segmentBytes(),
+                context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0) ? context.config.sealingPolicy() : null,
+                guard::checkNotCancelled);
     }
 
     /** Records and returns whether {@code outputBytes} fit. A full disk would fail the log of every copy. */
@@ -243,14 +251,13 @@ final class CopyCompactor {
             return;
         }
         long maxOutputBytes = history.getFiles().getSizeBytes() + history.getHeapBytes();
-        while (!context.compactionReservations.tryReserve(maxOutputBytes, getMaxOutputBytes())) {
+        while (!reservation.tryReserve(maxOutputBytes, getMaxOutputBytes())) {
             if (!waitsForOthers) {
                 return;
             }
-            checkNotCancelled();
+            guard.checkNotCancelled();
             LockSupport.parkNanos(RESERVATION_POLL_NANOS);
         }
-        reservedBytes = maxOutputBytes;
         if (!checkFreeSpace(history.getHeapBytes())) {
             return;
         }
@@ -274,7 +281,7 @@ final class CopyCompactor {
             lacksSpace = false;
         }
         Compaction compaction =
-                new Compaction(input.files(), plan, limitSeqNo, expiredTombstoneSeqNo, this::checkNotCancelled);
+                new Compaction(input.files(), plan, limitSeqNo, expiredTombstoneSeqNo, guard::checkNotCancelled);
         if (!writeOutput(compaction, nowMillis)) {
             return;
         }
@@ -293,25 +300,13 @@ final class CopyCompactor {
         }
     }
 
-    /** Deletes the output after a failure, because a node restarts itself only once its disk has free space. */
     private boolean writeOutput(Compaction compaction, long nowMillis) throws IOException {
-        Set<String> namePrefixes = new HashSet<>();
+        OutputFiles output = new OutputFiles(directory);
         try {
             return compaction.writeFiles(
-                    directory.withAllocationListener(fileNumber -> namePrefixes.add(fileNumber + ".")),
-                    context.config.segmentBytes(),
-                    nowMillis,
-                    context.earliestClock);
+                    output.getDirectory(), context.config.segmentBytes(), nowMillis, context.earliestClock);
         } catch (IOException | UncheckedIOException failure) {
-            try {
-                for (String name : directory.disk().listNames(directory.path())) {
-                    if (namePrefixes.contains(name.substring(0, name.indexOf('.') + 1))) {
-                        directory.disk().deleteRecursively(directory.path().resolve(name));
-                    }
-                }
-            } catch (IOException e) {
-                failure.addSuppressed(e);
-            }
+            output.deleteFiles(failure);
             throw failure;
         }
     }
@@ -357,8 +352,7 @@ final class CopyCompactor {
         try {
             guard.runMutation(action);
         } finally {
-            context.compactionReservations.releaseBytes(reservedBytes);
-            reservedBytes = 0;
+            reservation.close();
         }
     }
 
@@ -367,11 +361,5 @@ final class CopyCompactor {
         droppableCount = 0;
         plannedLimitSeqNo = -1;
         plannedLastSeqNo = -1;
-    }
-
-    private void checkNotCancelled() {
-        if (context.stopping || !guard.isUsable()) {
-            throw new CancellationException(directory.path() + " is closing");
-        }
     }
 }

@@ -129,6 +129,11 @@ final class CopyDirectories {
                     disk.deleteRecursively(directory.path().resolve(name));
                 }
             }
+            int sealedCount = manifest.files().countSealedSegments();
+            if (sealedCount > 0) {
+                // An uncommitted sealed batch can hold documents that are erased before the segment is extended again.
+                truncateSegment(directory, manifest.files().segments().get(sealedCount - 1));
+            }
             directory
                     .nextFileNumber()
                     .set(manifest.files().getFiles().stream()
@@ -146,14 +151,19 @@ final class CopyDirectories {
 
     /** Frees the space of the batches that no manifest covers, which the replay of the log writes again. */
     void truncateLastSegment(CopyDirectory directory, FileSet files) throws IOException {
-        if (files.segments().isEmpty()) {
-            return;
+        if (!files.segments().isEmpty()) {
+            truncateSegment(directory, files.segments().getLast());
         }
-        DataFile segment = files.segments().getLast();
+    }
+
+    private void truncateSegment(CopyDirectory directory, DataFile segment) throws IOException {
         for (DataFile.Part part : segment.getParts()) {
             try (DiskFile file =
                     disk.openForWrite(directory.resolveDataFile(segment.getFileNumber(), part.extension()))) {
-                file.truncate(part.length());
+                if (file.getSize() > part.length()) {
+                    file.truncate(part.length());
+                    file.sync();
+                }
             }
         }
     }

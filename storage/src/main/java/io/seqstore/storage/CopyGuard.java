@@ -82,6 +82,13 @@ final class CopyGuard {
         }
     }
 
+    /** Throws to abandon a long rewrite. */
+    void checkNotCancelled() {
+        if (context.stopping || !isUsable()) {
+            throw new CancellationException(directory.path() + " is closing");
+        }
+    }
+
     <T extends @Nullable Object> T callGuarded(IoSupplier<T> supplier) {
         T result;
         try (var _ = reclaimer.pinEpoch()) {

@@ -1,14 +1,17 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Release;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.port.CopyState;
+import io.seqstore.storage.history.BatchRanges;
 import io.seqstore.storage.history.Compaction;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.segment.Segment;
 import io.seqstore.storage.segment.SegmentAppender;
 import java.io.Closeable;
 import java.io.IOException;
@@ -24,6 +27,10 @@ final class CopyWriter implements Closeable {
     private final AtomicLong forgottenRequestMillis = new AtomicLong(-1);
     private final LoggedState log;
     private final StableHistory history;
+
+    /** Segments that a sealing has replaced, and that the last manifest may still list. */
+    private final List<Segment> replacedSegments = new ArrayList<>();
+
     private SegmentAppender appender;
     private Manifest manifest;
     private volatile ContentRetention retention = new ContentRetention();
@@ -82,9 +89,64 @@ final class CopyWriter implements Closeable {
     /** Makes a compaction of the first {@code segmentCount} segments visible. The next flush commits it. */
     synchronized void publishCompaction(Compaction compaction, int segmentCount) {
         guard.checkUsable();
-        appender.replacePrefix(segmentCount, compaction.getOutputSegments());
+        appender.replaceSegments(0, segmentCount, compaction.getOutputSegments());
         forgottenRequestMillis.accumulateAndGet(compaction.getForgottenRequestMillis(), Math::max);
         history.publishFiles(compaction.applyTo(history.getFiles()));
+    }
+
+    /**
+     * Replaces the operations through {@code lastSeqNo}, from the segment at {@code startIndex} on, with the synced {@code output}.
+     * The next flush commits that.
+     *
+     * @param isSealed false if a later sealing replaces the output again
+     * @param outputDirectory allocates the file for the rest of a segment that spans {@code lastSeqNo}
+     */
+    synchronized void publishSealing(
+            int startIndex, List<Segment> output, long lastSeqNo, boolean isSealed, CopyDirectory outputDirectory)
+            throws IOException {
+        guard.checkUsable();
+        FileSet files = history.getFiles();
+        int endIndex = Math.max(
+                files.countSealedSegments(),
+                Math.min(files.findCeilingIndex(lastSeqNo) + 1, files.segments().size()));
+        if (endIndex == files.segments().size()) {
+            appender.sealSegment();
+            publishSegments(0);
+            files = history.getFiles();
+        }
+        List<Segment> inputs = files.segments().subList(files.countSealedSegments(), endIndex);
+        List<Segment> replacements = new ArrayList<>(output);
+        replacements.addAll(copyRemainder(files.withSegments(inputs), lastSeqNo + 1, outputDirectory));
+        Batch unwrittenRemainder = history.getUnwrittenBatches(lastSeqNo, lastSeqNo, 1).stream()
+                .findFirst()
+                .map(batch -> BatchRanges.findSlice(batch, lastSeqNo + 1, Long.MAX_VALUE))
+                .orElse(null);
+        appender.replaceSegments(startIndex, endIndex, replacements);
+        files = files.withSegments(appender.publishSegments());
+        history.publishSealing(isSealed ? files.withSealedSeqNo(lastSeqNo) : files, lastSeqNo, unwrittenRemainder);
+        replacedSegments.addAll(inputs);
+    }
+
+    /** Deletes the segments that sealing has replaced, unless that flush would write a comparable amount of unsealed batches. */
+    synchronized void flushIfReleasingSpace() {
+        if (replacedSegments.stream().mapToLong(Segment::getSizeBytes).sum() > 4 * history.getUnwrittenHeapBytes()) {
+            flush();
+        }
+    }
+
+    private List<Segment> copyRemainder(FileSet inputs, long fromSeqNo, CopyDirectory outputDirectory)
+            throws IOException {
+        try (var target = new SegmentAppender(outputDirectory, List.of(), context.config.segmentBytes(), -1)) {
+            inputs.visitBatches(fromSeqNo, Long.MAX_VALUE, (segment, location) -> {
+                Batch slice = BatchRanges.findSlice(segment.readBatch(location), fromSeqNo, Long.MAX_VALUE);
+                if (slice != null) {
+                    target.appendUnchanged(slice);
+                }
+                return true;
+            });
+            target.sealSegment();
+            return target.publishSegments();
+        }
     }
 
     /** Returns the highest request timestamp that a compaction published here has dropped, or -1. */
@@ -168,6 +230,12 @@ final class CopyWriter implements Closeable {
         newManifest.writeFile(directory);
         context.wal.recordFlush(log.getShardId(), newManifest.walPosition());
         manifest = dropTail(newManifest);
+        retireReplacedSegments(true);
+    }
+
+    private void retireReplacedSegments(boolean obsolete) {
+        guard.getReclaimer().retireFiles(List.copyOf(replacedSegments), obsolete);
+        replacedSegments.clear();
     }
 
     private static Manifest dropTail(Manifest full) {
@@ -176,6 +244,12 @@ final class CopyWriter implements Closeable {
 
     private void writeBatchesThrough(long checkpoint) throws IOException {
         List<Batch> batches = history.getUnwrittenBatches(0, checkpoint, Long.MAX_VALUE);
+        if (context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
+            // Sealing copies the rest of a segment in which it ends.
+            appender.setSegmentBytes((int) Math.min(
+                    context.config.segmentBytes(),
+                    context.config.sealingPolicy().limit().encodedBytes()));
+        }
         for (Batch batch : batches) {
             appender.appendBatch(batch);
         }
@@ -188,22 +262,21 @@ final class CopyWriter implements Closeable {
     }
 
     private SegmentAppender createAppender(FileSet files) {
-        return new SegmentAppender(directory, files.segments(), context.config.segmentBytes(), -1);
+        var created = new SegmentAppender(directory, files.segments(), context.config.segmentBytes(), -1);
+        if (files.countSealedSegments() == files.segments().size()) {
+            created.startNewSegment();
+        }
+        return created;
     }
 
     @Override
     public synchronized void close() throws IOException {
         retention.endContent(guard.hasFailed() ? null : history);
         FileSet files = history.getFiles();
-        FileSet noFiles = new FileSet(
-                List.of(),
-                List.of(),
-                files.compactedSeqNo(),
-                files.unreplayableSeqNo(),
-                files.forgottenRequestMillis(),
-                files.derivedSummary());
+        FileSet noFiles = files.withFiles(List.of(), List.of());
         log.loadManifest(new Manifest(log.getState(), 0, 0, noFiles, List.of()));
         guard.getReclaimer().retireFiles(files.getFiles(), false);
+        retireReplacedSegments(false);
         guard.getReclaimer().stopDeletion();
         appender.close();
     }

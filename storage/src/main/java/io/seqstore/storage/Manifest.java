@@ -44,7 +44,11 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
         List<Batch> tailBatches = reader.readList(Batch::readFrom);
         long reconciledTerm = reader.hasRemaining() ? reader.readLong() : 0; // Version 1 ends before it.
         return new Manifest(
-                state.withReconciledTerm(reconciledTerm), walPosition, liveDocumentCount, files, tailBatches);
+                state.withReconciledTerm(reconciledTerm),
+                walPosition,
+                liveDocumentCount,
+                files.readSealedSeqNo(reader),
+                tailBatches);
     }
 
     void writeFile(CopyDirectory directory) throws IOException {
@@ -58,6 +62,7 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
             writer.writeLong(walPosition).writeLong(liveDocumentCount);
             files.writeTo(writer);
             writer.writeCollection(tailBatches, Batch::writeTo).writeLong(state.reconciledTerm());
+            files.writeSealedSeqNo(writer);
         });
     }
 }

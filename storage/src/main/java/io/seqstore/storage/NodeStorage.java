@@ -1,6 +1,7 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.replication.port.CopyState;
@@ -21,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -92,6 +94,17 @@ public final class NodeStorage implements CopyStorage, Closeable {
     /** Returns whether the disk formats of {@code level} may be written. */
     public boolean hasFeatureLevel(int level) {
         return context.hasFeatureLevel(level);
+    }
+
+    /** Until this call, each copy encodes its own sealed batches. */
+    public void setSealedBatchSource(SealedBatchSource source) {
+        context.sealedBatchSource = source;
+    }
+
+    /** Answers the request of another node's {@link SealedBatchSource}. It may block on the disk. */
+    public SealedBatchSource.Offer createOffer(ShardId shardId, SealedBatchSource.Request request) {
+        StoredCopy copy = copies.get(shardId);
+        return copy == null ? SealedBatchSource.Offer.PENDING : copy.sealer.createOffer(request);
     }
 
     /** Selects the detached copies that the node deletes at the flood stage. Any thread may call {@code filter}. */
@@ -262,13 +275,16 @@ public final class NodeStorage implements CopyStorage, Closeable {
                 context.heapBytes.get(),
                 context.flushCount.sum(),
                 context.compactionCount.sum(),
+                context.encodedOperationCount.sum(),
+                context.adoptedOperationCount.sum(),
                 context.scrubbedBytes.sum(),
                 detachedCopies.size(),
                 context.detachedCopies.getSizeBytes(_ -> true));
     }
 
-    /** Runs every flush, merge and compaction that is due. It throws only for a failure of the log. */
+    /** Runs every sealing, flush, merge and compaction that is due. It throws only for a failure of the log. */
     public void runMaintenance(long nowMillis) throws IOException {
+        runSealing(() -> nowMillis);
         runFlushes(nowMillis);
         runMerges();
         runCompactions(nowMillis);
@@ -308,17 +324,32 @@ public final class NodeStorage implements CopyStorage, Closeable {
     void runFlushes(long nowMillis) throws IOException {
         while (!context.stopping) {
             releaseFailedCopies();
-            forEachCopy(copy -> {
-                if (copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
-                    copy.writer.writeBatches();
-                }
-            });
+            // With sealing, batches wait in the heap for as long as the scheduler allows.
+            if (!context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
+                forEachCopy(copy -> {
+                    if (copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
+                        copy.writer.writeBatches();
+                    }
+                });
+            }
             trimLog();
             Runnable flush = flushScheduler.selectFlush(listUsableCopies(), nowMillis);
             if (flush == null) {
                 return;
             }
             runIsolated(flush);
+        }
+    }
+
+    /** Gives the copies one step each in turn, until none is due. Several threads may call it at once. */
+    void runSealing(LongSupplier clock) {
+        AtomicBoolean hasProgressed = new AtomicBoolean(true);
+        while (hasProgressed.getAndSet(false) && !context.stopping) {
+            forEachCopy(copy -> {
+                if (copy.sealer.sealIfDue(clock.getAsLong())) {
+                    hasProgressed.set(true);
+                }
+            });
         }
     }
 

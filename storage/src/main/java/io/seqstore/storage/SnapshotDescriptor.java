@@ -22,13 +22,17 @@ record SnapshotDescriptor(long checkpoint, TermRanges termRanges, long liveDocum
     static SnapshotDescriptor decodeDescriptor(byte[] bytes, CopyDirectory directory) throws IOException {
         WireReader reader = FileFormat.FILE_COPY.decodeContent(bytes, directory.path());
         return new SnapshotDescriptor(
-                reader.readLong(), TermRanges.readFrom(reader), reader.readLong(), FileSet.readFrom(reader, directory));
+                reader.readLong(),
+                TermRanges.readFrom(reader),
+                reader.readLong(),
+                FileSet.readFrom(reader, directory).readSealedSeqNo(reader));
     }
 
     byte[] encodeDescriptor() {
         return FileFormat.FILE_COPY.encodeContent(writer -> {
             termRanges.writeTo(writer.writeLong(checkpoint));
             files.writeTo(writer.writeLong(liveDocumentCount));
+            files.writeSealedSeqNo(writer);
         });
     }
 

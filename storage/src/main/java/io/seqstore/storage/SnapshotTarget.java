@@ -42,6 +42,7 @@ final class SnapshotTarget implements SnapshotInstaller {
     private final AtomicLong verifiedBytes = new AtomicLong();
     private final LongSupplier releasableBytes;
     private final LongSupplier floodStageFreeBytes;
+    private final DiskReservations.Reservation reservation;
     private final Runnable onClose;
     private long nextOffset;
 
@@ -53,6 +54,7 @@ final class SnapshotTarget implements SnapshotInstaller {
             CopyCompactor compactor,
             LongSupplier releasableBytes,
             LongSupplier floodStageFreeBytes,
+            DiskReservations.Reservation reservation,
             Runnable onClose,
             byte[] encodedDescriptor)
             throws IOException {
@@ -62,6 +64,7 @@ final class SnapshotTarget implements SnapshotInstaller {
         this.compactor = compactor;
         this.releasableBytes = releasableBytes;
         this.floodStageFreeBytes = floodStageFreeBytes;
+        this.reservation = reservation;
         this.onClose = onClose;
         disk = directory.disk();
         descriptor = SnapshotDescriptor.decodeDescriptor(encodedDescriptor, directory);
@@ -138,18 +141,14 @@ final class SnapshotTarget implements SnapshotInstaller {
     }
 
     private FileSet renumberFiles(FileSet files) {
-        return new FileSet(
+        return files.withFiles(
                 files.segments().stream()
                         .map(segment -> new Segment(
                                 directory, segment.getInfo().withFileNumber(directory.allocateFileNumber())))
                         .toList(),
                 files.runs().stream()
                         .map(run -> new IdRun(directory, run.getInfo().withFileNumber(directory.allocateFileNumber())))
-                        .toList(),
-                files.compactedSeqNo(),
-                files.unreplayableSeqNo(),
-                files.forgottenRequestMillis(),
-                files.derivedSummary());
+                        .toList());
     }
 
     private void adoptStagedFiles(FileSet files) throws IOException {
@@ -178,9 +177,11 @@ final class SnapshotTarget implements SnapshotInstaller {
             }
             if (nextOffset < extent.getEndOffset()) {
                 requireSpace();
+                reservation.setBytes(countMissingBytes());
                 return;
             }
         }
+        reservation.close();
     }
 
     /** Repeated for each chunk, so that of two file copies that do not fit together, one leaves its space to the other. */
@@ -208,6 +209,7 @@ final class SnapshotTarget implements SnapshotInstaller {
     /** No file stays open between calls. */
     @Override
     public void close() {
+        reservation.close();
         onClose.run();
     }
 }

@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.replication.port.DetachedCopy;
+import io.seqstore.storage.history.MetadataCache;
 import io.seqstore.storage.history.OperationCache;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WriteAheadLog;
@@ -23,10 +24,13 @@ final class StorageContext {
     final WriteAheadLog wal;
     final DetachedCopies detachedCopies;
     final OperationCache operationCache;
+    final MetadataCache metadataCache;
     final AtomicLong heapBytes = new AtomicLong();
-    final CompactionReservations compactionReservations = new CompactionReservations();
+    final DiskReservations diskReservations = new DiskReservations();
     final LongAdder flushCount = new LongAdder();
     final LongAdder compactionCount = new LongAdder();
+    final LongAdder encodedOperationCount = new LongAdder();
+    final LongAdder adoptedOperationCount = new LongAdder();
     final LongAdder scrubbedBytes = new LongAdder();
     final AtomicBoolean threadFailed = new AtomicBoolean();
 
@@ -37,6 +41,8 @@ final class StorageContext {
     final Set<ShardId> unreadableShards = new ConcurrentSkipListSet<>();
 
     volatile BiConsumer<ShardId, Exception> failureListener = (shardId, cause) -> {};
+
+    volatile SealedBatchSource sealedBatchSource = (_, _, _) -> SealedBatchSource.Offer.NONE;
 
     /** The earliest wall clock of the cluster. It can block. */
     volatile LongSupplier earliestClock = () -> Long.MAX_VALUE;
@@ -53,7 +59,7 @@ final class StorageContext {
     /** Selects the detached copies that the node deletes at the flood stage. */
     volatile Predicate<DetachedCopy> releasableCopyFilter = _ -> true;
 
-    /** Set at shutdown, to cancel merges and compactions. */
+    /** Set at shutdown, to cancel merges, compactions and sealing. */
     volatile boolean stopping;
 
     StorageContext(StorageConfig config, WriteAheadLog wal, DetachedCopies detachedCopies) {
@@ -61,6 +67,7 @@ final class StorageContext {
         this.wal = wal;
         this.detachedCopies = detachedCopies;
         operationCache = new OperationCache(config.cacheBytes());
+        metadataCache = new MetadataCache(config.cacheBytes());
     }
 
     boolean hasFeatureLevel(int level) {

@@ -6,6 +6,7 @@ package io.seqstore.storage;
  * @param walBytes what recovery would read
  * @param walQueuedBytes appended but not yet durable
  * @param heapBytes stable batches and id entries that are not in files yet
+ * @param encodedOperationCount the operations that this node has sealed, as {@code adoptedOperationCount} counts those that it fetched
  * @param detachedBytes the size of the files that are kept although they no longer belong to a copy
  */
 public record StorageStatistics(
@@ -16,6 +17,8 @@ public record StorageStatistics(
         long heapBytes,
         long flushCount,
         long compactionCount,
+        long encodedOperationCount,
+        long adoptedOperationCount,
         long scrubbedBytes,
         int detachedCopyCount,
         long detachedBytes) {}

@@ -25,6 +25,9 @@ public final class StorageThreads implements AutoCloseable {
     private static final Duration REWRITE_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final long STALL_NANOS = Duration.ofMillis(1).toNanos();
 
+    /** Each holds the inputs and the output of one sealed batch, up to 1/20 of the heap. */
+    private static final int MAX_SEALING_THREAD_COUNT = 3;
+
     /** The flush thread is also woken whenever the log has grown by this much. */
     private static final int FLUSH_CHECK_BYTES = 1 << 20;
 
@@ -86,6 +89,14 @@ public final class StorageThreads implements AutoCloseable {
             LockSupport.parkNanos(context.stopping ? 0 : FLUSH_CHECK_INTERVAL.toNanos());
         });
         startLoop("wal", () -> runCommits(durableListener, flushThread));
+        int sealingThreadCount =
+                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_SEALING_THREAD_COUNT);
+        for (int index = 0; index < sealingThreadCount; index++) {
+            startPeriodic(
+                    "sealing-" + index,
+                    FLUSH_CHECK_INTERVAL,
+                    () -> storage.runSealing(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
+        }
         startPeriodic("merge", REWRITE_CHECK_INTERVAL, storage::runMerges);
         startPeriodic(
                 "compaction", REWRITE_CHECK_INTERVAL, () -> storage.runCompactions(FaultPoints.getWallClockMillis()));

@@ -37,6 +37,7 @@ public final class StoredCopy implements CopyStore {
     final StableHistory stableHistory;
     final LoggedState log;
     final CopyWriter writer;
+    final CopySealer sealer;
     final CopyCompactor compactor;
 
     /** A checkpoint beyond this one was reached by replay, so the files of an unfinished file copy are obsolete. */
@@ -47,10 +48,12 @@ public final class StoredCopy implements CopyStore {
         this.context = context;
         operationCache = context.operationCache;
         guard = new CopyGuard(shardId, directory, context);
-        stableHistory = new StableHistory(manifest.files(), manifest.liveDocumentCount(), context.heapBytes);
+        stableHistory = new StableHistory(
+                manifest.files(), manifest.liveDocumentCount(), context.heapBytes, context.metadataCache);
         log = new LoggedState(shardId, context.wal, stableHistory, manifest);
         writer = new CopyWriter(directory, context, guard, log, stableHistory, manifest);
-        compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer);
+        sealer = new CopySealer(directory, context, guard, log, stableHistory, writer);
+        compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer, sealer);
         historyReader = new HistoryReader(this, writer.getRetention(), () -> false);
     }
 
@@ -89,9 +92,10 @@ public final class StoredCopy implements CopyStore {
         writer.flush();
     }
 
-    /** Flushes, and blocks until everything that the retention floor and the leases allow is dropped. */
+    /** Flushes, and blocks until everything that the retention floor and the leases allow is dropped, and the rest is sealed. */
     public void compact() throws IOException {
         compactor.compact(FaultPoints.getWallClockMillis());
+        sealer.sealAll();
     }
 
     /**
@@ -199,7 +203,12 @@ public final class StoredCopy implements CopyStore {
 
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
-        return historyReader.readOverlappingBatches(fromSeqNo, toSeqNo, maxBytes);
+        return readBatches(fromSeqNo, toSeqNo, maxBytes, maxBytes);
+    }
+
+    @Override
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes, int maxBatchBytes) {
+        return guard.callGuarded(() -> stableHistory.readSlices(fromSeqNo, toSeqNo, maxBytes, maxBatchBytes));
     }
 
     @Override
@@ -223,6 +232,7 @@ public final class StoredCopy implements CopyStore {
                     () -> stableHistory.getSizeBytes()
                             + context.detachedCopies.getSizeBytes(context.releasableCopyFilter),
                     () -> context.floodStageFreeBytes,
+                    context.diskReservations.createReservation(),
                     installerCount::decrementAndGet,
                     descriptor);
         } catch (IOException | RuntimeException e) {

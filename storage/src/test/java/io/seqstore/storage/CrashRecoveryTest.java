@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
@@ -12,12 +13,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs a random workload, fails a random file operation, restarts with or without power loss, and compares with a model. */
 class CrashRecoveryTest {
     private static final Path ROOT = Path.of("/data");
     private static final int SHARD_COUNT = 2;
+    private static final int ROUND_COUNT = 8;
 
     private final TreeMap<Long, List<CopyModel>> modelsByPosition = new TreeMap<>();
     private SplittableRandom random;
@@ -27,21 +30,25 @@ class CrashRecoveryTest {
     private List<StoredCopy> copies;
     private int operationsUntilFault;
     private long compactionCount;
+    private long encodedOperationCount;
 
-    @Test
-    void recoversDurableStateAfterEveryCrash() throws IOException {
+    /** The feature level is raised from 2 to 3 in {@code upgradeRound}. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 4, ROUND_COUNT})
+    void recoversDurableStateAfterEveryCrash(int upgradeRound) throws IOException {
         int seedCount = Integer.getInteger("storage.seedCount", 100);
         for (int seed = 0; seed < seedCount; seed++) {
             try {
-                runSeed(seed);
+                runSeed(seed, upgradeRound);
             } catch (AssertionError | RuntimeException e) {
                 throw new AssertionError("seed=" + seed + ": " + e, e);
             }
         }
         assertThat(compactionCount).isGreaterThan(seedCount);
+        assertThat(encodedOperationCount > 0).isEqualTo(upgradeRound < ROUND_COUNT);
     }
 
-    private void runSeed(int seed) throws IOException {
+    private void runSeed(int seed, int upgradeRound) throws IOException {
         random = new SplittableRandom(seed);
         disk = new MemoryDisk();
         storage = NodeStorage.open(disk, ROOT, StorageConfig.ofTiny());
@@ -51,7 +58,9 @@ class CrashRecoveryTest {
             models.add(new CopyModel());
             copies.add(storage.createCopy(new ShardId(1, shard), CopyModel.createEmptyState()));
         }
-        for (int round = 0; round < 8; round++) {
+        for (int round = 0; round < ROUND_COUNT; round++) {
+            int featureLevel = round < upgradeRound ? Release.FEATURE_LEVEL_0_3_0 : Release.FEATURE_LEVEL_0_4_0;
+            storage.setFeatureLevel(() -> featureLevel);
             modelsByPosition.clear();
             recordModels(storage.getDurablePosition());
             scheduleFault(random.nextInt(1, 300));
@@ -120,6 +129,7 @@ class CrashRecoveryTest {
 
     private void restartStorage() throws IOException {
         compactionCount += storage.getStatistics().compactionCount();
+        encodedOperationCount += storage.getStatistics().encodedOperationCount();
         long durablePosition = storage.getDurablePosition();
         crashProcess();
         scheduleFault(random.nextInt(1, 40));

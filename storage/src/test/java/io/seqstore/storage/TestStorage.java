@@ -31,7 +31,7 @@ final class TestStorage {
 
     static NodeStorage openStorage(Disk disk) throws IOException {
         NodeStorage storage = NodeStorage.open(disk, ROOT, StorageConfig.ofTiny());
-        storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
+        storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
         return storage;
     }
 

@@ -75,9 +75,14 @@ public interface CopyStore {
     /**
      * Background, or shard thread for a retried request. Returns the stable batches that overlap an inclusive range, with
      * their blocks, in order, stopping once they total {@code maxBytes}. The first and last may extend past the range. An
-     * empty result means that the range holds no operation.
+     * empty result means that the range holds no operation. A merged batch above {@code maxBytes} is cut between requests.
      */
-    List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) throws IOException;
+    default List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) throws IOException {
+        return readBatches(fromSeqNo, toSeqNo, maxBytes, maxBytes);
+    }
+
+    /** As {@link #readBatches(long, long, int)}, but what the range covers of a merged batch may take {@code maxBatchBytes}. */
+    List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes, int maxBatchBytes) throws IOException;
 
     /** Background. Pins the stable history through a checkpoint at or above {@link #getUnreplayableSeqNo}. */
     FileSnapshot openSnapshot() throws IOException;

@@ -3,6 +3,7 @@ package io.seqstore.replication.primary;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
@@ -17,6 +18,12 @@ import java.util.List;
 final class HistoryStream {
     /** What a message counts against the window besides its batches. */
     private static final int MESSAGE_OVERHEAD_BYTES = 64;
+
+    /**
+     * A sealed batch is sent as it is if it takes at most this many windows, and is otherwise cut, which encodes it again. The
+     * windows of a node total at most 1/32 of its heap.
+     */
+    private static final int MAX_BATCH_WINDOWS = 6;
 
     private final CopyContext copy;
     private final CopyLog log;
@@ -82,7 +89,11 @@ final class HistoryStream {
             if (fromSeqNo > log.getGlobalCheckpoint()) {
                 sendBatches(fromSeqNo, toSeqNo, maxBytes, log.readBatches(fromSeqNo, toSeqNo, maxBytes));
             } else {
-                readStableBatches(fromSeqNo, Math.min(toSeqNo, log.getGlobalCheckpoint()), maxBytes);
+                readStableBatches(
+                        fromSeqNo,
+                        Math.min(toSeqNo, log.getGlobalCheckpoint()),
+                        maxBytes,
+                        Math.max(SourceBlocks.TARGET_BLOCK_BYTES, MAX_BATCH_WINDOWS * windowBytes));
             }
         }
     }
@@ -100,12 +111,12 @@ final class HistoryStream {
         return unacknowledgedRanges.stream().mapToLong(SentRange::byteCount).sum();
     }
 
-    private void readStableBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
+    private void readStableBatches(long fromSeqNo, long toSeqNo, int maxBytes, int maxBatchBytes) {
         reading = true;
         CopyStore store = log.getStore();
         copy.getExecutor()
                 .execute(
-                        () -> store.readBatches(fromSeqNo, toSeqNo, maxBytes),
+                        () -> store.readBatches(fromSeqNo, toSeqNo, maxBytes, maxBatchBytes),
                         batches -> {
                             reading = false;
                             if (closed) {

@@ -226,8 +226,13 @@ public final class CheckedStore implements CopyStore {
 
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
+        return readBatches(fromSeqNo, toSeqNo, maxBytes, maxBytes);
+    }
+
+    @Override
+    public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes, int maxBatchBytes) {
         try {
-            List<Batch> batches = store.readBatches(fromSeqNo, toSeqNo, maxBytes);
+            List<Batch> batches = store.readBatches(fromSeqNo, toSeqNo, maxBytes, maxBatchBytes);
             readBatchCount += batches.size();
             return batches;
         } catch (IOException failure) {

@@ -28,6 +28,7 @@ public final class Coverage {
         ADMISSION,
         COMPACTION,
         FILE_COPY,
+        SEALED_BATCH_FETCHED,
         POWER_LOSS,
         CRASH_INSIDE_FILE_OPERATION,
         DISK_ERROR,

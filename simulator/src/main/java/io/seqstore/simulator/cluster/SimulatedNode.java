@@ -3,6 +3,7 @@ package io.seqstore.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
@@ -20,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -86,6 +88,9 @@ public final class SimulatedNode {
         scheduler.traceEvent(name, "starts");
         try {
             NodeStorage storage = NodeStorage.open(disk, SimulatedPorts.DATA_DIRECTORY, createStorageConfig());
+            storage.setFeatureLevel(Release.CURRENT::maxFeatureLevel);
+            storage.setSealedBatchSource(
+                    new SimulatedSealedBatchSource(cluster, this, new SplittableRandom(startCount)));
             process = new NodeProcess(cluster, this, storage, Long.toHexString(storage.getDiskId()), disk);
         } catch (ProcessCrash _) {
             cutPower();
@@ -272,6 +277,20 @@ public final class SimulatedNode {
         }
     }
 
+    /** Moves the stable batches of every copy from the heap to a segment. */
+    public void flushCopies() {
+        try {
+            getProcess().getStorage().flushAll();
+        } catch (IOException failure) {
+            throw new UncheckedIOException(failure);
+        }
+    }
+
+    /** Returns whether the running process found the files of a copy unusable at its start. */
+    public boolean hasUnrecoveredCopy() {
+        return !getProcess().getStorage().getUnrecoveredShards().isEmpty();
+    }
+
     /** Removes all disk faults. */
     public void repairDisk() {
         disk.setFaultHook((_, _) -> {});
@@ -372,19 +391,7 @@ public final class SimulatedNode {
 
     /** Each new log gets another salt, and so another disk id, as in a server. */
     private StorageConfig createStorageConfig() {
-        StorageConfig tiny = StorageConfig.ofTiny();
-        return new StorageConfig(
-                tiny.walBytes(),
-                ++startCount,
-                tiny.heapBytes(),
-                tiny.cacheBytes(),
-                tiny.segmentWriteBytes(),
-                tiny.segmentBytes(),
-                tiny.minCompactionOperationCount(),
-                tiny.requiresDerivedData(),
-                tiny.walSyncInterval(),
-                tiny.scrubInterval(),
-                tiny.scrubBytesPerSecond());
+        return StorageConfig.ofTiny().withWalSalt(++startCount);
     }
 
     private void replaceDisk(MemoryDisk image) {

@@ -497,6 +497,26 @@ enum Mutation {
             "!sender.name().equals(peer.receiverName)",
             "false",
             "ControllerScenarioTest#controllerOnAnotherControllersAddressDoesNotAnswerForIt"),
+    ADOPT_UNVERIFIED_SEALED_BATCH(
+            "../storage/CopySealer",
+            "BatchSealer.hasSameOperations(sealed, inputs)",
+            "true",
+            "SealingScenarioTest#replicasStoreOnlyTheirOwnOperations"),
+    DROP_REST_OF_SEALED_INPUT(
+            "../storage/CopyWriter",
+            "replacements.addAll(copyRemainder(files.withSegments(inputs), lastSeqNo + 1, outputDirectory));",
+            "",
+            "SealingScenarioTest#powerLossAtEveryFileOperationLosesNothing"),
+    DELETE_SEALED_INPUT_BEFORE_MANIFEST(
+            "../storage/CopyWriter",
+            "replacedSegments.addAll(inputs);",
+            "guard.getReclaimer().retireFiles(inputs, true);",
+            "SealingScenarioTest#powerLossAtEveryFileOperationLosesNothing"),
+    PUBLISH_UNSYNCED_SEALED_BATCH(
+            "../storage/CopySealer",
+            "appender.sealSegment();",
+            "",
+            "SealingScenarioTest#powerLossAtEveryFileOperationLosesNothing"),
     NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
     ADMIT_UNASSIGNED_COPY("state/CopyPlanner", "shard.withInSyncCopies(shard.inSyncCopies())", "shard");
 

@@ -95,6 +95,10 @@ public final class Compaction {
         }
         List<Segment> group = new ArrayList<>();
         for (Segment segment : input.segments()) {
+            if (!group.isEmpty() && input.isSealed(group.getLast()) != input.isSealed(segment)) {
+                rewriteSegments(group, directory, segmentBytes);
+                group.clear();
+            }
             if (plan.rewritesSegment(segment)) {
                 group.add(segment);
             } else {
@@ -147,7 +151,8 @@ public final class Compaction {
                 plan.isPartial() ? input.compactedSeqNo() : limitSeqNo,
                 Math.max(input.unreplayableSeqNo(), getHighestDroppedSeqNo()),
                 Math.max(input.forgottenRequestMillis(), forgottenRequestMillis),
-                input.derivedSummary());
+                input.derivedSummary(),
+                input.sealedSeqNo());
     }
 
     /** After a partial step, only the state at the limit is certain to be complete. */
@@ -160,16 +165,28 @@ public final class Compaction {
 
     private void rewriteSegments(List<Segment> segments, CopyDirectory directory, int segmentBytes) throws IOException {
         try (SegmentAppender appender = new SegmentAppender(directory, List.of(), segmentBytes, limitSeqNo)) {
+            CompactionSealer sealer = plan.sealingPolicy == null
+                    ? null
+                    : new CompactionSealer(
+                            plan.sealingPolicy,
+                            appender,
+                            plan::keepsOperation,
+                            Math.max(input.unreplayableSeqNo(), getHighestDroppedSeqNo()) + 1);
             input.withSegments(segments).visitBatches(0, Long.MAX_VALUE, (segment, location) -> {
                 cancellationCheck.run();
                 Batch batch = segment.readBatch(location);
-                if (plan.changesBatch(batch)) {
-                    appender.appendOperations(batch, seqNo -> !droppedSeqNos.contains(seqNo));
+                if (sealer != null) {
+                    sealer.addBatch(batch, plan.changesBatch(batch));
+                } else if (plan.changesBatch(batch)) {
+                    appender.appendOperations(batch, plan::keepsOperation);
                 } else {
                     appender.appendBatch(batch);
                 }
                 return true;
             });
+            if (sealer != null) {
+                sealer.writeGroup();
+            }
             appender.sealSegment();
             List<Segment> written = appender.publishSegments();
             outputSegments.addAll(written);

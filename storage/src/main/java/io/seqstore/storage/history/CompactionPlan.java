@@ -2,6 +2,7 @@ package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.Segment;
@@ -11,11 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
 /** What a compaction through one sequence number would drop and rewrite. Computing it reads batch metadata only. */
 public final class CompactionPlan {
     final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
+
+    /** Null below feature level 3, where the output is in rows. */
+    final @Nullable SealingPolicy sealingPolicy;
 
     private final FileSet files;
     private final Runnable cancellationCheck;
@@ -26,9 +31,15 @@ public final class CompactionPlan {
     private boolean partial;
 
     /** {@code cancellationCheck} is called often, and throws to abandon the work. */
-    public CompactionPlan(FileSet files, long limitSeqNo, int segmentBytes, Runnable cancellationCheck)
+    public CompactionPlan(
+            FileSet files,
+            long limitSeqNo,
+            int segmentBytes,
+            @Nullable SealingPolicy sealingPolicy,
+            Runnable cancellationCheck)
             throws IOException {
         this.files = files;
+        this.sealingPolicy = sealingPolicy;
         this.cancellationCheck = cancellationCheck;
         Compaction.findDroppable(files, files.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
         if (droppedSeqNos.isEmpty()) {
@@ -124,17 +135,25 @@ public final class CompactionPlan {
                 || batch.getSources().getSourceCount() > batch.getOperationCount();
     }
 
+    boolean keepsOperation(long seqNo) {
+        return !droppedSeqNos.contains(seqNo);
+    }
+
     private long measureKeptBytes(Batch batch) {
+        if (!CompactionSealer.hasSurvivor(batch, this::keepsOperation)) {
+            return 0;
+        }
+        if (sealingPolicy != null) {
+            return BatchSealer.sealBatches(List.of(batch), this::keepsOperation).getEncodedLength();
+        }
         BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
         SourceReader reader = new SourceReader();
-        boolean empty = true;
         for (int index = 0; index < batch.getOperationCount(); index++) {
             if (!droppedSeqNos.contains(batch.getSeqNo(index))) {
                 builder.copyOperation(batch, index, reader);
-                empty = false;
             }
         }
-        return empty ? 0 : builder.build().getEncodedLength();
+        return builder.build().getEncodedLength();
     }
 
     private long estimateKeptBytes(Batch batch) {

@@ -13,16 +13,22 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
-/** The data files of a copy at one moment, oldest first, with the limits and the summary that compaction left. */
+/**
+ * The data files of a copy at one moment, oldest first, with the limits and the summary that compaction left.
+ *
+ * @param sealedSeqNo the segments that end at or below it are sealed, and no segment spans it
+ */
 public record FileSet(
         List<Segment> segments,
         List<IdRun> runs,
         long compactedSeqNo,
         long unreplayableSeqNo,
         long forgottenRequestMillis,
-        byte[] derivedSummary) {
-    public static final FileSet EMPTY = new FileSet(List.of(), List.of(), -1, -1, -1, new byte[0]);
+        byte[] derivedSummary,
+        long sealedSeqNo) {
+    public static final FileSet EMPTY = new FileSet(List.of(), List.of(), -1, -1, -1, new byte[0], -1);
 
     /** Receives batches in sequence order. */
     @FunctionalInterface
@@ -39,7 +45,8 @@ public record FileSet(
                 reader.readLong(),
                 reader.readLong(),
                 reader.readLong(),
-                reader.readByteArray());
+                reader.readByteArray(),
+                -1);
     }
 
     public void writeTo(WireWriter writer) {
@@ -51,15 +58,20 @@ public record FileSet(
                 .writeByteArray(derivedSummary);
     }
 
+    /** Reads the field that feature level 3 appends to a manifest and to the descriptor of a file copy. */
+    public FileSet readSealedSeqNo(WireReader reader) {
+        return reader.hasRemaining() ? withSealedSeqNo(reader.readLong()) : this;
+    }
+
+    public void writeSealedSeqNo(WireWriter writer) {
+        if (sealedSeqNo >= 0) {
+            writer.writeLong(sealedSeqNo);
+        }
+    }
+
     /** Returns a set that stays readable after these files are closed and deleted. The caller closes its files. */
     FileSet openMappings() throws IOException {
-        FileSet mapped = new FileSet(
-                new ArrayList<>(),
-                new ArrayList<>(),
-                compactedSeqNo,
-                unreplayableSeqNo,
-                forgottenRequestMillis,
-                derivedSummary);
+        FileSet mapped = withFiles(new ArrayList<>(), new ArrayList<>());
         try {
             for (Segment segment : segments) {
                 mapped.segments.add(segment.openMapping());
@@ -97,8 +109,38 @@ public record FileSet(
     }
 
     public FileSet withSegments(List<Segment> newSegments) {
+        return withFiles(newSegments, runs);
+    }
+
+    public FileSet withSealedSeqNo(long seqNo) {
         return new FileSet(
-                newSegments, runs, compactedSeqNo, unreplayableSeqNo, forgottenRequestMillis, derivedSummary);
+                segments, runs, compactedSeqNo, unreplayableSeqNo, forgottenRequestMillis, derivedSummary, seqNo);
+    }
+
+    /** Returns a set with the same limits and summary. */
+    public FileSet withFiles(List<Segment> newSegments, List<IdRun> newRuns) {
+        return new FileSet(
+                newSegments,
+                newRuns,
+                compactedSeqNo,
+                unreplayableSeqNo,
+                forgottenRequestMillis,
+                derivedSummary,
+                sealedSeqNo);
+    }
+
+    public boolean isSealed(Segment segment) {
+        return segment.getInfo().lastSeqNo() <= sealedSeqNo;
+    }
+
+    public int countSealedSegments() {
+        return findCeilingIndex(sealedSeqNo + 1);
+    }
+
+    /** Returns the first segment that ends at or after {@code seqNo}. */
+    public @Nullable Segment findCeilingSegment(long seqNo) {
+        int index = findCeilingIndex(seqNo);
+        return index == segments.size() ? null : segments.get(index);
     }
 
     /** Replaces the adjacent {@code oldRuns} with {@code run}, or appends it if there are none. */
@@ -106,17 +148,11 @@ public record FileSet(
         List<IdRun> newRuns = new ArrayList<>(runs);
         newRuns.add(oldRuns.isEmpty() ? runs.size() : runs.indexOf(oldRuns.getFirst()), run);
         newRuns.removeAll(oldRuns);
-        return new FileSet(
-                segments,
-                List.copyOf(newRuns),
-                compactedSeqNo,
-                unreplayableSeqNo,
-                forgottenRequestMillis,
-                derivedSummary);
+        return withFiles(segments, List.copyOf(newRuns));
     }
 
     /** Returns the index of the first segment that ends at or after {@code seqNo}, or the segment count. */
-    int findCeilingIndex(long seqNo) {
+    public int findCeilingIndex(long seqNo) {
         int index = segments.size();
         while (index > 0 && segments.get(index - 1).getInfo().lastSeqNo() >= seqNo) {
             index--;
@@ -124,17 +160,18 @@ public record FileSet(
         return index;
     }
 
-    /** Visits the batches that overlap an inclusive range. */
-    public void visitBatches(long fromSeqNo, long toSeqNo, BatchVisitor visitor) throws IOException {
+    /** Visits the batches that overlap an inclusive range. Returns false if the visitor or the range ended the visit. */
+    public boolean visitBatches(long fromSeqNo, long toSeqNo, BatchVisitor visitor) throws IOException {
         for (Segment segment : segments.subList(findCeilingIndex(fromSeqNo), segments.size())) {
             for (int index = segment.findCeilingIndex(fromSeqNo);
                     index < segment.getInfo().batchCount();
                     index++) {
                 BatchLocation location = segment.readLocation(index);
                 if (location.firstSeqNo() > toSeqNo || !visitor.visitBatch(segment, location)) {
-                    return;
+                    return false;
                 }
             }
         }
+        return true;
     }
 }

@@ -59,9 +59,10 @@ public final class OperationCache {
             return new StoredOperation(batch, index);
         }
         SourceBlocks sources = batch.getSources();
-        if (sources.getRawBytes() / sources.getSourceCount() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
+        if (sources.getRawBytes() / sources.getSourceCount() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES
+                && !MetadataCache.isShared(batch.getFirstSeqNo(), batch.getLastSeqNo())
+                && sources.prefetchSource(batch.getSourceIndex(index))) {
             // A slice would compress so large a document again.
-            sources.prefetchSource(batch.getSourceIndex(index));
             return new StoredOperation(batch, index);
         }
         SourceReader reader = Objects.requireNonNullElseGet(idleReaders.poll(), SourceReader::new);

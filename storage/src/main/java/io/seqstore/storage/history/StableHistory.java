@@ -7,15 +7,19 @@ import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdTable;
+import io.seqstore.storage.segment.BatchLocation;
 import io.seqstore.storage.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +30,13 @@ public final class StableHistory {
     /** The heap that a decoded batch takes beyond its encoding. */
     private static final int BATCH_OVERHEAD_BYTES = 768;
 
+    @FunctionalInterface
+    private interface BatchLoader {
+        Batch loadBatch(Segment segment, BatchLocation location) throws IOException;
+    }
+
     private final AtomicLong nodeHeapBytes;
+    private final MetadataCache metadataCache;
     private final NavigableMap<Long, Batch> unwrittenByLastSeqNo = new TreeMap<>();
     private volatile FileSet files;
     private IdTable activeTable = new IdTable();
@@ -39,7 +49,8 @@ public final class StableHistory {
     private long addedDeleteCount;
 
     /** @param nodeHeapBytes the sum of {@link #getHeapBytes} over the node, which this object keeps current */
-    public StableHistory(FileSet files, long liveDocumentCount, AtomicLong nodeHeapBytes) {
+    public StableHistory(FileSet files, long liveDocumentCount, AtomicLong nodeHeapBytes, MetadataCache metadataCache) {
+        this.metadataCache = metadataCache;
         this.files = files;
         this.liveDocumentCount = liveDocumentCount;
         this.nodeHeapBytes = nodeHeapBytes;
@@ -57,10 +68,27 @@ public final class StableHistory {
             addOperations(batch);
         }
         addedOperationCount += operationCount;
-        unwrittenByLastSeqNo.put(batch.getLastSeqNo(), batch);
-        unwrittenBytes += batch.getEncodedLength();
-        unwrittenOperationCount += operationCount;
+        addUnwrittenBatch(batch);
         updateHeapBytes();
+    }
+
+    /** A batch that shares a much larger array, such as a message for many shards, would retain heap that is not counted. */
+    private void addUnwrittenBatch(Batch batch) {
+        int length = batch.getEncodedLength();
+        unwrittenByLastSeqNo.put(
+                batch.getLastSeqNo(),
+                batch.getBuffer().length - length <= length / 4 + BATCH_OVERHEAD_BYTES / 2
+                        ? batch
+                        : Batch.wrap(
+                                Arrays.copyOfRange(batch.getBuffer(), batch.getOffset(), batch.getOffset() + length)));
+        unwrittenBytes += length;
+        unwrittenOperationCount += batch.getOperationCount();
+    }
+
+    private void removeFirstUnwrittenBatch() {
+        Batch batch = unwrittenByLastSeqNo.pollFirstEntry().getValue();
+        unwrittenBytes -= batch.getEncodedLength();
+        unwrittenOperationCount -= batch.getOperationCount();
     }
 
     private void addOperations(Batch batch) {
@@ -159,25 +187,64 @@ public final class StableHistory {
             }
             segment = files.segments().get(segmentIndex);
         }
-        return segment.readMetadata(segment.readLocation(segment.findCeilingIndex(seqNo)));
+        return metadataCache.readMetadata(segment, segment.readLocation(segment.findCeilingIndex(seqNo)));
     }
 
     /** Returns the whole batches that overlap an inclusive range, stopping once they total {@code maxBytes}. */
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) throws IOException {
+        BatchCollector collector = new BatchCollector(maxBytes);
+        visitBatches(fromSeqNo, toSeqNo, maxBytes, Segment::readBatch, collector::addBatch);
+        return collector.batches;
+    }
+
+    /**
+     * As {@link #readBatches}, but a merged batch above {@code maxBytes} is cut to the range, and between requests to about
+     * {@code maxBatchBytes}.
+     */
+    public List<Batch> readSlices(long fromSeqNo, long toSeqNo, int maxBytes, int maxBatchBytes) throws IOException {
+        BatchCollector collector = new BatchCollector(maxBytes);
+        ToLongFunction<Batch> findEndSeqNo =
+                batch -> Math.min(toSeqNo, BatchRanges.findSliceEnd(batch, fromSeqNo, maxBatchBytes));
+        Predicate<Batch> isCut = batch -> batch.getEncodedLength() > maxBytes
+                && batch.getRequestIds().size() > 1
+                && (batch.getFirstSeqNo() < fromSeqNo || findEndSeqNo.applyAsLong(batch) < batch.getLastSeqNo());
+        BatchLoader loader = (segment, location) -> {
+            Batch metadata = location.length() > maxBytes ? metadataCache.readMetadata(segment, location) : null;
+            return metadata != null && isCut.test(metadata) ? metadata : segment.readBatch(location);
+        };
+        visitBatches(fromSeqNo, toSeqNo, maxBytes, loader, batch -> {
+            if (!isCut.test(batch)) {
+                return collector.addBatch(batch);
+            }
+            long endSeqNo = findEndSeqNo.applyAsLong(batch);
+            Batch slice = BatchRanges.findSlice(batch, fromSeqNo, endSeqNo);
+            return slice == null || (collector.addBatch(slice) && endSeqNo == batch.getLastSeqNo());
+        });
+        return collector.batches;
+    }
+
+    /** Passes the batches that end at or after {@code fromSeqNo} to {@code visitor} until it returns false. It reads no source. */
+    public void visitMetadata(long fromSeqNo, Predicate<Batch> visitor) throws IOException {
+        visitBatches(fromSeqNo, Long.MAX_VALUE, Long.MAX_VALUE, Segment::readMetadata, visitor);
+    }
+
+    private void visitBatches(
+            long fromSeqNo, long toSeqNo, long maxUnwrittenBytes, BatchLoader loader, Predicate<Batch> visitor)
+            throws IOException {
         if (fromSeqNo > toSeqNo) {
-            return List.of();
+            return;
         }
         FileSet currentFiles;
         List<Batch> unwritten;
         synchronized (this) {
             currentFiles = files;
-            unwritten = getUnwrittenBatches(fromSeqNo, toSeqNo, maxBytes);
+            unwritten = getUnwrittenBatches(fromSeqNo, toSeqNo, maxUnwrittenBytes);
         }
-        BatchCollector collector = new BatchCollector(maxBytes);
-        currentFiles.visitBatches(
-                fromSeqNo, toSeqNo, (segment, location) -> collector.addBatch(segment.readBatch(location)));
-        unwritten.forEach(collector::addBatch);
-        return collector.batches;
+        boolean continues = currentFiles.visitBatches(
+                fromSeqNo, toSeqNo, (segment, location) -> visitor.test(loader.loadBatch(segment, location)));
+        for (int index = 0; continues && index < unwritten.size(); index++) {
+            continues = visitor.test(unwritten.get(index));
+        }
     }
 
     public synchronized List<Batch> getUnwrittenBatches(long fromSeqNo, long toSeqNo, long maxBytes) {
@@ -194,9 +261,24 @@ public final class StableHistory {
     public synchronized void publishSegments(List<Segment> segments, int batchCount) {
         files = files.withSegments(segments);
         for (int index = 0; index < batchCount; index++) {
-            Batch batch = unwrittenByLastSeqNo.pollFirstEntry().getValue();
-            unwrittenBytes -= batch.getEncodedLength();
-            unwrittenOperationCount -= batch.getOperationCount();
+            removeFirstUnwrittenBatch();
+        }
+        updateHeapBytes();
+    }
+
+    /**
+     * Publishes {@code newFiles}, which hold every operation through {@code lastSeqNo}.
+     *
+     * @param remainder the later operations of the unwritten batch that spans {@code lastSeqNo}, if any
+     */
+    public synchronized void publishSealing(FileSet newFiles, long lastSeqNo, @Nullable Batch remainder) {
+        files = newFiles;
+        while (!unwrittenByLastSeqNo.isEmpty()
+                && unwrittenByLastSeqNo.firstEntry().getValue().getFirstSeqNo() <= lastSeqNo) {
+            removeFirstUnwrittenBatch();
+        }
+        if (remainder != null) {
+            addUnwrittenBatch(remainder);
         }
         updateHeapBytes();
     }
@@ -236,7 +318,8 @@ public final class StableHistory {
     public StableHistory duplicateContent() throws IOException {
         FileSet mappedFiles = files.openMappings();
         synchronized (this) {
-            StableHistory duplicate = new StableHistory(mappedFiles, liveDocumentCount, new AtomicLong());
+            StableHistory duplicate =
+                    new StableHistory(mappedFiles, liveDocumentCount, new AtomicLong(), metadataCache);
             duplicate.unwrittenByLastSeqNo.putAll(unwrittenByLastSeqNo);
             duplicate.activeTable = activeTable;
             duplicate.frozenTable = frozenTable;

@@ -27,6 +27,10 @@ public final class LazyMapping implements ReadableFile {
         return path;
     }
 
+    public boolean isInHeap() {
+        return content != null;
+    }
+
     @Override
     public LazyMapping openMapping() throws IOException {
         LazyMapping duplicate = new LazyMapping(disk, path, content);

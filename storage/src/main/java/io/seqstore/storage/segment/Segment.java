@@ -87,9 +87,30 @@ public final class Segment implements DataFile {
 
     /** Reads a batch without its blocks. The block that was loaded last stays readable after the segment is closed. */
     public Batch readMetadata(BatchLocation location) throws IOException {
+        return readMetadata(location, new CachingLoader(location.offset()));
+    }
+
+    /** Reads a batch without its blocks, which retains none of them. */
+    public Batch readSharedMetadata(BatchLocation location) throws IOException {
+        return readMetadata(location, (offset, length) -> readData((long) location.offset() + offset, length));
+    }
+
+    /** Returns whether this is a short-lived view of a segment that is being written. */
+    public boolean isGrowing() {
+        return index.isInHeap();
+    }
+
+    private Batch readMetadata(BatchLocation location, BlockLoader loader) throws IOException {
         byte[] metadata = data.readBytes(location.offset(), location.metadataLength());
-        return verifyRange(
-                Batch.wrapMetadata(metadata, 0, metadata.length, new CachingLoader(location.offset())), location);
+        return verifyRange(Batch.wrapMetadata(metadata, 0, metadata.length, loader), location);
+    }
+
+    private byte[] readData(long offset, int length) {
+        try {
+            return data.readBytes(offset, length);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private Batch verifyRange(Batch batch, BatchLocation location) {
@@ -147,11 +168,7 @@ public final class Segment implements DataFile {
         @Override
         public synchronized byte[] loadBytes(int offset, int length) {
             if (offset != cachedOffset) {
-                try {
-                    cachedBytes = data.readBytes(batchOffset + offset, length);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
+                cachedBytes = readData(batchOffset + offset, length);
                 cachedOffset = offset;
             }
             return cachedBytes;

@@ -19,7 +19,7 @@ public final class SegmentAppender implements Closeable {
     private static final int MAX_BATCH_COUNT = 8000;
 
     private final CopyDirectory directory;
-    private final int segmentBytes;
+    private int segmentBytes;
     private final long sparseSeqNo;
     private final List<Segment> segments;
     private final List<Segment> replacedViews = new ArrayList<>();
@@ -55,9 +55,13 @@ public final class SegmentAppender implements Closeable {
         if (batch.getSources().getRawBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
             appendOperations(batch, seqNo -> true);
         } else {
-            writeGatheredBatch();
-            writeBatch(batch);
+            appendUnchanged(batch);
         }
+    }
+
+    public void appendUnchanged(Batch batch) throws IOException {
+        writeGatheredBatch();
+        writeBatch(batch);
     }
 
     /** Appends the operations that {@code seqNoFilter} accepts. They stay in one batch, so a request is never split. */
@@ -110,6 +114,11 @@ public final class SegmentAppender implements Closeable {
     /** Syncs the last segment and directs later batches to a new one. */
     public void sealSegment() throws IOException {
         releaseWriter();
+        startNewSegment();
+    }
+
+    /** Directs later batches to a new segment. No segment may be open. */
+    public void startNewSegment() {
         lastSegmentSealed = true;
     }
 
@@ -123,10 +132,14 @@ public final class SegmentAppender implements Closeable {
         }
     }
 
-    /** Replaces the first {@code segmentCount} segments, which must be sealed. */
-    public void replacePrefix(int segmentCount, List<Segment> replacements) {
-        segments.subList(0, segmentCount).clear();
-        segments.addAll(0, replacements);
+    /** Replaces the segments in {@code [startIndex, endIndex)}. If that reaches the last one, {@link #sealSegment} must precede it. */
+    public void replaceSegments(int startIndex, int endIndex, List<Segment> replacements) {
+        segments.subList(startIndex, endIndex).clear();
+        segments.addAll(startIndex, replacements);
+    }
+
+    public void setSegmentBytes(int newSegmentBytes) {
+        segmentBytes = newSegmentBytes;
     }
 
     private boolean canFollow(Batch previous, Batch next) {

@@ -1,0 +1,40 @@
+package io.seqstore.storage.history;
+
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import org.jspecify.annotations.Nullable;
+
+/** Cuts stored batches. The operations of a request always stay in one batch, where a lookup of a generated id expects them. */
+public final class BatchRanges {
+    private BatchRanges() {}
+
+    /** Returns the part of {@code batch} in an inclusive range, or null if that holds no operation. */
+    public static @Nullable Batch findSlice(Batch batch, long fromSeqNo, long toSeqNo) {
+        int index = batch.findCeilingIndex(fromSeqNo);
+        return index == batch.getOperationCount() || batch.getSeqNo(index) > toSeqNo
+                ? null
+                : BatchBuilder.sliceBatch(batch, fromSeqNo, toSeqNo);
+    }
+
+    /** Returns the lowest sequence number from {@code seqNo} on after which {@code batch} can be cut. It reads no source. */
+    public static long findRequestEnd(Batch batch, long seqNo) {
+        long endSeqNo = seqNo;
+        for (int index = batch.findCeilingIndex(seqNo + 1);
+                index > 0
+                        && index < batch.getOperationCount()
+                        && batch.getRequestId(index).equals(batch.getRequestId(index - 1));
+                index++) {
+            endSeqNo = batch.getSeqNo(index);
+        }
+        return endSeqNo;
+    }
+
+    /** Returns the end of a slice that starts at {@code fromSeqNo} and takes about {@code maxBytes}. */
+    static long findSliceEnd(Batch batch, long fromSeqNo, int maxBytes) {
+        long lastIndex = batch.findCeilingIndex(fromSeqNo)
+                + (long) batch.getOperationCount() * maxBytes / batch.getEncodedLength();
+        return lastIndex >= batch.getOperationCount()
+                ? batch.getLastSeqNo()
+                : findRequestEnd(batch, batch.getSeqNo((int) lastIndex));
+    }
+}

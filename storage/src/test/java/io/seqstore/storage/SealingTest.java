@@ -1,0 +1,281 @@
+package io.seqstore.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.seqstore.common.Release;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchSealer;
+import io.seqstore.storage.SealedBatchSource.Offer;
+import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.history.SealingPolicy;
+import io.seqstore.storage.io.DataFile;
+import io.seqstore.storage.io.DiskFile;
+import io.seqstore.storage.io.MemoryDisk;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SealingTest {
+    private static final SealingPolicy POLICY = StorageConfig.ofTiny().sealingPolicy();
+    private static final int GROUP_OPERATION_COUNT = (int) POLICY.limit().operationCount();
+
+    private final TestStorage primary = new TestStorage(1);
+
+    /** Has the same seed, so the same calls write the same operations. */
+    private final TestStorage replica = new TestStorage(1);
+
+    private int documentCount;
+
+    SealingTest() throws IOException {
+        replica.storage.setSealedBatchSource((shardId, request, _) -> primary.storage.createOffer(shardId, request));
+    }
+
+    @Test
+    void fullGroupGoesFromTheHeapToOneBatch() throws IOException {
+        writeRequests(GROUP_OPERATION_COUNT / 2 - 1);
+        sealAt(primary, 0);
+        assertThat(primary.findFiles(".seg")).isEmpty();
+
+        writeRequests(2);
+        sealAt(primary, 0);
+        assertThat(getFiles(primary).sealedSeqNo()).isEqualTo(GROUP_OPERATION_COUNT - 1);
+        assertThat(listOperationCounts(primary)).containsExactly(GROUP_OPERATION_COUNT, 2);
+        assertThat(primary.findFiles(".seg")).hasSize(1);
+
+        primary.restartAfterPowerLoss();
+        assertThat(listOperationCounts(primary).stream()
+                        .mapToInt(count -> count)
+                        .sum())
+                .isEqualTo(documentCount);
+    }
+
+    @Test
+    void idleCopyMergesWithBoundedAmplification() throws IOException {
+        long nowMillis = 0;
+        while (documentCount < 10 * GROUP_OPERATION_COUNT) {
+            writeRequests(1);
+            primary.copy.flush();
+            sealAt(primary, nowMillis);
+            nowMillis += POLICY.idleMillis();
+            sealAt(primary, nowMillis);
+            assertNoUnlistedFile(primary);
+        }
+        assertThat(getFiles(primary).sealedSeqNo()).isEqualTo(documentCount - 1);
+        assertThat(listOperationCounts(primary)).allMatch(count -> count >= GROUP_OPERATION_COUNT / 2);
+        assertThat(primary.storage.getStatistics().encodedOperationCount())
+                .isBetween(documentCount + 1L, 4L * documentCount);
+    }
+
+    @Test
+    void levelTwoSealsNothing() throws IOException {
+        primary.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
+        primary.writeStableBatches(50);
+        sealAt(primary, 0);
+        sealAt(primary, POLICY.idleMillis());
+        primary.compactThroughCheckpoint();
+        assertThat(getFiles(primary).sealedSeqNo()).isEqualTo(-1);
+        assertThat(primary.storage.getStatistics().encodedOperationCount()).isZero();
+    }
+
+    @Test
+    void conversionNeedsFreeSpaceForOneStepOnly() throws IOException {
+        writeRowSegments();
+        primary.disk.setUsableBytes(StorageConfig.ofTiny().walBytes());
+        sealAt(primary, 0);
+        assertThat(getFiles(primary).sealedSeqNo()).isEqualTo(-1);
+
+        long freeBytes = 12_000;
+        assertThat(getFiles(primary).getSizeBytes()).isGreaterThan(3 * freeBytes);
+        primary.disk.setUsableBytes(StorageConfig.ofTiny().walBytes() + freeBytes);
+        try (var reservation = primary.storage.context.diskReservations.createReservation()) {
+            reservation.setBytes(freeBytes);
+            sealAt(primary, 0);
+            assertThat(getFiles(primary).sealedSeqNo()).isEqualTo(-1);
+        }
+        sealAt(primary, 0);
+        assertThat(getFiles(primary).sealedSeqNo()).isGreaterThan(primary.model.checkpoint - GROUP_OPERATION_COUNT);
+        primary.model.verifyHistory(primary.copy);
+        assertNoUnlistedFile(primary);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealingLosesNothingIfAnyFileOperationFails(boolean losesPower) throws IOException {
+        primary.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
+        primary.writeStableBatches(20);
+        primary.copy.flush();
+        primary.writeStableBatches(12);
+        MemoryDisk initialDisk = primary.disk;
+        AtomicInteger remainingCount = new AtomicInteger(-1);
+        for (int operationCount = 0; remainingCount.get() < 0; operationCount++) {
+            primary.disk = initialDisk;
+            primary.restartAfterPowerLoss();
+            remainingCount.set(operationCount);
+            primary.disk.setFaultHook((_, _) -> {
+                if (remainingCount.decrementAndGet() < 0) {
+                    throw new IOException("injected failure");
+                }
+            });
+            var _ = catchThrowable(primary.copy.sealer::sealAll);
+            primary.disk.setFaultHook((_, _) -> {});
+            primary.disk = losesPower ? primary.disk.copyAfterPowerLoss(primary.random) : primary.disk;
+            primary.restartProcess();
+            primary.model.verifyHistory(primary.copy);
+            assertSealedSegmentsHaveNoUncommittedBytes(primary);
+
+            primary.copy.sealer.sealAll();
+            primary.copy.scrubFiles(_ -> {});
+            primary.model.verifyHistory(primary.copy);
+            assertNoUnlistedFile(primary);
+        }
+        assertThat(getFiles(primary).sealedSeqNo()).isGreaterThan(2L * GROUP_OPERATION_COUNT);
+    }
+
+    @Test
+    void replicaAdoptsWhateverItsOwnBatchesAre() throws IOException {
+        for (int round = 0; round < 60; round++) {
+            primary.writeStableBatches(2);
+            replica.writeStableBatches(2);
+            replica.copy.flush(); // It gathers them, so the primary's batches can end inside one.
+            sealAt(replica, 0);
+            sealAt(primary, 0);
+        }
+        sealAt(replica, 0);
+        replica.model.verifyHistory(replica.copy);
+        assertThat(replica.storage.getStatistics().encodedOperationCount()).isZero();
+        assertThat(replica.storage.getStatistics().adoptedOperationCount())
+                .isGreaterThan(replica.model.checkpoint - 2L * GROUP_OPERATION_COUNT);
+    }
+
+    @Test
+    void replicaEncodesAfterTheTimeoutAndThenAlignsAgain() throws IOException {
+        writeRequests(GROUP_OPERATION_COUNT / 4);
+        primary.copy.sealer.sealAll();
+        replica.storage.setSealedBatchSource((_, _, _) -> Offer.PENDING);
+        writeRequests(GROUP_OPERATION_COUNT / 4);
+        sealAt(replica, 0);
+        sealAt(replica, POLICY.encoderTimeoutMillis() - 1);
+        assertThat(getFiles(replica).sealedSeqNo()).isEqualTo(-1);
+        sealAt(replica, POLICY.encoderTimeoutMillis());
+        assertThat(getFiles(replica).sealedSeqNo()).isEqualTo(GROUP_OPERATION_COUNT - 1);
+
+        replica.storage.setSealedBatchSource((shardId, request, _) -> primary.storage.createOffer(shardId, request));
+        writeRequests(GROUP_OPERATION_COUNT);
+        sealAt(primary, 0);
+        sealAt(replica, POLICY.encoderTimeoutMillis());
+        assertThat(listOperationCounts(replica))
+                .startsWith(GROUP_OPERATION_COUNT, GROUP_OPERATION_COUNT / 2, GROUP_OPERATION_COUNT);
+        assertThat(replica.storage.getStatistics().adoptedOperationCount()).isEqualTo(GROUP_OPERATION_COUNT);
+    }
+
+    /** A compaction can leave the primary's batch with any subset of the operations, and any end. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void replicaRefusesABatchThatLacksAnOperationOrSplitsARequest(boolean splitsRequest) throws IOException {
+        writeRequests(GROUP_OPERATION_COUNT / 2);
+        List<Batch> inputs = primary.copy.readBatches(0, Long.MAX_VALUE, Integer.MAX_VALUE);
+        Batch offered = splitsRequest
+                ? BatchBuilder.sliceBatch(BatchSealer.sealBatches(inputs), 0, 10)
+                : BatchSealer.sealBatches(inputs, seqNo -> seqNo != 5);
+        replica.storage.setSealedBatchSource((_, _, _) -> new Offer(offered.getLastSeqNo(), offered));
+        sealAt(replica, 0);
+        assertThat(replica.storage.getStatistics().adoptedOperationCount()).isZero();
+        assertThat(listOperationCounts(replica)).startsWith(splitsRequest ? 12 : GROUP_OPERATION_COUNT);
+    }
+
+    @Test
+    void copiesThatCompactAtDifferentTimesKeepTheirOwnHistories() throws IOException {
+        for (int round = 0; round < 60; round++) {
+            for (TestStorage node : List.of(primary, replica)) {
+                node.writeStableBatches(4);
+                if (round % (node.equals(primary) ? 7 : 11) == 0) {
+                    node.compactThroughCheckpoint();
+                }
+                sealAt(node, round * POLICY.encoderTimeoutMillis() / 2);
+                node.model.verifyHistory(node.copy);
+            }
+        }
+        assertThat(replica.storage.getStatistics().adoptedOperationCount()).isPositive();
+    }
+
+    @Test
+    void catchUpReadsWholeBatchesOrSlicesOfWholeRequests() throws IOException {
+        writeRequests(GROUP_OPERATION_COUNT);
+        sealAt(primary, 0);
+        Batch sealed = primary.copy.readBatches(0, 0, Integer.MAX_VALUE).getFirst();
+        int length = sealed.getEncodedLength();
+
+        assertThat(primary.copy.readBatches(0, documentCount, 1, length))
+                .singleElement()
+                .returns(sealed.getChecksum(), Batch::getChecksum);
+        assertThat(primary.copy.readBatches(4, documentCount, 1, length))
+                .singleElement()
+                .returns(4L, Batch::getFirstSeqNo)
+                .returns(sealed.getLastSeqNo(), Batch::getLastSeqNo);
+        for (int maxBatchBytes = 0; maxBatchBytes < length / 2; maxBatchBytes += 17) {
+            assertThat(primary.copy.readBatches(4, documentCount, length - 1, maxBatchBytes))
+                    .singleElement()
+                    .returns(4L, Batch::getFirstSeqNo)
+                    .matches(slice -> slice.getOperationCount() % 2 == 0)
+                    .matches(slice -> slice.getLastSeqNo() < sealed.getLastSeqNo());
+        }
+    }
+
+    /** Writes requests of two new documents to both copies. */
+    private void writeRequests(int requestCount) throws IOException {
+        for (int index = 0; index < requestCount; index++, documentCount += 2) {
+            for (TestStorage node : List.of(primary, replica)) {
+                node.writeDocuments(20, "id-" + documentCount, "id-" + (documentCount + 1));
+            }
+        }
+    }
+
+    private void writeRowSegments() throws IOException {
+        primary.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
+        for (int round = 0; round < 40; round++) {
+            primary.writeStableBatches(4);
+            primary.copy.flush();
+        }
+        primary.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
+    }
+
+    private static void sealAt(TestStorage node, long nowMillis) {
+        node.storage.runSealing(() -> nowMillis);
+        node.copy.guard.checkUsable();
+    }
+
+    private static FileSet getFiles(TestStorage node) {
+        return node.copy.stableHistory.getFiles();
+    }
+
+    private static List<Integer> listOperationCounts(TestStorage node) {
+        return node.copy.readBatches(0, Long.MAX_VALUE, Integer.MAX_VALUE).stream()
+                .map(Batch::getOperationCount)
+                .toList();
+    }
+
+    private static void assertNoUnlistedFile(TestStorage node) {
+        List<Path> listedPaths = new ArrayList<>();
+        getFiles(node).segments().forEach(segment -> listedPaths.add(resolveSegment(node, segment)));
+        assertThat(node.findFiles(".seg")).containsExactlyInAnyOrderElementsOf(listedPaths);
+    }
+
+    private static void assertSealedSegmentsHaveNoUncommittedBytes(TestStorage node) throws IOException {
+        for (var segment : getFiles(node).segments().subList(0, getFiles(node).countSealedSegments())) {
+            try (DiskFile file = node.disk.openForRead(resolveSegment(node, segment))) {
+                assertThat(file.getSize()).isEqualTo(segment.getInfo().dataBytes());
+            }
+        }
+    }
+
+    private static Path resolveSegment(TestStorage node, DataFile segment) {
+        return node.copy.getDirectory().resolve(segment.getFileNumber() + ".seg");
+    }
+}

@@ -3,6 +3,8 @@ package io.seqstore.node.admin;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.MultiCollector;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot;
+import io.prometheus.metrics.model.snapshots.CounterSnapshot.CounterDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
@@ -102,6 +104,14 @@ public final class NodeMetrics implements MultiCollector {
                         "Copies whose files are kept in path.data/detached",
                         storage.detachedCopyCount()),
                 createGauge("detached_bytes", "Size of the files in path.data/detached", storage.detachedBytes()),
+                createCounter(
+                        "sealing_encoded_operations",
+                        "Operations that this node has encoded into sealed batches",
+                        storage.encodedOperationCount()),
+                createCounter(
+                        "sealing_adopted_operations",
+                        "Operations in the sealed batches that this node has taken from their primaries",
+                        storage.adoptedOperationCount()),
                 createGauge("wal_bytes", "Size of the write-ahead log", storage.walBytes()),
                 createRecoveryGauge(statuses));
     }
@@ -137,6 +147,15 @@ public final class NodeMetrics implements MultiCollector {
                 .name("seqstore_" + name)
                 .help(help)
                 .dataPoint(createDataPoint(value, Labels.EMPTY))
+                .build();
+    }
+
+    private static CounterSnapshot createCounter(String name, String help, long value) {
+        return CounterSnapshot.builder()
+                .name("seqstore_" + name)
+                .help(help)
+                .dataPoint(
+                        CounterDataPointSnapshot.builder().value((double) value).build())
                 .build();
     }
 

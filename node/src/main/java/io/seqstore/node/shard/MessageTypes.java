@@ -29,6 +29,7 @@ public final class MessageTypes {
     public static final int RESTORE_SHARD = 141;
     public static final int VERIFY_REPOSITORY = 142;
     public static final int RELAY = 175;
+    public static final int SEALED_BATCH = 182;
 
     public static final int TASKS = 170;
     public static final int BACKLOG_CHARGES = 218;

@@ -107,6 +107,7 @@ public final class ShardRuntime implements Closeable {
         fileExecutor = Executors.newScheduledThreadPool(
                 Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 2, 8),
                 new DefaultThreadFactory("shard-files", true));
+        SealedBatchExchange.connectStorage(peers, storage, fileExecutor);
         Duration monitorInterval = Duration.ofMillis(MONITOR_INTERVAL_MILLIS);
         PeriodicTasks.scheduleTask(fileExecutor, Duration.ZERO, monitorInterval, floodStageMonitor::checkDisk);
         controller.setFloodStage(pressure::isAtFloodStage);

@@ -6,6 +6,11 @@ import static io.seqstore.tests.recovery.DataFiles.listFiles;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.SourceBlocks;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.storage.io.FileFormat;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
@@ -27,6 +32,11 @@ class ErasureIT {
             JsonClient client = cluster.getClient();
             TestIndex otherIndex = new TestIndex(cluster, "other", Map.of());
             new TestIndex(cluster, "logs", Map.of()).appendDocuments(100);
+            client.put("/logs/_doc/1", Map.of("message", SECRET)).requireSuccess();
+            waitUntil("a sealed batch holds the source", () -> {
+                client.post("/logs/_forcemerge").requireSuccess();
+                return findFilesWithSecret(cluster).stream().anyMatch(ErasureIT::isSegment);
+            });
             // Each write is in another log file, so that some of these files are recycled.
             for (int round = 0; round < 20; round++) {
                 client.put("/logs/_doc/1", Map.of("message", SECRET)).requireSuccess();
@@ -137,9 +147,30 @@ class ErasureIT {
                         .toList());
     }
 
+    private static boolean isSegment(Path file) {
+        return file.toString().endsWith(".seg") && file.getParent().getParent().endsWith("copies");
+    }
+
+    /** Decodes every source, also those of no operation: columns and compression hide them from a text search. */
+    private static boolean decodesToSecret(Path segmentFile) throws IOException {
+        byte[] content = Files.readAllBytes(segmentFile);
+        WireReader batches = new WireReader(content);
+        batches.skipBytes(Math.min(content.length, FileFormat.HEADER_BYTES));
+        SourceReader reader = new SourceReader();
+        while (batches.hasRemaining()) {
+            SourceBlocks sources = Batch.readFrom(batches).getSources();
+            for (int index = 0; index < sources.getSourceCount(); index++) {
+                if (new String(reader.seek(sources, index).toByteArray(), ISO_8859_1).contains(SECRET)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
     private static boolean containsSecret(Path file) {
         try {
-            return Files.readString(file, ISO_8859_1).contains(SECRET);
+            return Files.readString(file, ISO_8859_1).contains(SECRET) || (isSegment(file) && decodesToSecret(file));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -10,7 +10,7 @@ import java.util.Set;
  * whose fsync they share, or else after {@link Timeouts#LAZY_PERSIST_MILLIS}.
  */
 final class LazyStateWriter {
-    private final Set<LocalShard> changedShards = new LinkedHashSet<>();
+    private final ShardQueue changedShards = new ShardQueue(ShardQueue.Kind.STATE);
     private long deadlineMillis;
     private long appendedPosition = Long.MIN_VALUE;
 
@@ -33,10 +33,14 @@ final class LazyStateWriter {
         }
     }
 
+    long getDeadlineMillis() {
+        return changedShards.isEmpty() ? Long.MAX_VALUE : deadlineMillis;
+    }
+
     /** Runs at the end of each flush of the host, and schedules a flush of the copies that it writes. */
     void writeStatesIfDue(long nowMillis) {
         if (!changedShards.isEmpty() && (appendedPosition > flushedPosition || nowMillis >= deadlineMillis)) {
-            for (LocalShard shard : changedShards) {
+            for (LocalShard shard = changedShards.poll(); shard != null; shard = changedShards.poll()) {
                 OpenCopy copy = shard.findOpenCopy();
                 if (copy != null && copy.getContext().getLog().hasUnloggedState()) {
                     shard.runOnOpenCopy(OpenCopy::persistState);
@@ -44,7 +48,6 @@ final class LazyStateWriter {
                             appendedPosition, copy.getContext().getLog().getAppendedPosition());
                 }
             }
-            changedShards.clear();
         }
         flushedPosition = appendedPosition;
     }

@@ -41,6 +41,7 @@ final class LocalShard implements CopyExecutor {
     private final Consumer<LocalShard> flushScheduler;
     private final CopyReporter reporter;
     private State state;
+    private boolean busy;
     private @Nullable ShardMetadata shard;
     private int backgroundTaskCount;
     private long nextFileOperationMillis;
@@ -51,6 +52,9 @@ final class LocalShard implements CopyExecutor {
 
     /** See {@link CopyFilePolicy#mayCreateEmptyCopy}. */
     private long knownHistoryId;
+
+    /** Owned by {@link ShardQueue}. */
+    int queueBits;
 
     private sealed interface State {}
 
@@ -104,6 +108,34 @@ final class LocalShard implements CopyExecutor {
 
     boolean isIdle() {
         return !(state instanceof Open open) || open.copy().isIdle();
+    }
+
+    /** Determines whether the copy has a running timeout, and returns the change in the number of such copies. */
+    int updateBusyState() {
+        boolean wasBusy = busy;
+        busy = state instanceof Open(OpenCopy copy) && !copy.isQuiet() && !copy.isIdle();
+        return Boolean.compare(busy, wasBusy);
+    }
+
+    boolean isBusy() {
+        return busy;
+    }
+
+    /** Returns whether an idle copy has nothing to do until its next event, however much time passes. */
+    boolean isSettled() {
+        if (!(state instanceof Open(OpenCopy copy))) {
+            return isDeleted();
+        }
+        ShardMetadata current = copy.getContext().getShard();
+        if (current.primaryNode() == null || !copy.getContext().isInSync() || copy.hasUnexpiredTombstones()) {
+            return false;
+        }
+        for (AssignedCopy assigned : current.assignedCopies()) {
+            if (assigned.retiring() || !host.getMetadata().isCopyStarted(current, assigned.nodeName())) {
+                return false;
+            }
+        }
+        return true;
     }
 
     @Nullable

@@ -133,6 +133,10 @@ final class OpenCopy {
         }
     }
 
+    boolean hasUnexpiredTombstones() {
+        return tombstoneExpiry.isPending();
+    }
+
     boolean isQuiet() {
         return context.getReads().isEmpty() && role.isQuiet();
     }

@@ -12,6 +12,7 @@ import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ReadQueue;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.health.HealthVerdict;
+import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.replication.port.Callback;
@@ -39,23 +40,48 @@ import org.jspecify.annotations.Nullable;
 /**
  * The entry point of the replication protocol: the copies that one event loop of a node owns.
  *
- * <p>A host is deterministic and single-threaded. Its driver reports any number of events, then calls {@link #flush},
- * which does their combined work: one acknowledgment, checkpoint and barrier per copy. Create it after the node has
+ * <p>A host is deterministic and single-threaded. Its driver calls {@link #advanceTime}, reports any number of events, then calls
+ * {@link #flush}, which does their combined work: one acknowledgment, checkpoint and barrier per copy. Create it after the node has
  * registered its incarnation; it opens nothing until it has metadata that includes the registration.
  */
 public final class ShardHost {
-    /** Idle copies are visited this often, without any message, to end retention windows and retry file operations. */
-    private static final long IDLE_SWEEP_MILLIS = 1_000;
+    /** The interval of ticks while a timeout is running. */
+    public static final long TICK_MILLIS = 25;
+
+    /** The interval of ticks without one. The host takes a longer gap for a pause of the process. */
+    public static final long MAX_TICK_INTERVAL_MILLIS = 250;
+
+    /** Unsettled copies are visited this often, without any message, to end retention windows and retry file operations. */
+    private static final long SWEEP_MILLIS = 1_000;
+
+    /** All copies are visited this often, because a refused resignation for impaired links is permitted again later. */
+    private static final long FULL_SWEEP_MILLIS = 30_000;
 
     private final HostContext context;
     private final HostConfig config;
     private final Map<ShardId, LocalShard> shards = new LinkedHashMap<>();
-    private final LinkedHashSet<LocalShard> shardsToFlush = new LinkedHashSet<>();
-    private final Set<LocalShard> activeShards = new LinkedHashSet<>();
+    private final ShardQueue shardsToFlush = new ShardQueue(ShardQueue.Kind.FLUSH);
+
+    // Every event adds its shard to these three. It leaves one when a visit finds nothing to wait for.
+    private final ShardQueue syncingShards = new ShardQueue(ShardQueue.Kind.SYNC);
+    private final ShardQueue activeShards = new ShardQueue(ShardQueue.Kind.PROBE);
+    private final ShardQueue unsettledShards = new ShardQueue(ShardQueue.Kind.SWEEP);
+
+    /** It also holds shards that have ceased to be busy since the last tick. */
+    private final ShardQueue busyShards = new ShardQueue(ShardQueue.Kind.TICK);
+
     private final DetachedCopyCleaner detachedCopyCleaner;
     private final LazyStateWriter stateWriter = new LazyStateWriter();
     private boolean started;
+    private int busyShardCount;
+    private long busyTickMillis = Long.MAX_VALUE;
+    private long lastTickMillis;
     private long nextSweepMillis;
+    private long nextFullSweepMillis;
+
+    /** The monotonic clock less the host's time, which omits pauses. */
+    private long clockOffsetMillis;
+
     private @Nullable Exception logFailure;
     private @Nullable Runnable shutdownCallback;
 
@@ -63,6 +89,7 @@ public final class ShardHost {
         this.config = config;
         context = new HostContext(config, ports);
         detachedCopyCleaner = new DetachedCopyCleaner(context, this::confirmLocalCopy);
+        advanceTime();
     }
 
     /** Opens, creates and deletes copies, and changes their roles. Metadata older than the last is ignored. */
@@ -144,12 +171,14 @@ public final class ShardHost {
 
     /** Reports that the node's WAL is fsynced through {@code position}. */
     public void onLogDurable(long position) {
-        for (LocalShard shard : activeShards) {
+        syncingShards.removeIf(shard -> {
             OpenCopy copy = shard.findOpenCopy();
-            if (copy != null && copy.getContext().getLog().onLogDurable(position)) {
-                shardsToFlush.add(shard);
+            CopyLog log = copy == null ? null : copy.getContext().getLog();
+            if (log != null && log.onLogDurable(position)) {
+                scheduleFlush(shard);
             }
-        }
+            return !shardsToFlush.contains(shard) && (log == null || !log.hasPendingSync());
+        });
     }
 
     /** Reports how long one group commit of the node's WAL took, and the total garbage collection pauses of the process. */
@@ -158,6 +187,9 @@ public final class ShardHost {
     }
 
     public void setHealthVerdict(HealthVerdict verdict) {
+        if (!verdict.equals(context.getHealthVerdict())) {
+            nextFullSweepMillis = 0;
+        }
         context.setHealthVerdict(verdict);
     }
 
@@ -183,26 +215,38 @@ public final class ShardHost {
         }
     }
 
-    /** Checks the timeouts of the copies that have any. Call it every 10 to 50 ms. */
-    public void tick() {
-        long previousProbeRound = context.getNowMillis() / Timeouts.PROBE_INTERVAL_MILLIS;
+    /** Reads the clock. It precedes each series of events. */
+    public void advanceTime() {
         context.advanceTime();
-        boolean probesDue = context.getNowMillis() / Timeouts.PROBE_INTERVAL_MILLIS > previousProbeRound;
-        activeShards.removeIf(shard -> !shardsToFlush.contains(shard) && shard.isIdle());
-        for (LocalShard shard : activeShards) {
-            OpenCopy copy = shard.findOpenCopy();
-            if (probesDue || copy == null || !copy.isQuiet()) {
-                shard.runOnOpenCopy(OpenCopy::tick);
-            }
+        clockOffsetMillis = context.getPorts().clock().getMonotonicMillis() - context.getNowMillis();
+    }
+
+    /** Returns the time of the monotonic clock at which {@link #tick} is due. Each flush can change it. */
+    public long getNextTickMillis() {
+        long millis = Math.min(lastTickMillis + MAX_TICK_INTERVAL_MILLIS, stateWriter.getDeadlineMillis());
+        if (!activeShards.isEmpty()) {
+            millis = Math.min(
+                    millis, (lastTickMillis / Timeouts.PROBE_INTERVAL_MILLIS + 1) * Timeouts.PROBE_INTERVAL_MILLIS);
         }
-        if (context.getNowMillis() >= nextSweepMillis) {
-            nextSweepMillis = context.getNowMillis() + IDLE_SWEEP_MILLIS;
-            shards.values().forEach(this::scheduleFlush);
-            if (started) {
-                detachedCopyCleaner.deleteExpiredCopies();
-            }
+        return Math.min(millis, busyTickMillis) + clockOffsetMillis;
+    }
+
+    /** Checks the timeouts of the copies that have any. An early call is harmless. */
+    public void tick() {
+        long nowMillis = context.getNowMillis();
+        boolean probesDue =
+                nowMillis / Timeouts.PROBE_INTERVAL_MILLIS > lastTickMillis / Timeouts.PROBE_INTERVAL_MILLIS;
+        lastTickMillis = nowMillis;
+        busyTickMillis = Long.MAX_VALUE;
+        if (probesDue) {
+            activeShards.removeIf(shard -> !shardsToFlush.contains(shard) && shard.isIdle());
+        }
+        busyShards.removeIf(shard -> !shard.isBusy());
+        (probesDue ? activeShards : busyShards).forEach(shard -> shard.runOnOpenCopy(OpenCopy::tick));
+        if (nowMillis >= nextSweepMillis) {
+            sweepShards(nowMillis);
             updateCatchUpWeight();
-        } else if (context.getReplayTracker().isAnyReplayActive(context.getNowMillis())) {
+        } else if (context.getReplayTracker().isAnyReplayActive(nowMillis)) {
             updateCatchUpWeight();
         }
     }
@@ -212,6 +256,9 @@ public final class ShardHost {
         flushScheduledShards();
         stateWriter.writeStatesIfDue(context.getNowMillis());
         flushScheduledShards();
+        long nowMillis = context.getNowMillis();
+        boolean busy = busyShardCount > 0 || context.getReplayTracker().isAnyReplayActive(nowMillis);
+        busyTickMillis = busy ? Math.min(busyTickMillis, nowMillis + TICK_MILLIS) : Long.MAX_VALUE;
     }
 
     /** Executes one attempt of a write if this node has the primary of the attempt's term. The callback runs once. */
@@ -279,13 +326,16 @@ public final class ShardHost {
     }
 
     private void flushScheduledShards() {
-        while (!shardsToFlush.isEmpty()) {
-            LocalShard shard = shardsToFlush.removeFirst();
+        for (LocalShard shard = shardsToFlush.poll(); shard != null; shard = shardsToFlush.poll()) {
             if (logFailure != null) {
                 shard.failCopy(logFailure);
             }
             shard.flush();
             stateWriter.inspectShard(shard, context.getNowMillis());
+            busyShardCount += shard.updateBusyState();
+            if (shard.isBusy()) {
+                busyShards.add(shard);
+            }
             if (shard.isDeleted()) {
                 shards.remove(shard.getShardId(), shard);
             }
@@ -312,7 +362,22 @@ public final class ShardHost {
 
     private void scheduleFlush(LocalShard shard) {
         if (shardsToFlush.add(shard)) {
+            syncingShards.add(shard);
             activeShards.add(shard);
+            unsettledShards.add(shard);
+        }
+    }
+
+    private void sweepShards(long nowMillis) {
+        nextSweepMillis = nowMillis + SWEEP_MILLIS;
+        unsettledShards.removeIf(LocalShard::isSettled);
+        if (nowMillis >= nextFullSweepMillis) {
+            nextFullSweepMillis = nowMillis + FULL_SWEEP_MILLIS;
+            shards.values().forEach(unsettledShards::add);
+        }
+        unsettledShards.forEach(this::scheduleFlush);
+        if (started) {
+            detachedCopyCleaner.deleteExpiredCopies();
         }
     }
 
@@ -352,14 +417,19 @@ public final class ShardHost {
     }
 
     private void updateCatchUpWeight() {
-        // A copy whose files are still being created will catch up too.
-        int unopenedCount = shards.size() - (int) streamOpenCopies().count();
-        context.setCatchUpDemand(
-                unopenedCount
-                        + streamOpenCopies()
-                                .mapToInt(CopyContext::getCatchUpWeight)
-                                .sum(),
-                (int) streamOpenCopies().filter(copy -> !copy.isInSync()).count());
+        int totalWeight = 0;
+        int outOfSyncCount = 0;
+        for (LocalShard shard : unsettledShards) {
+            OpenCopy copy = shard.findOpenCopy();
+            if (copy == null) {
+                // A copy whose files are still being created will catch up too.
+                totalWeight += shard.isDeleted() ? 0 : 1;
+            } else {
+                totalWeight += copy.getContext().getCatchUpWeight();
+                outOfSyncCount += copy.getContext().isInSync() ? 0 : 1;
+            }
+        }
+        context.setCatchUpDemand(totalWeight, outOfSyncCount);
     }
 
     private void completeShutdownIfReady() {

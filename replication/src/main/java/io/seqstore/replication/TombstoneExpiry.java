@@ -8,6 +8,7 @@ final class TombstoneExpiry {
     private long sampledCheckpoint;
     private long sampledHistoryId;
     private long sampleMillis;
+    private long expiredCheckpoint = -1;
 
     TombstoneExpiry(CopyContext copy) {
         this.copy = copy;
@@ -18,12 +19,19 @@ final class TombstoneExpiry {
         if (copy.getLog().getHistoryId() != sampledHistoryId) {
             // A new history can use the same sequence numbers again.
             copy.getLog().getStore().expireTombstones(-1);
+            expiredCheckpoint = -1;
             sampleCheckpoint();
         } else if (copy.getNowMillis() - sampleMillis
                 >= copy.getIndex().settings().getGcDeletesMillis()) {
             copy.getLog().getStore().expireTombstones(sampledCheckpoint);
+            expiredCheckpoint = sampledCheckpoint;
             sampleCheckpoint();
         }
+    }
+
+    /** Returns whether a stable operation may be a tombstone that has not expired. */
+    boolean isPending() {
+        return expiredCheckpoint < copy.getLog().getGlobalCheckpoint();
     }
 
     private void sampleCheckpoint() {

@@ -23,7 +23,7 @@ final class CoalescingOutbox implements Outbox {
     /** A frame of this size is sent at once: waiting would save nothing, and growing it would copy it. */
     private static final int TARGET_FRAME_BYTES = 32 * 1024;
 
-    /** The limit of lazy messages, less the interval of the tick that releases them. */
+    /** The limit of lazy messages, less the delay of a busy loop's timer. */
     private static final long MAX_DELAY_MILLIS = Timeouts.LAZY_SEND_MILLIS - 25;
 
     interface FrameSender {
@@ -75,10 +75,17 @@ final class CoalescingOutbox implements Outbox {
         }
     }
 
-    /** Adds the lazy messages that have waited long enough to the next flush. Call it on every tick. */
+    /** Returns when {@link #releaseDueMessages} has work, or {@code Long.MAX_VALUE}. */
+    long getDeadlineMillis() {
+        return lazyMessages.isEmpty()
+                ? Long.MAX_VALUE
+                : lazyMessages.firstEntry().getValue().dueMillis();
+    }
+
+    /** Adds the lazy messages that have waited long enough to the next flush. */
     void releaseDueMessages() {
         long nowMillis = clock.getAsLong();
-        while (!lazyMessages.isEmpty() && lazyMessages.firstEntry().getValue().dueMillis() <= nowMillis) {
+        while (getDeadlineMillis() <= nowMillis) {
             openFrame(lazyMessages.firstEntry().getKey(), Lane.DATA);
         }
     }

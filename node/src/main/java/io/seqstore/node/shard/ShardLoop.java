@@ -18,6 +18,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -37,16 +38,22 @@ public final class ShardLoop implements Executor {
     private final AtomicBoolean passScheduled = new AtomicBoolean();
     private final List<Runnable> pollers = new CopyOnWriteArrayList<>();
 
-    private final Runnable tickTask = this::runTick;
+    private final List<BooleanSupplier> pollConditions = new CopyOnWriteArrayList<>();
+    private final Runnable passTask = this::runPass;
     private final LoopTimer timer;
     private @Nullable ShardHost host;
+    private long lastTickMillis = getMonotonicMillis();
+
+    /** Since when a poller has had work without a tick, or {@code Long.MAX_VALUE}. */
+    private long pollWaitStartMillis = Long.MAX_VALUE;
+
     private ClusterMetadata latestMetadata = ClusterMetadata.EMPTY;
 
     ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
         this.thread = thread;
         this.outbox = outbox;
-        timer = new LoopTimer(thread, () -> execute(tickTask));
-        thread.execute(timer::start);
+        timer = new LoopTimer(thread, () -> execute(this::runTick));
+        thread.execute(this::planNextTick);
     }
 
     /** The clock of every timeout on a loop. */
@@ -65,9 +72,15 @@ public final class ShardLoop implements Executor {
         thread.schedule(() -> execute(task), delayMillis, TimeUnit.MILLISECONDS);
     }
 
-    /** Runs {@code poller} on this loop after every tick and every metadata change. */
+    /** Runs {@code poller} on this loop after every metadata change and every tick, of which there is one at least every 250 ms. */
     public void addPoller(Runnable poller) {
         pollers.add(poller);
+    }
+
+    /** As {@link #addPoller(Runnable)}, and makes the loop tick every 25 ms while {@code hasWork} holds at the end of each pass. */
+    public void addPoller(Runnable poller, BooleanSupplier hasWork) {
+        pollers.add(poller);
+        pollConditions.add(hasWork);
     }
 
     /** Starts an operation of the host on this loop, where the future also completes. */
@@ -125,16 +138,19 @@ public final class ShardLoop implements Executor {
     }
 
     private void runTick() {
+        lastTickMillis = getMonotonicMillis();
+        pollWaitStartMillis = Long.MAX_VALUE;
         if (host != null) {
             host.tick();
         }
+        outbox.releaseDueMessages();
         pollers.forEach(ShardLoop::runLogged);
     }
 
     private void schedulePass() {
         if (!passScheduled.get() && passScheduled.compareAndSet(false, true)) {
             try {
-                thread.execute(this::runPass);
+                thread.execute(passTask);
             } catch (RejectedExecutionException e) {
                 LOG.debug("discarding tasks: the event loop has stopped");
             }
@@ -143,11 +159,11 @@ public final class ShardLoop implements Executor {
 
     private void runPass() {
         try {
+            if (host != null) {
+                host.advanceTime();
+            }
             Runnable task;
             for (int taskCount = 0; taskCount < MAX_TASKS_PER_PASS && (task = tasks.poll()) != null; taskCount++) {
-                if (!task.equals(tickTask) && timer.recordTask()) {
-                    runLogged(tickTask);
-                }
                 runLogged(task);
             }
             if (host != null) {
@@ -162,7 +178,35 @@ public final class ShardLoop implements Executor {
             if (!tasks.isEmpty()) {
                 schedulePass();
             }
+            planNextTick();
         }
+    }
+
+    /** A write that completes within one interval cancels its tick, which costs far less than a wake-up. */
+    private void planNextTick() {
+        long nowMillis = getMonotonicMillis();
+        long deadlineMillis = Math.min(lastTickMillis + ShardHost.MAX_TICK_INTERVAL_MILLIS, outbox.getDeadlineMillis());
+        if (host != null) {
+            deadlineMillis = Math.min(deadlineMillis, host.getNextTickMillis());
+        }
+        if (hasPollerWork()) {
+            pollWaitStartMillis = Math.min(pollWaitStartMillis, nowMillis);
+            deadlineMillis = Math.min(deadlineMillis, pollWaitStartMillis + ShardHost.TICK_MILLIS);
+        } else {
+            pollWaitStartMillis = Long.MAX_VALUE;
+        }
+        if (!thread.isShuttingDown()) {
+            timer.setDeadline(deadlineMillis, nowMillis);
+        }
+    }
+
+    private boolean hasPollerWork() {
+        for (BooleanSupplier condition : pollConditions) {
+            if (condition.getAsBoolean()) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** A failure must not cancel the other tasks and pollers of a pass, or its flush. */

@@ -30,9 +30,7 @@ public final class ShardLoops {
                     (nodeName, lane, frame) -> peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame),
                     pressure::getLocalPressure,
                     ShardLoop::getMonotonicMillis);
-            ShardLoop loop = new ShardLoop(thread, outbox);
-            loop.addPoller(outbox::releaseDueMessages);
-            loops.add(loop);
+            loops.add(new ShardLoop(thread, outbox));
         }
         transport.registerHandler(MessageTypes.REPLICATION, this::dispatchFrame);
         transport.addDisconnectListener(this::dispatchDisconnection);

@@ -78,6 +78,10 @@ final class InFlightLimiter {
         }
     }
 
+    boolean hasWaitingWrites() {
+        return !waitingShards.isEmpty();
+    }
+
     void rejectExpiredWrites(long nowMillis) {
         waitingShards.removeIf(shard -> {
             shard.waitingWrites.removeIf(write -> {

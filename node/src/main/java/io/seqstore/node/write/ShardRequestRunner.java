@@ -35,6 +35,10 @@ final class ShardRequestRunner {
         this.metrics = metrics;
     }
 
+    boolean hasPendingRequests() {
+        return !pendingRequests.isEmpty();
+    }
+
     /** Call it after every tick and every metadata change. */
     void advanceRetries() {
         List.copyOf(pendingRequests).forEach(PendingRequest::advanceRetry);

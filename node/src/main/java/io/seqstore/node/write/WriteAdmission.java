@@ -81,7 +81,7 @@ final class WriteAdmission {
     private static InFlightLimiter createLimiter(ShardLoop loop, PressureMonitor pressure) {
         InFlightLimiter limiter =
                 new InFlightLimiter(MAX_IN_FLIGHT_BYTES, RESERVED_SHARD_BYTES, pressure::hasSaturatedLink);
-        loop.addPoller(limiter::startWaitingWrites);
+        loop.addPoller(limiter::startWaitingWrites, limiter::hasWaitingWrites);
         loop.addPoller(() -> limiter.rejectExpiredWrites(ShardLoop.getMonotonicMillis()));
         return limiter;
     }

@@ -55,8 +55,7 @@ public final class WriteService {
                 new WriteAdmission(
                         loops, pressure, charges, metrics, Runtime.getRuntime().maxMemory() / 16));
         writers = loops.getLoops().stream()
-                .map(loop -> new ShardWriter(
-                        loop, new ShardRequestRunner(loop, peers::getMetadata, primaries, metrics), metrics))
+                .map(loop -> new ShardWriter(loop, createRunner(loop, primaries), metrics))
                 .toList();
     }
 
@@ -100,6 +99,12 @@ public final class WriteService {
         if (!delta.deletedIndexIds().isEmpty()) {
             selectorsByIndexId.keySet().removeIf(indexId -> metadata.findIndex(indexId) == null);
         }
+    }
+
+    private ShardRequestRunner createRunner(ShardLoop loop, PrimaryClient primaries) {
+        ShardRequestRunner runner = new ShardRequestRunner(loop, peers::getMetadata, primaries, metrics);
+        loop.addPoller(runner::advanceRetries, runner::hasPendingRequests);
+        return runner;
     }
 
     private static long estimateOperationCount(LocalCopies copies, ShardMetadata shard) {

@@ -3,32 +3,42 @@ package io.seqstore.node.shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.channel.embedded.EmbeddedChannel;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 class LoopTimerTest {
     private final EmbeddedChannel channel = new EmbeddedChannel();
-    private int tickCount;
+    private final List<Long> expiryMillis = new ArrayList<>();
+    private long nowMillis;
 
     @Test
-    void slowsDownWhileIdleAndResumesWithTheNextTask() {
+    void expiresOnceAtTheLatestSetDeadline() {
         channel.freezeTime();
-        LoopTimer timer = new LoopTimer(channel.eventLoop(), () -> tickCount++);
-        timer.start();
-        assertThat(countTicks(4_000)).isEqualTo(160);
-        assertThat(timer.recordTask()).isFalse();
-        assertThat(countTicks(LoopTimer.IDLE_DELAY_MILLIS)).isEqualTo(200);
-        assertThat(countTicks(10_000)).isEqualTo(40);
-        assertThat(timer.recordTask()).isTrue();
-        assertThat(countTicks(1_000)).isEqualTo(40);
+        LoopTimer timer = new LoopTimer(channel.eventLoop(), () -> expiryMillis.add(nowMillis));
+
+        timer.setDeadline(25, nowMillis);
+        advanceTo(10);
+        timer.setDeadline(400, nowMillis);
+        advanceTo(1_000);
+        timer.setDeadline(30_000, nowMillis);
+        timer.setDeadline(1_025, nowMillis);
+        advanceTo(1_100);
+        timer.setDeadline(1_025, nowMillis);
+        advanceTo(1_200);
+        timer.setDeadline(1_300, nowMillis);
+        timer.setDeadline(50_000, nowMillis);
+        advanceTo(40_000);
+
+        assertThat(expiryMillis).containsExactly(400L, 1_025L, 1_101L);
     }
 
-    private int countTicks(long durationMillis) {
-        tickCount = 0;
-        for (long millis = 0; millis < durationMillis; millis++) {
+    private void advanceTo(long endMillis) {
+        while (nowMillis < endMillis) {
+            nowMillis++;
             channel.advanceTimeBy(1, TimeUnit.MILLISECONDS);
             channel.runScheduledPendingTasks();
         }
-        return tickCount;
     }
 }

@@ -75,9 +75,12 @@ public final class NodeProcess {
                 scheduler.scheduleEvent(1, () -> runOnHost(target -> target.failCopy(shardId, cause))));
         joinCluster();
         repeatWhileRunning(TICK_MILLIS, () -> {
-            requireNonNull(host).tick();
-            if (healthMonitor != null) {
-                healthMonitor.onTick(host);
+            // A deadline that the host omits then fails the liveness check.
+            if (ports.getMonotonicMillis() >= requireNonNull(host).getNextTickMillis()) {
+                host.tick();
+                if (healthMonitor != null) {
+                    healthMonitor.onTick(host);
+                }
             }
         });
         repeatWhileRunning(MAINTENANCE_MILLIS, () -> {
@@ -271,6 +274,7 @@ public final class NodeProcess {
     }
 
     private void executeStep(ShardHost target, Step step) {
+        target.advanceTime();
         try {
             step.run();
         } catch (IOException failure) {

@@ -92,6 +92,7 @@ class AssignmentScenarioTest extends Scenario {
 
         controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, target.getName()));
         network.unblockAllLinks();
+        waitForMetadata(target);
         scheduler.runFor(1_000);
 
         assertThat(getShard().primaryNode()).isEqualTo(target.getName());

@@ -12,7 +12,9 @@ public final class BatchTail {
 
     /** Adds {@code batch}, replacing whatever its range held, so that replaying a log record twice is harmless. */
     public void addBatch(Batch batch) {
-        removeRange(batch.getFirstSeqNo(), batch.getLastSeqNo());
+        if (!isEmpty() && batchesByLastSeqNo.lastKey() >= batch.getFirstSeqNo()) {
+            removeRange(batch.getFirstSeqNo(), batch.getLastSeqNo());
+        }
         putBatch(batch);
     }
 
@@ -34,7 +36,14 @@ public final class BatchTail {
 
     /** Removes and returns the operations at or below {@code checkpoint}, in order. */
     public List<Batch> removeThrough(long checkpoint) {
-        return removeRange(0, checkpoint);
+        List<Batch> removed = new ArrayList<>(1);
+        while (!isEmpty() && batchesByLastSeqNo.firstKey() <= checkpoint) {
+            removed.add(batchesByLastSeqNo.pollFirstEntry().getValue());
+        }
+        if (!isEmpty() && batchesByLastSeqNo.firstEntry().getValue().getFirstSeqNo() <= checkpoint) {
+            removed.addAll(removeRange(0, checkpoint));
+        }
+        return removed;
     }
 
     /** Returns the uncut batches that overlap an inclusive range, in order, stopping once they total {@code maxBytes}. */

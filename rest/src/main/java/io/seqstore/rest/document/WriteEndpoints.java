@@ -24,6 +24,11 @@ public final class WriteEndpoints {
     /** Up to this size, parsing and compressing on the event loop costs less than changing threads. */
     private static final int MAX_INLINE_BYTES = 16 * 1024;
 
+    /** A successful response of this size renders in about 0.1 ms. The body bounds the text that errors quote. */
+    private static final int MAX_INLINE_RENDER_ITEMS = 1024;
+
+    private static final int MAX_INLINE_RENDER_BODY_BYTES = 1 << 20;
+
     private final RequestWriter.Services services;
     private final FairWorkers workers;
     private final int maxDocumentBytes;
@@ -146,9 +151,12 @@ public final class WriteEndpoints {
             RequestWriter writer,
             WriteItems items,
             Function<WriteResponse, RestResponse> renderer) {
+        // The response must reach the event loop anyway, so a worker would only add a thread change.
+        boolean isSmall = items.getItemCount() <= MAX_INLINE_RENDER_ITEMS
+                && request.getBody().getLength() <= MAX_INLINE_RENDER_BODY_BYTES;
         return writer.writeItems(items)
                 .thenCompose(response -> writer.refreshShards(response.results()::getShardIds, response))
-                .thenApplyAsync(renderer, selectExecutor(request));
+                .thenApplyAsync(renderer, isSmall ? request.getEventLoop() : services.workers());
     }
 
     private Executor selectExecutor(RestRequest request) {

@@ -56,6 +56,9 @@ final class LocalShard implements CopyExecutor {
     /** Owned by {@link ShardQueue}. */
     int queueBits;
 
+    /** Owned by {@link LazyStateWriter}. */
+    long unloggedSinceMillis = LazyStateWriter.NO_CHANGE;
+
     private sealed interface State {}
 
     /** No store is open. The disk may hold files that did not pass recovery. */

@@ -11,7 +11,6 @@ final class ShardQueue implements Iterable<LocalShard> {
     enum Kind {
         FLUSH,
         SYNC,
-        STATE,
         TICK,
         PROBE,
         SWEEP

@@ -121,18 +121,19 @@ public final class Node implements AutoCloseable {
         getService = new GetService(
                 peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(getService);
+        searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService);
+        resources.push(searchService);
         adminService = new AdminService(
                 peers,
                 shards.getLocalCopies(),
                 indexingService,
+                searchService::getSearchCpuNanos,
                 shards.getStorage(),
                 settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(adminService);
-        searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService);
-        resources.push(searchService);
         searchService.registerMetrics(metricsRegistry);
         controller.addListener(searchService::observeMetadata);
-        NodeMetrics.registerMetrics(metricsRegistry, shards, adminService);
+        NodeMetrics.registerMetrics(metricsRegistry, shards, adminService, controller::getMetadata);
     }
 
     /** Recovers the data directory and starts the services. The node serves no shard before {@link #joinCluster}. */

@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Release;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.storage.history.BatchRanges;
 import io.seqstore.storage.history.Compaction;
@@ -173,7 +174,8 @@ final class CopyWriter implements Closeable {
                     descriptor.termRanges());
             FaultPoints.hit("file_copy.before_manifest");
             long walPosition = BaseRecord.allocatePosition(context.wal, log.getShardId());
-            writeManifest(new Manifest(state, walPosition, descriptor.liveDocumentCount(), files, List.of()));
+            writeManifest(new Manifest(
+                    state, walPosition, descriptor.liveDocumentCount(), descriptor.received(), files, List.of()));
             FaultPoints.hit("file_copy.after_manifest");
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();
@@ -216,6 +218,7 @@ final class CopyWriter implements Closeable {
                 point.state(),
                 point.walPosition(),
                 point.liveDocumentCount(),
+                point.received(),
                 history.getFiles(),
                 point.tailBatches()));
         FaultPoints.hit("flush.after_manifest");
@@ -239,7 +242,8 @@ final class CopyWriter implements Closeable {
     }
 
     private static Manifest dropTail(Manifest full) {
-        return new Manifest(full.state(), full.walPosition(), full.liveDocumentCount(), full.files(), List.of());
+        return new Manifest(
+                full.state(), full.walPosition(), full.liveDocumentCount(), full.received(), full.files(), List.of());
     }
 
     private void writeBatchesThrough(long checkpoint) throws IOException {
@@ -274,7 +278,7 @@ final class CopyWriter implements Closeable {
         retention.endContent(guard.hasFailed() ? null : history);
         FileSet files = history.getFiles();
         FileSet noFiles = files.withFiles(List.of(), List.of());
-        log.loadManifest(new Manifest(log.getState(), 0, 0, noFiles, List.of()));
+        log.loadManifest(new Manifest(log.getState(), 0, 0, ReceivedCounts.UNKNOWN, noFiles, List.of()));
         guard.getReclaimer().retireFiles(files.getFiles(), false);
         retireReplacedSegments(false);
         guard.getReclaimer().stopDeletion();

@@ -1,5 +1,7 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.batch.ReceivedCounts;
+
 /**
  * The size of one copy's stable history, without its search index.
  *
@@ -14,4 +16,5 @@ public record HistoryStatistics(
         int segmentCount,
         int idRunCount,
         long indexCount,
-        long deleteCount) {}
+        long deleteCount,
+        ReceivedCounts received) {}

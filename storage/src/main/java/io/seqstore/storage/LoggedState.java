@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.log.BatchTail;
@@ -33,7 +34,12 @@ final class LoggedState {
 
     /** What a flush must persist. */
     record FlushPoint(
-            CopyState state, long walPosition, long liveDocumentCount, List<Batch> tailBatches, IdTable idTable) {}
+            CopyState state,
+            long walPosition,
+            long liveDocumentCount,
+            ReceivedCounts received,
+            List<Batch> tailBatches,
+            IdTable idTable) {}
 
     private final ShardId shardId;
     private final WriteAheadLog wal;
@@ -74,7 +80,7 @@ final class LoggedState {
     synchronized void loadManifest(Manifest manifest) {
         CopyState state = manifest.state();
         unloggedBasePosition = manifest.walPosition();
-        history.resetContent(manifest.files(), manifest.liveDocumentCount());
+        history.resetContent(manifest.files(), manifest.liveDocumentCount(), manifest.received());
         historyId = state.historyId();
         term = state.term();
         reconciledTerm = state.reconciledTerm();
@@ -191,6 +197,7 @@ final class LoggedState {
                 getState(),
                 wal.getAppendedPosition(),
                 history.getLiveDocumentCount(),
+                history.getReceivedCounts(),
                 tail.getBatches(),
                 history.freezeTable());
     }

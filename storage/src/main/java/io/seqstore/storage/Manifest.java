@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.range.TermRanges;
@@ -17,7 +18,13 @@ import java.util.List;
  *
  * @param walPosition a durable position; recovery applies the records that end after it
  */
-record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileSet files, List<Batch> tailBatches) {
+record Manifest(
+        CopyState state,
+        long walPosition,
+        long liveDocumentCount,
+        ReceivedCounts received,
+        FileSet files,
+        List<Batch> tailBatches) {
     static final String FILE_NAME = "manifest";
 
     static Manifest readFile(CopyDirectory directory) throws IOException {
@@ -43,11 +50,13 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
         FileSet files = FileSet.readFrom(reader, directory);
         List<Batch> tailBatches = reader.readList(Batch::readFrom);
         long reconciledTerm = reader.hasRemaining() ? reader.readLong() : 0; // Version 1 ends before it.
+        files = files.readSealedSeqNo(reader);
         return new Manifest(
                 state.withReconciledTerm(reconciledTerm),
                 walPosition,
                 liveDocumentCount,
-                files.readSealedSeqNo(reader),
+                ReceivedCounts.readFrom(reader),
+                files,
                 tailBatches);
     }
 
@@ -63,6 +72,7 @@ record Manifest(CopyState state, long walPosition, long liveDocumentCount, FileS
             files.writeTo(writer);
             writer.writeCollection(tailBatches, Batch::writeTo).writeLong(state.reconciledTerm());
             files.writeSealedSeqNo(writer);
+            received.writeTo(writer);
         });
     }
 }

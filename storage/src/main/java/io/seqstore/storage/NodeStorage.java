@@ -4,6 +4,7 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStorage;
 import io.seqstore.replication.port.DetachedCopy;
@@ -150,7 +151,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         context.wal.recordFlush(shardId, getDurablePosition());
         // The position excludes the records of an earlier copy of the same shard.
         long walPosition = BaseRecord.allocatePosition(context.wal, shardId);
-        Manifest manifest = new Manifest(state, walPosition, 0, FileSet.EMPTY, List.of());
+        Manifest manifest = new Manifest(state, walPosition, 0, ReceivedCounts.ZERO, FileSet.EMPTY, List.of());
         context.wal.commitThrough(walPosition);
         manifest.writeFile(directory);
         context.wal.recordFlush(shardId, walPosition);

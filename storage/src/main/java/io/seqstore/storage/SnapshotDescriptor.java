@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.replication.range.TermRanges;
 import io.seqstore.storage.history.FileSet;
@@ -11,7 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Describes a file copy. Its byte stream is the parts of {@code files}, in order. */
-record SnapshotDescriptor(long checkpoint, TermRanges termRanges, long liveDocumentCount, FileSet files) {
+record SnapshotDescriptor(
+        long checkpoint, TermRanges termRanges, long liveDocumentCount, ReceivedCounts received, FileSet files) {
     /** The part of the stream that one physical file fills. */
     record Extent(DataFile file, DataFile.Part part, long startOffset) {
         long getEndOffset() {
@@ -21,11 +23,12 @@ record SnapshotDescriptor(long checkpoint, TermRanges termRanges, long liveDocum
 
     static SnapshotDescriptor decodeDescriptor(byte[] bytes, CopyDirectory directory) throws IOException {
         WireReader reader = FileFormat.FILE_COPY.decodeContent(bytes, directory.path());
+        long checkpoint = reader.readLong();
+        TermRanges termRanges = TermRanges.readFrom(reader);
+        long liveDocumentCount = reader.readLong();
+        FileSet files = FileSet.readFrom(reader, directory).readSealedSeqNo(reader);
         return new SnapshotDescriptor(
-                reader.readLong(),
-                TermRanges.readFrom(reader),
-                reader.readLong(),
-                FileSet.readFrom(reader, directory).readSealedSeqNo(reader));
+                checkpoint, termRanges, liveDocumentCount, ReceivedCounts.readFrom(reader), files);
     }
 
     byte[] encodeDescriptor() {
@@ -33,6 +36,7 @@ record SnapshotDescriptor(long checkpoint, TermRanges termRanges, long liveDocum
             termRanges.writeTo(writer.writeLong(checkpoint));
             files.writeTo(writer.writeLong(liveDocumentCount));
             files.writeSealedSeqNo(writer);
+            received.writeTo(writer);
         });
     }
 

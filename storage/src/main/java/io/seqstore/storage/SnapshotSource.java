@@ -31,6 +31,7 @@ final class SnapshotSource implements FileSnapshot {
                     manifest.state().globalCheckpoint(),
                     manifest.state().termRanges(),
                     manifest.liveDocumentCount(),
+                    manifest.received(),
                     manifest.files());
             epoch = guard.getReclaimer().pinEpoch();
         }

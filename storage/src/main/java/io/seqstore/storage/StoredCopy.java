@@ -49,7 +49,11 @@ public final class StoredCopy implements CopyStore {
         operationCache = context.operationCache;
         guard = new CopyGuard(shardId, directory, context);
         stableHistory = new StableHistory(
-                manifest.files(), manifest.liveDocumentCount(), context.heapBytes, context.metadataCache);
+                manifest.files(),
+                manifest.liveDocumentCount(),
+                manifest.received(),
+                context.heapBytes,
+                context.metadataCache);
         log = new LoggedState(shardId, context.wal, stableHistory, manifest);
         writer = new CopyWriter(directory, context, guard, log, stableHistory, manifest);
         sealer = new CopySealer(directory, context, guard, log, stableHistory, writer);
@@ -84,7 +88,8 @@ public final class StoredCopy implements CopyStore {
                 files.segments().size(),
                 files.runs().size(),
                 stableHistory.getAddedIndexCount(),
-                stableHistory.getAddedDeleteCount());
+                stableHistory.getAddedDeleteCount(),
+                stableHistory.getReceivedCounts());
     }
 
     /** Blocks until the copy's files hold everything appended so far. */

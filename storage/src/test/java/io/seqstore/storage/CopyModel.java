@@ -7,6 +7,7 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.port.CopyState;
@@ -133,6 +134,11 @@ final class CopyModel {
                                         entry.operation.seqNo(), entry.term, entry.operation.version(), !isLive(entry))
                                 : null));
         assertThat(copy.findVersion("absent")).isNull();
+        assertThat(copy.getStatistics().received())
+                .isEqualTo(entries.headMap(checkpoint, true).values().stream()
+                        .filter(CopyModel::isLive)
+                        .map(entry -> new ReceivedCounts(1, entry.source.length()))
+                        .reduce(ReceivedCounts.ZERO, ReceivedCounts::addCounts));
         assertThat(history.getLiveDocumentCount())
                 .isEqualTo(latest.values().stream().filter(CopyModel::isLive).count());
     }

@@ -1,6 +1,7 @@
 package io.seqstore.node.admin;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +44,7 @@ public final class AdminService implements AutoCloseable {
     private final Peers peers;
     private final LocalCopies copies;
     private final DerivedIndices searchIndices;
+    private final LongUnaryOperator searchCpuNanosByIndexId;
     private final ExecutorService maintenanceExecutor;
     private final ExecutorService feedExecutor;
     private final CopyMaintenance maintenance;
@@ -49,10 +52,16 @@ public final class AdminService implements AutoCloseable {
     private final OperationFeed feed;
 
     public AdminService(
-            Peers peers, LocalCopies copies, DerivedIndices searchIndices, NodeStorage storage, int processorCount) {
+            Peers peers,
+            LocalCopies copies,
+            DerivedIndices searchIndices,
+            LongUnaryOperator searchCpuNanosByIndexId,
+            NodeStorage storage,
+            int processorCount) {
         this.peers = peers;
         this.copies = copies;
         this.searchIndices = searchIndices;
+        this.searchCpuNanosByIndexId = searchCpuNanosByIndexId;
         maintenanceExecutor = BoundedExecutors.createExecutor("admin", Math.clamp(processorCount / 2, 1, 8));
         feedExecutor = BoundedExecutors.createExecutor("operation-feed", 2);
         maintenance = new CopyMaintenance(peers, copies, searchIndices, storage, maintenanceExecutor);
@@ -128,10 +137,21 @@ public final class AdminService implements AutoCloseable {
     }
 
     private CopyStatistics createCopyStatistics(CopyStatus status) {
+        long cpuNanos = searchCpuNanosByIndexId.applyAsLong(status.shardId().indexId());
         LocalCopy copy = copies.findCopy(status.shardId());
         if (copy == null) {
             return new CopyStatistics(
-                    peers.getLocalNodeName(), status, 0, 0, 0, DerivedIndices.Statistics.EMPTY, 0, 0, false);
+                    peers.getLocalNodeName(),
+                    status,
+                    0,
+                    0,
+                    0,
+                    DerivedIndices.Statistics.EMPTY,
+                    0,
+                    0,
+                    false,
+                    ReceivedCounts.UNKNOWN,
+                    cpuNanos);
         }
         var stored = copy.store().getStatistics();
         DerivedIndices.Statistics searchIndex = searchIndices.getStatistics(status.shardId());
@@ -144,7 +164,9 @@ public final class AdminService implements AutoCloseable {
                 searchIndex,
                 stored.indexCount(),
                 stored.deleteCount(),
-                searchIndices.getBacklogRatio() > THROTTLING_BACKLOG_RATIO);
+                searchIndices.getBacklogRatio() > THROTTLING_BACKLOG_RATIO,
+                stored.received(),
+                cpuNanos);
     }
 
     private CompletableFuture<CopyCounts> maintainIndices(

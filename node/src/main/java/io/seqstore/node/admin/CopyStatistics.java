@@ -1,5 +1,6 @@
 package io.seqstore.node.admin;
 
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.DerivedIndices;
@@ -13,6 +14,7 @@ import io.seqstore.replication.port.CopyStatus;
  * @param retainedHistoryBytes the estimated size of the superseded versions and tombstones that are still stored
  * @param indexCount the index operations that became stable since the copy was opened, as {@code deleteCount} counts deletes
  * @param isThrottled whether the indexing backlog of the node delays writes
+ * @param indexSearchCpuNanos of all copies of the index on this node, since it started
  */
 public record CopyStatistics(
         String nodeName,
@@ -23,7 +25,9 @@ public record CopyStatistics(
         DerivedIndices.Statistics searchIndex,
         long indexCount,
         long deleteCount,
-        boolean isThrottled) {
+        boolean isThrottled,
+        ReceivedCounts received,
+        long indexSearchCpuNanos) {
     static CopyStatistics readFrom(WireReader reader) {
         return reader.readRecord(CopyStatistics::readFields);
     }
@@ -38,7 +42,9 @@ public record CopyStatistics(
                 DerivedIndices.Statistics.readFrom(reader),
                 reader.hasRemaining() ? reader.readVarLong() : DerivedIndices.UNMEASURED,
                 reader.hasRemaining() ? reader.readVarLong() : DerivedIndices.UNMEASURED,
-                reader.hasRemaining() && reader.readBoolean());
+                reader.hasRemaining() && reader.readBoolean(),
+                ReceivedCounts.readFrom(reader),
+                reader.hasRemaining() ? reader.readVarLong() : DerivedIndices.UNMEASURED);
     }
 
     void writeTo(WireWriter writer) {
@@ -50,5 +56,7 @@ public record CopyStatistics(
         writer.writeVarLong(documentCount).writeVarLong(storeBytes).writeVarLong(retainedHistoryBytes);
         searchIndex.writeTo(writer);
         writer.writeVarLong(indexCount).writeVarLong(deleteCount).writeBoolean(isThrottled);
+        received.writeTo(writer);
+        writer.writeVarLong(indexSearchCpuNanos);
     }
 }

@@ -9,6 +9,7 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
 import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.shard.NodePressure;
 import io.seqstore.node.shard.ShardRuntime;
 import io.seqstore.replication.port.CopyStatus;
@@ -17,6 +18,7 @@ import io.seqstore.storage.StorageStatistics;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 
 /** The Prometheus metrics of this node's copies and log. A scrape blocks, so it must not run on an I/O thread. */
@@ -25,14 +27,20 @@ public final class NodeMetrics implements MultiCollector {
 
     private final ShardRuntime shards;
     private final AdminService admin;
+    private final Supplier<ClusterMetadata> metadataSource;
 
-    private NodeMetrics(ShardRuntime shards, AdminService admin) {
+    private NodeMetrics(ShardRuntime shards, AdminService admin, Supplier<ClusterMetadata> metadataSource) {
         this.shards = shards;
         this.admin = admin;
+        this.metadataSource = metadataSource;
     }
 
-    public static void registerMetrics(PrometheusRegistry registry, ShardRuntime shards, AdminService admin) {
-        registry.register(new NodeMetrics(shards, admin));
+    public static void registerMetrics(
+            PrometheusRegistry registry,
+            ShardRuntime shards,
+            AdminService admin,
+            Supplier<ClusterMetadata> metadataSource) {
+        registry.register(new NodeMetrics(shards, admin, metadataSource));
         Histogram syncDuration = Histogram.builder()
                 .name("seqstore_wal_fsync_seconds")
                 .help("Duration of a group commit of the write-ahead log")
@@ -48,6 +56,13 @@ public final class NodeMetrics implements MultiCollector {
         List<CopyStatistics> copies = admin.getLocalCopyStatistics()
                 .orTimeout(TIMEOUT_SECONDS, TimeUnit.SECONDS)
                 .join();
+        MetricSnapshots.Builder snapshots = MetricSnapshots.builder();
+        collectNodeMetrics(copies).forEach(snapshots::metricSnapshot);
+        DataStreamMetrics.createGauges(metadataSource.get(), copies).forEach(snapshots::metricSnapshot);
+        return snapshots.build();
+    }
+
+    private MetricSnapshots collectNodeMetrics(List<CopyStatistics> copies) {
         List<CopyStatus> statuses = copies.stream().map(CopyStatistics::status).toList();
         StorageStatistics storage = shards.getStorage().getStatistics();
         NodePressure pressure = shards.getPressureMonitor().getLocalPressure();

@@ -1,7 +1,9 @@
 package io.seqstore.rest.cluster;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
@@ -15,7 +17,9 @@ import io.seqstore.node.Node;
 import io.seqstore.node.admin.CopyCounts;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.rest.http.HttpLimits;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Listings;
@@ -23,18 +27,20 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.rest.indices.DataStreamEndpoints;
 import io.seqstore.rest.indices.IndexParameters;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Collectors;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /** Node information, node statistics and index statistics. A node's name is also its id. */
 public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nodeStatistics) {
 
+    private static final String USAGE_SECTION = "usage";
     private static final long NODE_INFO_BYTES = 2048;
 
     public void register(Router router) {
@@ -66,6 +72,9 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .acceptParameters("level")
                 .handleBlocking(this::getIndexStatistics);
+        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_data_stream/_stats", "/_data_stream/{name}/_stats")
+                .acceptParameters(IndexOptions.PARAMETERS)
+                .handleBlocking(this::getDataStreamStatistics);
     }
 
     private RestResponse getNodeInfo(RestRequest request) {
@@ -184,48 +193,98 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
 
     private RestResponse getIndexStatistics(RestRequest request) {
         String level = request.getChoiceParameter("level", "indices", "cluster", "shards");
-        List<String> omittedSections =
-                listOmittedSections(request, List.of("docs", "shard_stats", "store", "indexing", "merges"));
+        List<String> omittedSections = listOmittedSections(
+                request, List.of("docs", "shard_stats", "store", "indexing", "merges", USAGE_SECTION));
         Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
         IndexParameters.reserveCopyReports(request, resolved.indices());
         List<CopyStatistics> copies =
                 node.getAdminService().getCopyStatistics(resolved.indices()).join();
-        int totalCopyCount = CopyCounts.countCopies(resolved.indices());
-        ObjectNode response = Json.MAPPER
-                .createObjectNode()
-                .putPOJO("_shards", new CopyCounts(totalCopyCount, copies.size(), countSilentCopies(resolved, copies)));
-        addTotals(response.putObject("_all"), copies, omittedSections);
+        UsageReport report = UsageReport.ofCopies(resolved.metadata(), copies);
+        ObjectNode response = createResponse(resolved.metadata(), resolved.indices(), copies);
+        ObjectNode totals = response.putObject("_all");
+        addTotals(totals, copies, omittedSections);
+        if (!omittedSections.contains(USAGE_SECTION)) {
+            report.addUsage(totals, resolved.indices());
+        }
         if (level.equals("cluster")) {
             return RestResponse.ofJson(response);
         }
-        Map<Long, List<CopyStatistics>> copiesByIndexId = copies.stream()
-                .collect(Collectors.groupingBy(copy -> copy.status().shardId().indexId()));
         ObjectNode descriptions = response.putObject("indices");
         for (IndexMetadata index : resolved.indices()) {
-            List<CopyStatistics> indexCopies = copiesByIndexId.getOrDefault(index.indexId(), List.of());
             descriptions.set(
                     index.name(),
                     LargeResponses.deferNode(
-                            () -> renderIndex(index, indexCopies, level.equals("shards"), omittedSections)));
+                            () -> renderIndex(index, report, level.equals("shards"), omittedSections)));
         }
         return LargeResponses.ofJson(request, 200, response);
     }
 
+    private RestResponse getDataStreamStatistics(RestRequest request) {
+        ClusterMetadata metadata =
+                catalog.getMetadataAccess().fetchConfirmedMetadata().join();
+        Map<String, List<IndexMetadata>> indicesByStream = new TreeMap<>();
+        for (String name : DataStreamEndpoints.selectDataStreams(metadata, request)) {
+            IndexGroup stream = requireNonNull(IndexGroup.ENTRIES.findValue(metadata, name));
+            indicesByStream.put(
+                    name,
+                    stream.listIndexNames().stream().map(metadata::getIndex).toList());
+        }
+        List<IndexMetadata> indices =
+                indicesByStream.values().stream().flatMap(List::stream).toList();
+        IndexParameters.reserveCopyReports(request, indices);
+        LargeResponses.reserveElements(request, 4L * indicesByStream.size());
+        List<CopyStatistics> copies =
+                node.getAdminService().getCopyStatistics(indices).join();
+        UsageReport report = UsageReport.ofCopies(metadata, copies);
+        ObjectNode response = createResponse(metadata, indices, copies)
+                .put("data_stream_count", indicesByStream.size())
+                .put("backing_indices", indices.size())
+                .put(
+                        "total_store_size_bytes",
+                        copies.stream().mapToLong(CopyStatistics::storeBytes).sum());
+        ArrayNode streams = response.putArray("data_streams");
+        indicesByStream.forEach((name, backingIndices) -> {
+            // The Java client refuses a data stream without maximum_timestamp.
+            ObjectNode stream = streams.addObject()
+                    .put("data_stream", name)
+                    .put("backing_indices", backingIndices.size())
+                    .put("maximum_timestamp", DerivedIndices.UNMEASURED);
+            stream.put(
+                    "store_size_bytes", report.addUsage(stream, backingIndices).storeBytes());
+        });
+        return LargeResponses.ofJson(request, 200, response);
+    }
+
+    private static ObjectNode createResponse(
+            ClusterMetadata metadata, List<IndexMetadata> indices, List<CopyStatistics> copies) {
+        return Json.MAPPER
+                .createObjectNode()
+                .putPOJO(
+                        "_shards",
+                        new CopyCounts(
+                                CopyCounts.countCopies(indices),
+                                copies.size(),
+                                countSilentCopies(metadata, indices, copies)));
+    }
+
     /** Counts the started copies that did not report, and so are missing from the sums. */
-    private static int countSilentCopies(Catalog.ResolvedIndices resolved, List<CopyStatistics> copies) {
-        ClusterMetadata metadata = resolved.metadata();
+    private static int countSilentCopies(
+            ClusterMetadata metadata, List<IndexMetadata> indices, List<CopyStatistics> copies) {
         long reportedCount = copies.stream()
                 .filter(copy ->
                         metadata.isCopyStarted(metadata.getShard(copy.status().shardId()), copy.nodeName()))
                 .count();
-        return (int) Math.max(
-                0, ClusterHealth.ofIndices(metadata, resolved.indices()).activeShards() - reportedCount);
+        return (int) Math.max(0, ClusterHealth.ofIndices(metadata, indices).activeShards() - reportedCount);
     }
 
     private static ObjectNode renderIndex(
-            IndexMetadata index, List<CopyStatistics> copies, boolean includesShards, List<String> omittedSections) {
+            IndexMetadata index, UsageReport report, boolean includesShards, List<String> omittedSections) {
+        List<CopyStatistics> copies = report.getCopies(index);
         ObjectNode description = Json.MAPPER.createObjectNode().put("uuid", Long.toString(index.indexId()));
         addTotals(description, copies, omittedSections);
+        if (!omittedSections.contains(USAGE_SECTION)) {
+            report.addUsage(description, List.of(index));
+        }
         if (includesShards) {
             ObjectNode shards = description.putObject("shards");
             copies.forEach(copy -> shards.withArrayProperty(

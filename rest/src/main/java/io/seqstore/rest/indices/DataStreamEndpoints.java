@@ -202,7 +202,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
         return LargeResponses.ofJson(request, 200, response);
     }
 
-    private static List<String> selectDataStreams(ClusterMetadata metadata, RestRequest request) {
+    public static List<String> selectDataStreams(ClusterMetadata metadata, RestRequest request) {
         List<String> names =
                 IndexParameters.createResolver(metadata, request).resolveNames(request.getParameter("name")).stream()
                         .filter(name -> IndexGroup.isDataStream(metadata, name))

@@ -94,7 +94,7 @@ class WriteBlockScenarioTest extends Scenario {
                 scheduler.runFor(20);
                 if (settledSeqNo == -2 && isSettled()) {
                     settledSeqNo =
-                            getStatus(cluster.getNode(getShard().primaryNode())).maxSeqNo();
+                            getStatus(cluster.getNode(getShard().primaryNode())).globalCheckpoint();
                 }
             }
         }

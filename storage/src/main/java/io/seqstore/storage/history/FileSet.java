@@ -64,9 +64,7 @@ public record FileSet(
     }
 
     public void writeSealedSeqNo(WireWriter writer) {
-        if (sealedSeqNo >= 0) {
-            writer.writeLong(sealedSeqNo);
-        }
+        writer.writeLong(sealedSeqNo);
     }
 
     /** Returns a set that stays readable after these files are closed and deleted. The caller closes its files. */

@@ -3,6 +3,7 @@ package io.seqstore.storage.history;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.idindex.IdRun;
@@ -42,6 +43,7 @@ public final class StableHistory {
     private IdTable activeTable = new IdTable();
     private IdTable frozenTable = new IdTable();
     private long liveDocumentCount;
+    private ReceivedCounts received;
     private long unwrittenBytes;
     private long unwrittenOperationCount;
     private long heapBytes;
@@ -49,10 +51,16 @@ public final class StableHistory {
     private long addedDeleteCount;
 
     /** @param nodeHeapBytes the sum of {@link #getHeapBytes} over the node, which this object keeps current */
-    public StableHistory(FileSet files, long liveDocumentCount, AtomicLong nodeHeapBytes, MetadataCache metadataCache) {
+    public StableHistory(
+            FileSet files,
+            long liveDocumentCount,
+            ReceivedCounts received,
+            AtomicLong nodeHeapBytes,
+            MetadataCache metadataCache) {
         this.metadataCache = metadataCache;
         this.files = files;
         this.liveDocumentCount = liveDocumentCount;
+        this.received = received;
         this.nodeHeapBytes = nodeHeapBytes;
     }
 
@@ -68,6 +76,7 @@ public final class StableHistory {
             addOperations(batch);
         }
         addedOperationCount += operationCount;
+        received = received.addBatch(batch);
         addUnwrittenBatch(batch);
         updateHeapBytes();
     }
@@ -302,10 +311,11 @@ public final class StableHistory {
     }
 
     /** Replaces everything. */
-    public synchronized void resetContent(FileSet newFiles, long newLiveDocumentCount) {
+    public synchronized void resetContent(FileSet newFiles, long newLiveDocumentCount, ReceivedCounts newReceived) {
         publishSegments(List.of(), unwrittenByLastSeqNo.size());
         files = newFiles;
         liveDocumentCount = newLiveDocumentCount;
+        received = newReceived;
         activeTable = new IdTable();
         frozenTable = new IdTable();
         updateHeapBytes();
@@ -319,7 +329,7 @@ public final class StableHistory {
         FileSet mappedFiles = files.openMappings();
         synchronized (this) {
             StableHistory duplicate =
-                    new StableHistory(mappedFiles, liveDocumentCount, new AtomicLong(), metadataCache);
+                    new StableHistory(mappedFiles, liveDocumentCount, received, new AtomicLong(), metadataCache);
             duplicate.unwrittenByLastSeqNo.putAll(unwrittenByLastSeqNo);
             duplicate.activeTable = activeTable;
             duplicate.frozenTable = frozenTable;
@@ -329,6 +339,10 @@ public final class StableHistory {
 
     public FileSet getFiles() {
         return files;
+    }
+
+    public synchronized ReceivedCounts getReceivedCounts() {
+        return received;
     }
 
     public synchronized long getLiveDocumentCount() {

@@ -1,6 +1,6 @@
 # Fairness between indices
 
-**Not on main;** the code is in commit 3c681986. Dropped together with [550](550-one-health-policy.md); its fair workers can be ported alone.
+**Not on main;** the code is in commit 3c681986. Dropped together with [550](550-one-health-policy.md); its fair workers were ported in [688](688-backlog-charges.md).
 
 Credit per index, a fair parser queue and a lower priority for background threads cut a quiet index's median beside a flood from 232 to 29 ms; its p99 of 382 ms misses the target of three times the idle 23 ms.
 

@@ -18,6 +18,6 @@
 
 A write index that no restore created keeps its role, so its retention never changed.
 
-**Remains.** A stream whose write index was not that of its snapshot cannot record that a user wants no lifecycle. It takes the retention of a write index that is restored later, unless its lifecycle has `"enabled": false`.
+**Later change.** At first, a stream of only earlier generations took the retention of a write index that was restored later. It could not record that a user wants no lifecycle, so a restore could start deletions. An existing stream without a lifecycle now gets none.
 
 **Test.** `RestoreRetentionIT`.

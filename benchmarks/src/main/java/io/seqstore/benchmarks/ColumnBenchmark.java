@@ -1,5 +1,6 @@
 package io.seqstore.benchmarks;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.BatchSealer;
@@ -11,8 +12,10 @@ import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.TableReader;
 import io.seqstore.common.batch.TableReader.SourceTable;
+import io.seqstore.common.column.ByteStrings;
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.JsonValidator;
+import io.seqstore.common.column.LineSplitter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.management.ManagementFactory;
@@ -46,7 +49,7 @@ public final class ColumnBenchmark {
             byte[] content = input.readNBytes(256 << 20);
             for (int start = 0, end = 0; end < content.length && documentCount < MAX_DOCUMENT_COUNT; end++) {
                 if (content[end] == '\n' && ++documentCount % requestDocumentCount == 0) {
-                    bodies.add(Arrays.copyOfRange(content, start, end + 1));
+                    bodies.add(Arrays.copyOfRange(content, start, end + 1 + ByteStrings.PADDING_BYTES));
                     start = end + 1;
                 }
             }
@@ -82,18 +85,35 @@ public final class ColumnBenchmark {
         List<Batch> batches = new ArrayList<>();
         long seqNo = 0;
         for (byte[] body : bodies) {
-            SourceAppender sources =
-                    hasColumns ? SourceAppender.ofColumns(body.length) : new SourceBlocks.Builder(body.length);
-            JsonValidator validator = new JsonValidator(body, body.length, true);
-            for (int start = 0; start < body.length; ) {
-                int end = validator.validateDocument(start);
-                sources.addSource(body, start, end - start);
-                start = end + 1;
-            }
-            batches.add(stampBatch(sources.build(), seqNo));
+            int length = body.length - ByteStrings.PADDING_BYTES;
+            batches.add(stampBatch(hasColumns ? encodeColumns(body, length) : encodeRows(body, length), seqNo));
             seqNo = batches.getLast().getLastSeqNo() + 1;
         }
         return batches;
+    }
+
+    private static SourceBlocks encodeRows(byte[] body, int length) {
+        SourceAppender sources = new SourceBlocks.Builder(length);
+        JsonValidator validator = new JsonValidator(body, length, true);
+        for (int start = 0; start < length; ) {
+            int end = validator.validateDocument(start);
+            sources.addSource(body, start, end - start);
+            start = end + 1;
+        }
+        return sources.build();
+    }
+
+    private static SourceBlocks encodeColumns(byte[] body, int length) {
+        LineSplitter splitter = new LineSplitter(body, 0, length);
+        IntArrayList lineStarts = IntArrayList.from(0);
+        for (int start = 0; start < length; lineStarts.add(start)) {
+            start = splitter.validateDocument(start) + 1;
+        }
+        SourceAppender sources = SourceAppender.ofColumns(length, splitter.build());
+        for (int line = 0; line + 1 < lineStarts.size(); line++) {
+            sources.addSource(body, lineStarts.get(line), lineStarts.get(line + 1) - 1 - lineStarts.get(line));
+        }
+        return sources.build();
     }
 
     private Batch stampBatch(SourceBlocks sources, long firstSeqNo) {

@@ -80,12 +80,23 @@ public final class BatchBuilder {
             new OperationCopier(builder, sources).copyOperations(batch, startIndex, endIndex, _ -> true);
             builder.addBlocks(sources.build());
         } else {
-            SourceReader reader = new SourceReader();
-            for (int index = startIndex; index < endIndex; index++) {
-                builder.copyOperation(batch, index, reader);
-            }
+            builder.copyOperations(batch, startIndex, endIndex);
         }
         return builder.build(Math.max(fromSeqNo, batch.getFirstSeqNo()), lastSeqNo);
+    }
+
+    /** Returns the operations of {@code batch} in format 1, which every release reads. */
+    public static Batch convertToRows(Batch batch) {
+        BatchBuilder builder = new BatchBuilder(batch.getTerm(), batch.getMappingVersion());
+        builder.copyOperations(batch, 0, batch.getOperationCount());
+        return builder.build(batch.getFirstSeqNo(), batch.getLastSeqNo());
+    }
+
+    private void copyOperations(Batch batch, int startIndex, int endIndex) {
+        SourceReader reader = new SourceReader();
+        for (int index = startIndex; index < endIndex; index++) {
+            copyOperation(batch, index, reader);
+        }
     }
 
     /** Makes the result a sealed batch. Only {@link BatchSealer}, and a salvage that restores its output, may call this. */

@@ -6,6 +6,7 @@ import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.DocumentSplitter;
 import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.column.SourceDigest;
+import io.seqstore.common.column.SplitSources;
 import java.util.Arrays;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -17,9 +18,6 @@ import org.slf4j.LoggerFactory;
  * and compared with its sources. Not thread-safe.
  */
 class ColumnBlocksBuilder implements SourceAppender {
-    /** A longer source stays a row. It gains nothing from its neighbors, and splitting it could take several times its size. */
-    static final int MAX_SOURCE_BYTES = 256 << 10;
-
     /** The sources that are split together. It exceeds the size of a write request, so that one is a single block. */
     static final int MAX_SPLIT_BYTES = 3 << 19;
 
@@ -47,7 +45,7 @@ class ColumnBlocksBuilder implements SourceAppender {
 
     @Override
     public int addSource(byte[] bytes, int offset, int length) {
-        if (length > MAX_SOURCE_BYTES || sourceBytes < rowsEndBytes) {
+        if (length > SplitSources.MAX_SOURCE_BYTES || sourceBytes < rowsEndBytes) {
             closeColumns();
             blocks.addSource(bytes, offset, length);
         } else {
@@ -61,7 +59,7 @@ class ColumnBlocksBuilder implements SourceAppender {
     boolean acceptsBlock(Block block) {
         return block.columns() != null
                 || (sourceBytes < rowsEndBytes && block.rawLength() >= SourceBlocks.TARGET_BLOCK_BYTES)
-                || (block.sourceCount() == 1 && block.rawLength() > MAX_SOURCE_BYTES);
+                || (block.sourceCount() == 1 && block.rawLength() > SplitSources.MAX_SOURCE_BYTES);
     }
 
     /** Returns the index of the block's first source. */
@@ -70,6 +68,14 @@ class ColumnBlocksBuilder implements SourceAppender {
         sourceBytes += block.rawLength();
         sourceCount += block.sourceCount();
         return sourceCount - block.sourceCount();
+    }
+
+    /** Adds sources that the caller has split, of which none exceeds {@link SplitSources#MAX_SOURCE_BYTES}, as one block. */
+    final void addSplitSources(SplitSources sources) {
+        closeSplitter();
+        appendSplitSources(sources);
+        sourceBytes += sources.getSourceBytes();
+        sourceCount += sources.getRowCount();
     }
 
     @Override
@@ -95,11 +101,11 @@ class ColumnBlocksBuilder implements SourceAppender {
         DocumentSplitter closed = splitter;
         splitter = null;
         if (closed != null) {
-            appendSplitSources(closed);
+            appendSplitSources(closed.build());
         }
     }
 
-    protected void appendSplitSources(DocumentSplitter sources) {
+    protected void appendSplitSources(SplitSources sources) {
         Block block = fitsColumns(sources) ? tryEncodeBlock(sources) : null;
         if (block == null) {
             appendRows(sources);
@@ -108,12 +114,11 @@ class ColumnBlocksBuilder implements SourceAppender {
         }
     }
 
-    protected static boolean fitsColumns(DocumentSplitter sources) {
-        return sources.getSourceBytes() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES
-                && sources.hasRepeatedFields(sources.getSourceBytes());
+    protected static boolean fitsColumns(SplitSources sources) {
+        return sources.getSourceBytes() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES && sources.hasRepeatedFields();
     }
 
-    protected final void appendRows(DocumentSplitter sources) {
+    protected final void appendRows(SplitSources sources) {
         for (int row = 0; row < sources.getRowCount(); row++) {
             blocks.addSource(sources.getBuffer(), sources.getSourceOffset(row), sources.getSourceLength(row));
         }
@@ -141,7 +146,7 @@ class ColumnBlocksBuilder implements SourceAppender {
     }
 
     /** Returns null if the block does not restore every source, which only a bug can cause. */
-    private @Nullable Block tryEncodeBlock(DocumentSplitter sources) {
+    private @Nullable Block tryEncodeBlock(SplitSources sources) {
         try {
             SourceDigest digest = new SourceDigest();
             sources.addToDigest(digest);

@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.ColumnTable;
-import io.seqstore.common.column.DocumentSplitter;
 import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.column.SourceDigest;
+import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.column.TableConcatenator;
 import java.util.function.Function;
 
@@ -57,7 +57,7 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     }
 
     @Override
-    protected void appendSplitSources(DocumentSplitter sources) {
+    protected void appendSplitSources(SplitSources sources) {
         boolean isSmall = sources.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES;
         if (fitsColumns(sources) || (isSmall && tables.getRowCount() > 0)) {
             int sourceBytes = sources.getSourceBytes();

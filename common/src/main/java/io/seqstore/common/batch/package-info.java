@@ -15,6 +15,20 @@
  * payload  = source* sourceLength:var* sourceByteCount:int32
  * </pre>
  *
+ * <p>Format version 2 needs feature level 3. A batch has it if it is sealed or has a column block, and adds:
+ *
+ * <pre>
+ * metadata = flags:int8, then as above                        1: sealed
+ * column   = 0x80 base:svar slope:svar runCount:var endRows:column residuals:column
+ * entry    = 0 sourceCount:var rawLength:var storedLength:var checksum:int32
+ *            directoryLength:var directoryChecksum:int32 sourceDigest:int64
+ * </pre>
+ *
+ * <p>A block entry that starts with 0 describes a block of {@link io.seqstore.common.column}, whose {@code rawLength} is that of
+ * its sources. Its {@link io.seqstore.common.column.SourceDigest} is computed from the sources as they were sent, and the digests
+ * of consecutive blocks combine. So a sealed block is checked against the original bytes, and copies compare their batches without
+ * decoding them. In a column of runs, the rows before each of {@code endRows} share one residual.
+ *
  * <p>Both lengths in the prefix count from the start of the batch. The prefix checksum (CRC32C) covers everything from
  * {@code formatVersion} to the end of the metadata; a block checksum covers the stored bytes of the block. Row {@code i} of a
  * column has the value {@code base + slope * i + residual[i]}, with unsigned residuals of {@code width} bytes. The columns

@@ -76,6 +76,19 @@ public final class ByteStrings {
         return bounds.length == 0 || countBytes() == bounds[bounds.length - 1];
     }
 
+    /** Returns the index of the first string after {@code index} that differs from it, or {@code endIndex}. */
+    int findRunEnd(int index, int endIndex) {
+        int start = getStart(index);
+        int length = getLength(index);
+        int next = index + 1;
+        while (next < endIndex
+                && getLength(next) == length
+                && Words.matchBytes(bytes, start, bytes, getStart(next), length)) {
+            next++;
+        }
+        return next;
+    }
+
     /** Copies a string to a padded array, and returns its end there. */
     int copyString(int index, byte[] target, int offset) {
         int start = bounds[2 * index];

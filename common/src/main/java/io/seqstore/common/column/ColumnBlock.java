@@ -31,7 +31,7 @@ public final class ColumnBlock {
     private final RangeLoader loader;
     private final int pagesOffset;
     private final boolean isCached;
-    private final IntegerPages integers = new IntegerPages(IntegerPages.MAX_VALUE_COUNT);
+    private final IntegerPages integers = new IntegerPages();
 
     /** Reads unverified bytes at an offset from the start of the block. */
     @FunctionalInterface

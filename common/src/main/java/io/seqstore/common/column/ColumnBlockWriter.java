@@ -16,10 +16,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes one table as a column block, in the format of the package documentation. The caller verifies the result. */
 public final class ColumnBlockWriter {
-    /** A get decodes one page per column, so this bounds its work. */
-    private static final int TARGET_PAGE_BYTES = 48 << 10;
-
-    private static final int MAX_PAGE_STRING_COUNT = 512;
+    // A get decodes one page per column, so these bound its work. Templates decode only as far as the value that is
+    // asked for.
+    private static final int TARGET_PAGE_BYTES = 32 << 10;
+    private static final int MAX_PAGE_STRING_COUNT = 256;
+    private static final int TEMPLATE_PAGE_FACTOR = 2;
 
     /** Fewer bytes share the directory's frame, where they cost no zstd call of their own. */
     private static final int MAX_INLINE_BYTES = 4 << 10;
@@ -47,7 +48,7 @@ public final class ColumnBlockWriter {
     private final WireWriter structure = new WireWriter(1024);
     private final WireWriter pages;
     private final WireWriter pageText = new WireWriter(0);
-    private final IntegerPages integers = new IntegerPages(IntegerPages.MAX_VALUE_COUNT);
+    private final IntegerPages integers = new IntegerPages();
     private int pageStart;
 
     private ColumnBlockWriter(ColumnTable table, @Nullable MessageEncoder templateEncoder) {
@@ -175,7 +176,7 @@ public final class ColumnBlockWriter {
         }
         structure.writeEnum(Encoding.TEMPLATES);
         copyPages(List.of(new StoredPage(new WireReader(messages.dictionary()), 1)));
-        int capacity = selectPageCapacity(strings);
+        int capacity = TEMPLATE_PAGE_FACTOR * selectPageCapacity(strings);
         writePages(strings.getCount(), capacity, (start, _) -> {
             byte[] page = messages.pages().get(start / capacity);
             pages.writeRawBytes(page, 0, page.length);
@@ -217,7 +218,7 @@ public final class ColumnBlockWriter {
         for (int index = 0; index < valueEnds.length; index++) {
             valueEnds[index] = adjacent.getEnd(index);
         }
-        int capacity = selectPageCapacity(strings);
+        int capacity = TEMPLATE_PAGE_FACTOR * selectPageCapacity(strings);
         int[] pageEnds = new int[Math.ceilDiv(valueEnds.length, capacity)];
         for (int page = 0; page < pageEnds.length; page++) {
             pageEnds[page] = Math.min(valueEnds.length, (page + 1) * capacity);

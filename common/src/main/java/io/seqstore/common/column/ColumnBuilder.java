@@ -2,7 +2,6 @@ package io.seqstore.common.column;
 
 import io.seqstore.common.column.bytes.ByteTable;
 import io.seqstore.common.column.bytes.Timestamps;
-import io.seqstore.common.column.bytes.Words;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -12,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 final class ColumnBuilder {
     /** A sample of fewer values says too little about the number of distinct ones. */
     private static final int MIN_SAMPLE_COUNT = 32;
+
+    private static final int MAX_INITIAL_ENTRY_COUNT = 64;
+
+    /** A comparison with the previous value pays while about this many in a row have been equal. */
+    private static final int MIN_RUN_LENGTH = 8;
 
     private ColumnBuilder() {}
 
@@ -77,9 +81,9 @@ final class ColumnBuilder {
 
     /** Returns null if over half of the values are distinct, or if nearly all of the first eighth are. */
     private static @Nullable Column buildDictionary(List<Column> parts, int valueCount) {
-        ByteTable entries = new ByteTable();
-        int[] ordinals = new int[valueCount];
         int sampleCount = Math.max(MIN_SAMPLE_COUNT, valueCount / 8);
+        ByteTable entries = new ByteTable(Math.min(sampleCount, MAX_INITIAL_ENTRY_COUNT));
+        int[] ordinals = new int[valueCount];
         int offset = 0;
         for (Column part : parts) {
             ByteStrings strings = part.getStrings();
@@ -108,21 +112,21 @@ final class ColumnBuilder {
     private static void internStrings(
             ByteStrings strings, int startIndex, int endIndex, ByteTable entries, int[] ordinals, int offset) {
         byte[] bytes = strings.getBytes();
-        int previousStart = 0;
-        int previousLength = -1;
-        int ordinal = 0;
-        for (int index = startIndex; index < endIndex; index++) {
+        int previousOrdinal = -1;
+        int runCredit = 0;
+        for (int index = startIndex; index < endIndex; ) {
             int start = strings.getStart(index);
             int length = strings.getLength(index);
-            // A short string is looked up as fast as it is compared, and without a branch that depends on the data.
-            if (length <= 2 * Long.BYTES
-                    || length != previousLength
-                    || !Words.matchBytes(bytes, start, bytes, previousStart, length)) {
-                ordinal = entries.internEntry(0, bytes, start, start + length);
+            int ordinal = entries.internEntry(0, bytes, start, start + length);
+            ordinals[offset + index++ - startIndex] = ordinal;
+            runCredit = ordinal == previousOrdinal ? runCredit + 1 : runCredit / 2;
+            previousOrdinal = ordinal;
+            if (runCredit >= MIN_RUN_LENGTH) {
+                int runEnd = strings.findRunEnd(index - 1, endIndex);
+                Arrays.fill(ordinals, offset + index - startIndex, offset + runEnd - startIndex, ordinal);
+                runCredit = Math.min(runCredit + runEnd - index, 16 * MIN_RUN_LENGTH);
+                index = runEnd;
             }
-            ordinals[offset + index - startIndex] = ordinal;
-            previousStart = start;
-            previousLength = length;
         }
     }
 

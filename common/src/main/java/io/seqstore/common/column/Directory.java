@@ -72,7 +72,7 @@ final class Directory {
         }
         maxSourceLength = structure.readVarInt();
         schema = Schema.readFrom(structure, text);
-        IntegerPages integers = new IntegerPages(IntegerPages.MAX_VALUE_COUNT);
+        IntegerPages integers = new IntegerPages();
         skeletonIndices = readIntegers(structure, integers, rowCount);
         int[] valueCounts = schema.countValues(skeletonIndices, rowCount);
         columns = new ColumnLayout[valueCounts.length];

@@ -9,7 +9,7 @@ import java.util.Arrays;
 
 /** Encodes and decodes pages of integers whose differences fit a long. It has scratch arrays, so it is not thread-safe. */
 final class IntegerPages {
-    static final int MAX_VALUE_COUNT = 1024;
+    static final int MAX_VALUE_COUNT = 512;
 
     private static final int PACKED = 0;
     private static final int DELTAS = 1;
@@ -18,25 +18,17 @@ final class IntegerPages {
     /** A wider value could span nine bytes, so it takes 64 bits. */
     private static final int MAX_UNALIGNED_BITS = 56;
 
-    private final long[] offsets;
-    private final long[] derived;
-    private final long[] exceptionIndices;
-    private final long[] exceptionBits;
+    private long[] offsets = new long[0];
+    private long[] derived = offsets;
+    private long[] exceptionIndices = offsets;
+    private long[] exceptionBits = offsets;
     private final int[] widthCounts = new int[Long.SIZE + 1];
 
     /** How to pack a sequence: values minus {@code base} in {@code width} bits, and higher bits as exceptions. */
     private record Packing(long base, int width, int maxWidth, long totalBits) {}
 
-    /** No page has more values than {@code maxValueCount} or {@link #MAX_VALUE_COUNT}. */
-    IntegerPages(int maxValueCount) {
-        int capacity = Math.min(maxValueCount, MAX_VALUE_COUNT);
-        offsets = new long[capacity];
-        derived = new long[capacity];
-        exceptionIndices = new long[capacity + 1];
-        exceptionBits = new long[capacity + 1];
-    }
-
     void writePage(int[] values, int start, int count, WireWriter output) {
+        derived = ensureLength(derived, count);
         for (int index = 0; index < count; index++) {
             derived[index] = values[start + index];
         }
@@ -54,6 +46,8 @@ final class IntegerPages {
         if (minimum == maximum) {
             return;
         }
+        offsets = ensureLength(offsets, count);
+        derived = ensureLength(derived, count);
         for (int index = 0; index < count; index++) {
             offsets[index] = values[start + index] - minimum;
         }
@@ -94,6 +88,7 @@ final class IntegerPages {
     }
 
     void readPage(WireReader input, int[] values, int start, int count) {
+        offsets = ensureLength(offsets, count);
         readPage(input, offsets, 0, count);
         for (int index = 0; index < count; index++) {
             values[start + index] = (int) offsets[index];
@@ -121,6 +116,7 @@ final class IntegerPages {
             }
             case RUNS -> {
                 int runCount = input.readVarInt();
+                derived = ensureLength(derived, 2 * Math.min(runCount, count));
                 readSequence(input, derived, 0, runCount);
                 readSequence(input, derived, runCount, runCount);
                 for (int run = 0, end = start; run < runCount; run++) {
@@ -194,6 +190,7 @@ final class IntegerPages {
     private void writeSequence(long[] values, int count, Packing packing, WireWriter output) {
         int width = packing.width;
         int exceptionCount = 0;
+        reserveExceptions(width < packing.maxWidth ? count : 0);
         for (int index = 0; width < packing.maxWidth && index < count; index++) {
             long highBits = (values[index] - packing.base) >>> width;
             exceptionIndices[exceptionCount] = index;
@@ -217,12 +214,22 @@ final class IntegerPages {
         unpackBits(input, values, start, count, base, width);
         if (exceptionCount > 0) {
             int exceptionWidth = input.readByte();
+            reserveExceptions(Math.min(exceptionCount, count));
             unpackBits(input, exceptionIndices, 0, exceptionCount, 0, Words.countBits(count - 1L));
             unpackBits(input, exceptionBits, 0, exceptionCount, 0, exceptionWidth);
             for (int index = 0; index < exceptionCount; index++) {
                 values[start + (int) exceptionIndices[index]] += exceptionBits[index] << width;
             }
         }
+    }
+
+    private void reserveExceptions(int count) {
+        exceptionIndices = ensureLength(exceptionIndices, count);
+        exceptionBits = ensureLength(exceptionBits, count);
+    }
+
+    private static long[] ensureLength(long[] scratch, int length) {
+        return scratch.length >= length ? scratch : new long[length];
     }
 
     private static int alignWidth(int width) {

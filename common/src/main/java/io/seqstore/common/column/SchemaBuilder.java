@@ -68,6 +68,15 @@ final class SchemaBuilder {
         return fragment;
     }
 
+    /** Returns -1 if there is no such fragment. */
+    int findFragment(int column, byte[] bytes, int literalStart, int literalEnd) {
+        return literals.findEntry(column + 1, bytes, literalStart, literalEnd);
+    }
+
+    int getPathCount() {
+        return pathCodes.size();
+    }
+
     int getFragmentCount() {
         return fragmentColumns.size();
     }
@@ -104,33 +113,68 @@ final class SchemaBuilder {
                 + (long) Directory.HEAP_BYTES_PER_COLUMN * columnCodes.size();
     }
 
-    /** Adds everything in {@code other}, and fills in the new index of each of its columns and skeletons. */
-    void addSchema(Schema other, int[] columnMapping, int[] skeletonMapping) {
-        int[] pathMapping = new int[other.pathCodes.length];
-        ByteStrings names = other.pathNames;
-        for (int path = Schema.ROOT_PATH + 1; path < pathMapping.length; path++) {
-            int code = 2 * pathMapping[other.pathCodes[path] >>> 1] + (other.pathCodes[path] & 1);
-            pathMapping[path] = internPath(code, names.getBytes(), names.getStart(path), names.getEnd(path));
+    /** Copies skeletons of another schema, with only the fragments, columns and paths that they use. */
+    final class Importer {
+        private final Schema other;
+
+        // Each holds the new index plus 1, or 0 before the first use.
+        private final int[] pathMapping;
+        private final int[] columnMapping;
+        private final int[] fragmentMapping;
+        private final int[] skeletonMapping;
+
+        Importer(Schema other) {
+            this.other = other;
+            pathMapping = new int[other.pathCodes.length];
+            pathMapping[Schema.ROOT_PATH] = Schema.ROOT_PATH + 1;
+            columnMapping = new int[other.getColumnCount()];
+            fragmentMapping = new int[other.fragmentColumns.length];
+            skeletonMapping = new int[other.getSkeletonCount()];
         }
-        for (int column = 0; column < columnMapping.length; column++) {
-            columnMapping[column] =
-                    internColumn(pathMapping[Schema.decodePathIndex(other.columnCodes[column])], other.getKind(column));
-        }
-        int[] fragmentMapping = new int[other.fragmentColumns.length];
-        for (int fragment = 0; fragment < fragmentMapping.length; fragment++) {
-            int column = other.fragmentColumns[fragment];
-            fragmentMapping[fragment] = internFragment(
-                    column == Schema.NO_COLUMN ? column : columnMapping[column],
-                    other.literals.getBytes(),
-                    other.literals.getStart(fragment),
-                    other.literals.getEnd(fragment));
-        }
-        for (int skeleton = 0; skeleton < skeletonMapping.length; skeleton++) {
-            int[] fragments = other.skeletons[skeleton].clone();
-            for (int index = 0; index < fragments.length; index++) {
-                fragments[index] = fragmentMapping[fragments[index]];
+
+        /** Returns the new index of a skeleton of the other schema. */
+        int importSkeleton(int skeleton) {
+            if (skeletonMapping[skeleton] == 0) {
+                int[] fragments = other.skeletons[skeleton].clone();
+                for (int index = 0; index < fragments.length; index++) {
+                    fragments[index] = importFragment(fragments[index]);
+                }
+                skeletonMapping[skeleton] = internSkeleton(fragments, fragments.length) + 1;
             }
-            skeletonMapping[skeleton] = internSkeleton(fragments, fragments.length);
+            return skeletonMapping[skeleton] - 1;
+        }
+
+        /** Returns the new index of a column of the other schema, or -1 if no imported skeleton uses it. */
+        int findColumn(int column) {
+            return columnMapping[column] - 1;
+        }
+
+        private int importFragment(int fragment) {
+            if (fragmentMapping[fragment] == 0) {
+                int column = other.fragmentColumns[fragment];
+                ByteStrings text = other.literals;
+                int newColumn = column == Schema.NO_COLUMN ? column : importColumn(column);
+                fragmentMapping[fragment] =
+                        internFragment(newColumn, text.getBytes(), text.getStart(fragment), text.getEnd(fragment)) + 1;
+            }
+            return fragmentMapping[fragment] - 1;
+        }
+
+        private int importColumn(int column) {
+            if (columnMapping[column] == 0) {
+                int path = importPath(Schema.decodePathIndex(other.columnCodes[column]));
+                columnMapping[column] = internColumn(path, other.getKind(column)) + 1;
+            }
+            return columnMapping[column] - 1;
+        }
+
+        private int importPath(int path) {
+            if (pathMapping[path] == 0) {
+                int code = 2 * importPath(other.pathCodes[path] >>> 1) + (other.pathCodes[path] & 1);
+                ByteStrings names = other.pathNames;
+                pathMapping[path] = internPath(code, names.getBytes(), names.getStart(path), names.getEnd(path)) + 1;
+            }
+            return pathMapping[path] - 1;
         }
     }
 

@@ -12,17 +12,18 @@ public final class TableConcatenator {
     private int maxSourceLength;
 
     public void addTable(ColumnTable table) {
-        int[] columnMapping = new int[table.getSchema().getColumnCount()];
-        int[] skeletonMapping = new int[table.getSchema().getSkeletonCount()];
-        schema.addSchema(table.getSchema(), columnMapping, skeletonMapping);
-        for (int column = 0; column < columnMapping.length; column++) {
-            if (columnMapping[column] == columnParts.size()) {
+        SchemaBuilder.Importer importer = schema.new Importer(table.getSchema());
+        for (int skeleton : table.getSkeletonIndices()) {
+            skeletonIndices.add(importer.importSkeleton(skeleton));
+        }
+        for (int column = 0; column < table.getSchema().getColumnCount(); column++) {
+            int newColumn = importer.findColumn(column);
+            while (columnParts.size() <= newColumn) {
                 columnParts.add(new ArrayList<>());
             }
-            columnParts.get(columnMapping[column]).add(new ColumnTable.ColumnPart(table, column));
-        }
-        for (int row = 0; row < table.getRowCount(); row++) {
-            skeletonIndices.add(skeletonMapping[table.getSkeletonIndex(row)]);
+            if (newColumn >= 0) {
+                columnParts.get(newColumn).add(new ColumnTable.ColumnPart(table, column));
+            }
         }
         maxSourceLength = Math.max(maxSourceLength, table.getMaxSourceLength());
     }

@@ -45,7 +45,7 @@ final class ColumnBatches {
     }
 
     static SourceBlocks encodeColumns(List<String> sources) {
-        return appendSources(SourceAppender.ofColumns(countBytes(sources)), sources);
+        return appendSources(SourceAppender.ofColumns(countBytes(sources), null), sources);
     }
 
     static long countBytes(List<String> sources) {

@@ -18,16 +18,28 @@ public final class ByteTable {
     private static final int MAX_SHORT_BYTES = 2 * Long.BYTES;
     private static final int INITIAL_CAPACITY = 16;
 
-    private byte[] bytes = new byte[Words.PADDING_BYTES];
-    private int[] offsets = new int[INITIAL_CAPACITY + 1];
-    private long[] keys = new long[KEY_LONGS * INITIAL_CAPACITY];
+    private byte[] bytes;
+    private int[] offsets;
+    private long[] keys;
 
     /** The hash in the high half and {@code id + 1} in the low half, or 0. */
-    private long[] slots = new long[INITIAL_CAPACITY];
+    private long[] slots;
 
     private int size;
     private int missedSlot;
     private int missedHash;
+
+    public ByteTable() {
+        this(INITIAL_CAPACITY);
+    }
+
+    public ByteTable(int expectedSize) {
+        int capacity = Integer.highestOneBit(2 * Math.max(expectedSize, INITIAL_CAPACITY) - 1);
+        bytes = new byte[Words.PADDING_BYTES + MAX_SHORT_BYTES * capacity];
+        offsets = new int[capacity + 1];
+        keys = new long[KEY_LONGS * capacity];
+        slots = new long[2 * capacity];
+    }
 
     /** Returns the id of the entry, or -1. The source is padded, and the context is below 2^58. */
     public int findEntry(long context, byte[] source, int start, int end) {

@@ -3,8 +3,6 @@ package io.seqstore.common.column.bytes;
 import static io.seqstore.common.wire.LittleEndian.getLong;
 import static io.seqstore.common.wire.LittleEndian.putLong;
 
-import java.util.Arrays;
-
 /** Operations on eight bytes at a time. Every array needs {@link #PADDING_BYTES} after the range that is accessed. */
 public final class Words {
     public static final int PADDING_BYTES = 64;
@@ -27,13 +25,14 @@ public final class Words {
 
     /** Returns whether the two ranges of {@code length} bytes are equal. */
     public static boolean matchBytes(byte[] left, int leftOffset, byte[] right, int rightOffset, int length) {
-        if (length > 2 * Long.BYTES) {
-            return Arrays.equals(left, leftOffset, leftOffset + length, right, rightOffset, rightOffset + length);
+        int offset = 0;
+        for (; offset < length - Long.BYTES; offset += Long.BYTES) {
+            if (getLong(left, leftOffset + offset) != getLong(right, rightOffset + offset)) {
+                return false;
+            }
         }
-        long first = getLong(left, leftOffset) ^ getLong(right, rightOffset);
-        long second = getLong(left, leftOffset + Long.BYTES) ^ getLong(right, rightOffset + Long.BYTES);
-        int equalBits = Long.numberOfTrailingZeros(first) + (first == 0 ? Long.numberOfTrailingZeros(second) : 0);
-        return equalBits >= length * Byte.SIZE;
+        long difference = getLong(left, leftOffset + offset) ^ getLong(right, rightOffset + offset);
+        return Long.numberOfTrailingZeros(difference) >= (length - offset) * Byte.SIZE;
     }
 
     /** Returns the offset of the first {@code character} in the range, or a number that is at least {@code end}. */

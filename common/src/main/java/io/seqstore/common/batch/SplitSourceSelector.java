@@ -1,0 +1,52 @@
+package io.seqstore.common.batch;
+
+import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.common.column.ColumnBlock;
+import io.seqstore.common.column.SplitSources;
+
+/**
+ * Builds a block from sources that were split when they were validated. From the first other source on, such as a delete or the
+ * output of a pipeline, all are split again, so that they still share a block.
+ */
+final class SplitSourceSelector implements SourceAppender {
+    private final SplitSources known;
+    private final ColumnBlocksBuilder blocks;
+    private final IntArrayList selectedRows = new IntArrayList();
+    private boolean isSelecting = true;
+    private int nextRow;
+
+    SplitSourceSelector(SplitSources known, ColumnBlocksBuilder blocks) {
+        this.known = known;
+        this.blocks = blocks;
+    }
+
+    @Override
+    public int addSource(byte[] bytes, int offset, int length) {
+        if (isSelecting) {
+            int row = known.findRow(bytes, offset, length, nextRow);
+            if (row >= 0
+                    && length <= SplitSources.MAX_SOURCE_BYTES
+                    && selectedRows.size() < ColumnBlock.MAX_ROW_COUNT) {
+                selectedRows.add(row);
+                nextRow = row + 1;
+                return selectedRows.size() - 1;
+            }
+            for (int selected : selectedRows.toArray()) {
+                blocks.addSource(known.getBuffer(), known.getSourceOffset(selected), known.getSourceLength(selected));
+            }
+            selectedRows.clear();
+            isSelecting = false;
+        }
+        return blocks.addSource(bytes, offset, length);
+    }
+
+    @Override
+    public SourceBlocks build() {
+        if (!selectedRows.isEmpty()) {
+            blocks.addSplitSources(known.selectRows(selectedRows.toArray()));
+        }
+        selectedRows.clear();
+        isSelecting = true;
+        return blocks.build();
+    }
+}

@@ -1,0 +1,312 @@
+package io.seqstore.common.column;
+
+import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.column.bytes.ByteTable;
+import io.seqstore.common.column.bytes.Words;
+import java.util.Arrays;
+
+/**
+ * Splits documents of one padded array into skeletons and values. The fragment that followed the current one last time is compared
+ * first, so a known shape costs one comparison per field, and only its values are scanned. A fragment's column determines the
+ * enclosing objects and arrays, so a literal that was valid after it once is always valid. Not thread-safe.
+ */
+final class FragmentMatcher {
+    /** The document is no JSON object, or exceeds a limit. */
+    static final int INVALID = -1;
+
+    /** The document has a fragment that no earlier one had, and the caller did not permit that. */
+    static final int NEW_FRAGMENT = -2;
+
+    /** Jackson's limit, which is above that of {@link JsonValidator}. */
+    private static final int MAX_DEPTH = 1000;
+
+    /** The state before a document's first fragment. Every other state is the index of the previous fragment. */
+    private static final int START = -1;
+
+    private static final int NO_FRAGMENT = -1;
+
+    // The fields of a state in `states`.
+    private static final int SUCCESSOR = 0;
+    private static final int OTHER_SUCCESSOR = 1;
+    private static final int LITERAL_START = 2;
+    private static final int LITERAL_LENGTH = 3;
+    private static final int VALUE_SYNTAX = 4;
+    private static final int STATE_INTS = 5;
+
+    // What follows a fragment's literal.
+    private static final int STRING = 0;
+    private static final int NUMBER = 1;
+    private static final int BOOLEAN = 2;
+    private static final int NO_TEXT = 3;
+    private static final int END = 4;
+
+    private final boolean isLineDelimited;
+    private final int maxValueCount;
+    private final SchemaBuilder schema = new SchemaBuilder();
+
+    /** The fields of {@link SplitSources} for each row. */
+    private final IntArrayList rows = new IntArrayList();
+
+    private int[] states = {NO_FRAGMENT, NO_FRAGMENT, 0, 0, NO_TEXT};
+    private byte[] literals = new byte[0];
+    private byte[] bytes = literals;
+    private boolean mayAddFragment;
+
+    /** The end of each value, row by row. */
+    private int[] valueEnds;
+
+    private int valueCount;
+    private int[] fragments = new int[32];
+    private int lastSkeleton;
+
+    /** Whether the last row took only first predictions. A row that does so again has the same skeleton. */
+    private boolean wasPredicted;
+
+    /** @param isLineDelimited whether a line feed, with or without a carriage return, ends a document */
+    FragmentMatcher(boolean isLineDelimited, int expectedBytes, int maxValueCount) {
+        this.isLineDelimited = isLineDelimited;
+        this.maxValueCount = maxValueCount;
+        valueEnds = new int[64 + expectedBytes / 32];
+    }
+
+    /** Adds the document at {@code start} as a row and returns its end, or adds none and returns a negative constant. */
+    int addDocument(byte[] padded, int start, int end, boolean isNewFragmentPermitted) {
+        bytes = padded;
+        mayAddFragment = isNewFragmentPermitted;
+        int firstValue = valueCount;
+        int sourceEnd;
+        try {
+            sourceEnd = splitDocument(start, end);
+        } catch (StoreException invalidToken) {
+            sourceEnd = INVALID;
+        }
+        if (sourceEnd < 0) {
+            valueCount = firstValue;
+            wasPredicted = false;
+        } else {
+            rows.add(lastSkeleton, firstValue);
+            rows.add(start, sourceEnd);
+        }
+        return sourceEnd;
+    }
+
+    /** Adds a row whose skeleton has all its bytes, and no slots. */
+    void addLiteralRow(byte[] padded, int start, int end) {
+        bytes = padded;
+        mayAddFragment = true;
+        wasPredicted = false;
+        fragments[0] = internFragment(Schema.NO_COLUMN, start, end);
+        rows.add(schema.internSkeleton(fragments, 1), valueCount);
+        rows.add(start, end);
+    }
+
+    int getRowCount() {
+        return rows.size() / SplitSources.ROW_INTS;
+    }
+
+    /** See {@link SplitSources#hasRepeatedFields}. */
+    boolean hasRepeatedFields(int sourceBytes) {
+        return SplitSources.hasRepeatedFields(
+                Math.max(schema.getFragmentCount(), schema.getPathCount() / 2), sourceBytes);
+    }
+
+    /** Later rows do not change the result. */
+    SplitSources build() {
+        return new SplitSources(bytes, schema.build(), rows.toArray(), valueEnds);
+    }
+
+    private int splitDocument(int start, int end) {
+        JsonValidator tokens = new JsonValidator(bytes, end, isLineDelimited);
+        boolean isPredicted = true;
+        int position = start;
+        int fragmentCount = 0;
+        for (int fragment = START; ; ) {
+            int next = states[getState(fragment) + SUCCESSOR];
+            if (!matchFragment(next, position, end)) {
+                isPredicted = false;
+                next = findSuccessor(tokens, fragment, position, end);
+                if (next < 0) {
+                    return next;
+                }
+            }
+            fragment = next;
+            if ((fragmentCount == fragments.length || valueCount == valueEnds.length)
+                    && !tryGrowArrays(fragmentCount)) {
+                return INVALID;
+            }
+            fragments[fragmentCount++] = fragment;
+            position += states[getState(fragment) + LITERAL_LENGTH];
+            int syntax = states[getState(fragment) + VALUE_SYNTAX];
+            if (syntax == STRING) {
+                position = tokens.skipString(position, /* isFieldName= */ false) - 1;
+            } else if (syntax == NUMBER) {
+                position = tokens.skipNumber(position);
+            } else if (syntax == BOOLEAN) {
+                position = tokens.skipLiteral(position, bytes[position] == 't' ? "true" : "false");
+            } else if (syntax == END) {
+                break;
+            }
+            valueEnds[valueCount++] = position;
+        }
+        if (!isPredicted || !wasPredicted) {
+            lastSkeleton = schema.internSkeleton(fragments, fragmentCount);
+        }
+        wasPredicted = isPredicted;
+        return position;
+    }
+
+    private boolean tryGrowArrays(int fragmentCount) {
+        if (valueCount >= maxValueCount) {
+            return false;
+        }
+        if (fragmentCount == fragments.length) {
+            fragments = Arrays.copyOf(fragments, 2 * fragmentCount);
+        }
+        if (valueCount == valueEnds.length) {
+            valueEnds = Arrays.copyOf(valueEnds, (int) Math.min(maxValueCount, 2L * valueCount));
+        }
+        return true;
+    }
+
+    /** Returns the fragment at {@code position} after a wrong prediction, or a negative constant. */
+    private int findSuccessor(JsonValidator tokens, int previous, int position, int end) {
+        int state = getState(previous);
+        int next = states[state + OTHER_SUCCESSOR];
+        if (!matchFragment(next, position, end)) {
+            next = parseFragment(tokens, previous, position, end);
+        }
+        if (next >= 0) {
+            states[state + OTHER_SUCCESSOR] = states[state + SUCCESSOR];
+            states[state + SUCCESSOR] = next;
+        }
+        return next;
+    }
+
+    private boolean isDocumentEnd(int position, int end) {
+        int lineEnd = isLineDelimited && position < end && bytes[position] == '\r' ? position + 1 : position;
+        return lineEnd == end || (isLineDelimited && bytes[lineEnd] == '\n');
+    }
+
+    private static int getState(int fragment) {
+        return STATE_INTS * (fragment + 1);
+    }
+
+    /** Returns whether the fragment's literal is at {@code position}, and is followed by the start of its kind of value. */
+    private boolean matchFragment(int fragment, int position, int end) {
+        if (fragment == NO_FRAGMENT) {
+            return false;
+        }
+        int state = getState(fragment);
+        int literalLength = states[state + LITERAL_LENGTH];
+        return literalLength <= end - position
+                && Words.matchBytes(bytes, position, literals, states[state + LITERAL_START], literalLength)
+                && matchValueStart(states[state + VALUE_SYNTAX], position + literalLength, end);
+    }
+
+    private boolean matchValueStart(int syntax, int position, int end) {
+        if (syntax == STRING || syntax == NO_TEXT) {
+            return true;
+        }
+        int first = bytes[position];
+        if (syntax == NUMBER) {
+            return (char) (first - '0') < 10 || first == '-';
+        }
+        return syntax == END ? isDocumentEnd(position, end) : first == 't' || first == 'f';
+    }
+
+    /** Parses from the end of the value of {@code previous} to the start of the next. Returns the fragment, or a negative constant. */
+    private int parseFragment(JsonValidator tokens, int previous, int start, int end) {
+        int path = Schema.ROOT_PATH;
+        int position;
+        if (previous == START) {
+            position = tokens.skipWhitespace(start);
+            if (tokens.peekByte(position) != '{') {
+                return INVALID;
+            }
+        } else {
+            path = Schema.decodePathIndex(schema.getColumnCode(schema.getFragmentColumn(previous)));
+            position = tokens.skipWhitespace(states[getState(previous) + VALUE_SYNTAX] == STRING ? start + 1 : start);
+            for (; path == Schema.ROOT_PATH || tokens.peekByte(position) != ','; path = schema.getParentPath(path)) {
+                if (path == Schema.ROOT_PATH) {
+                    int sourceEnd = isLineDelimited && bytes[position - 1] == '\r' ? position - 1 : position;
+                    return isDocumentEnd(position, end) ? internFragment(Schema.NO_COLUMN, start, sourceEnd) : INVALID;
+                }
+                if (tokens.peekByte(position) != (schema.isElement(path) ? ']' : '}')) {
+                    return INVALID;
+                }
+                position = tokens.skipWhitespace(position + 1);
+            }
+        }
+        return parseValueStart(tokens, path, start, position, /* isAtComma= */ previous != START);
+    }
+
+    /** Descends to the next leaf, from the value of {@code startPath} or from the comma after it. */
+    private int parseValueStart(JsonValidator tokens, int startPath, int start, int startPosition, boolean isAtComma) {
+        int path = isAtComma ? schema.getParentPath(startPath) : startPath;
+        int first = !isAtComma || !schema.isElement(startPath) ? '{' : '[';
+        int position = startPosition;
+        for (int depth = 0; first == '{' || first == '['; depth++) {
+            if (depth == MAX_DEPTH) {
+                return INVALID;
+            }
+            position = tokens.skipWhitespace(position + 1);
+            if ((depth > 0 || !isAtComma) && tokens.peekByte(position) == (first == '{' ? '}' : ']')) {
+                TokenKind kind = first == '{' ? TokenKind.EMPTY_OBJECT : TokenKind.EMPTY_ARRAY;
+                return internFragment(schema.internColumn(path, kind), start, position + 1);
+            }
+            if (first == '[') {
+                path = schema.internElement(path);
+            } else {
+                if (tokens.peekByte(position) != '"') {
+                    return INVALID;
+                }
+                int nameEnd = tokens.skipString(position + 1, /* isFieldName= */ false);
+                path = schema.internMember(path, bytes, position + 1, nameEnd - 1);
+                position = tokens.skipWhitespace(nameEnd);
+                if (tokens.peekByte(position) != ':') {
+                    return INVALID;
+                }
+                position = tokens.skipWhitespace(position + 1);
+            }
+            first = tokens.peekByte(position);
+        }
+        return switch (first) {
+            case '"' -> internFragment(schema.internColumn(path, TokenKind.STRING), start, position + 1);
+            case 't', 'f' -> internFragment(schema.internColumn(path, TokenKind.BOOLEAN), start, position);
+            case 'n' ->
+                internFragment(schema.internColumn(path, TokenKind.NULL), start, tokens.skipLiteral(position, "null"));
+            default -> internFragment(schema.internColumn(path, TokenKind.NUMBER), start, position);
+        };
+    }
+
+    private int internFragment(int column, int start, int end) {
+        if (!mayAddFragment) {
+            int known = schema.findFragment(column, bytes, start, end);
+            return known < 0 ? NEW_FRAGMENT : known;
+        }
+        int fragmentCount = schema.getFragmentCount();
+        int fragment = schema.internFragment(column, bytes, start, end);
+        if (fragment == fragmentCount) {
+            int state = getState(fragment);
+            if (state == states.length) {
+                states = Arrays.copyOf(states, 4 * state);
+            }
+            ByteTable table = schema.getLiterals();
+            literals = table.getBytes();
+            states[state + SUCCESSOR] = NO_FRAGMENT;
+            states[state + OTHER_SUCCESSOR] = NO_FRAGMENT;
+            states[state + LITERAL_START] = table.getStart(fragment);
+            states[state + LITERAL_LENGTH] = end - start;
+            states[state + VALUE_SYNTAX] = column == Schema.NO_COLUMN
+                    ? END
+                    : switch (Schema.decodeKind(schema.getColumnCode(column))) {
+                        case STRING -> STRING;
+                        case NUMBER -> NUMBER;
+                        case BOOLEAN -> BOOLEAN;
+                        default -> NO_TEXT;
+                    };
+        }
+        return fragment;
+    }
+}

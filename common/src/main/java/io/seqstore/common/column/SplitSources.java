@@ -1,0 +1,149 @@
+package io.seqstore.common.column;
+
+/** Sources in one padded array, each with its skeleton and the positions of its values. Immutable while the array is. */
+public final class SplitSources {
+    /** A longer source stays a row. It gains nothing from its neighbors, and splitting it could take several times its size. */
+    public static final int MAX_SOURCE_BYTES = 256 << 10;
+
+    static final int ROW_INTS = 4;
+
+    // The fields of a row in `rows`.
+    private static final int SKELETON = 0;
+    private static final int FIRST_VALUE = 1;
+    private static final int SOURCE_START = 2;
+    private static final int SOURCE_END = 3;
+
+    // A new field costs about as much CPU as compressing this many bytes of rows (journal/630-column-blocks.md).
+    private static final int SOURCE_BYTES_PER_FRAGMENT = 256;
+    private static final int FREE_FRAGMENT_COUNT = 32;
+
+    private final byte[] bytes;
+    private final Schema schema;
+    private final int[] rows;
+    private final int[] valueEnds;
+    private final int sourceBytes;
+
+    SplitSources(byte[] bytes, Schema schema, int[] rows, int[] valueEnds) {
+        this.bytes = bytes;
+        this.schema = schema;
+        this.rows = rows;
+        this.valueEnds = valueEnds;
+        int total = 0;
+        for (int row = 0; row < getRowCount(); row++) {
+            total += getSourceLength(row);
+        }
+        sourceBytes = total;
+    }
+
+    public int getRowCount() {
+        return rows.length / ROW_INTS;
+    }
+
+    public int getSourceBytes() {
+        return sourceBytes;
+    }
+
+    /** Returns the array that holds the sources. */
+    public byte[] getBuffer() {
+        return bytes;
+    }
+
+    public int getSourceOffset(int row) {
+        return rows[ROW_INTS * row + SOURCE_START];
+    }
+
+    public int getSourceLength(int row) {
+        return rows[ROW_INTS * row + SOURCE_END] - rows[ROW_INTS * row + SOURCE_START];
+    }
+
+    /** Returns false if the sources have so many distinct fields that columns would cost more than compressing rows does. */
+    public boolean hasRepeatedFields() {
+        return hasRepeatedFields(schema.fragmentColumns.length, sourceBytes);
+    }
+
+    static boolean hasRepeatedFields(int fragmentCount, int sourceBytes) {
+        return fragmentCount <= FREE_FRAGMENT_COUNT + sourceBytes / SOURCE_BYTES_PER_FRAGMENT;
+    }
+
+    /** Returns the row that is exactly this range of this array, or -1. {@code expectedRow} is tried first. */
+    @SuppressWarnings("ReferenceEquality") // Offsets have a meaning only in the same array.
+    public int findRow(byte[] array, int offset, int length, int expectedRow) {
+        int low = 0;
+        int high = array == bytes ? getRowCount() : 0;
+        for (int row = Math.min(expectedRow, high - 1); low < high; row = (low + high) >>> 1) {
+            if (getSourceOffset(row) == offset) {
+                return getSourceLength(row) == length ? row : -1;
+            } else if (getSourceOffset(row) < offset) {
+                low = row + 1;
+            } else {
+                high = row;
+            }
+        }
+        return -1;
+    }
+
+    /** The schema of the result has no field of any other source. */
+    public SplitSources selectRows(int[] selectedRows) {
+        SchemaBuilder selectedSchema = new SchemaBuilder();
+        SchemaBuilder.Importer importer = selectedSchema.new Importer(schema);
+        int[] selected = new int[ROW_INTS * selectedRows.length];
+        for (int index = 0; index < selectedRows.length; index++) {
+            int from = ROW_INTS * selectedRows[index];
+            int to = ROW_INTS * index;
+            selected[to + SKELETON] = importer.importSkeleton(rows[from + SKELETON]);
+            selected[to + FIRST_VALUE] = rows[from + FIRST_VALUE];
+            selected[to + SOURCE_START] = rows[from + SOURCE_START];
+            selected[to + SOURCE_END] = rows[from + SOURCE_END];
+        }
+        return new SplitSources(bytes, selectedSchema.build(), selected, valueEnds);
+    }
+
+    public void addToDigest(SourceDigest digest) {
+        for (int row = 0; row < getRowCount(); row++) {
+            digest.addSource(bytes, getSourceOffset(row), getSourceLength(row));
+        }
+    }
+
+    /** The table shares the array. */
+    public ColumnTable buildTable() {
+        int[] skeletonIndices = new int[getRowCount()];
+        int maxSourceLength = 0;
+        for (int row = 0; row < skeletonIndices.length; row++) {
+            skeletonIndices[row] = rows[ROW_INTS * row + SKELETON];
+            maxSourceLength = Math.max(maxSourceLength, getSourceLength(row));
+        }
+        int[] valueCounts = schema.countValues(skeletonIndices, skeletonIndices.length);
+        int[][] bounds = new int[valueCounts.length][];
+        for (int column = 0; column < valueCounts.length; column++) {
+            bounds[column] = new int[2 * valueCounts[column]];
+        }
+        int[] boundCounts = new int[valueCounts.length];
+        for (int row = 0; row < skeletonIndices.length; row++) {
+            distributeValues(row, bounds, boundCounts);
+        }
+        Schema tableSchema = schema;
+        byte[] text = bytes;
+        return new ColumnTable(
+                tableSchema,
+                skeletonIndices,
+                maxSourceLength,
+                column ->
+                        ColumnBuilder.buildColumn(tableSchema.getKind(column), new ByteStrings(text, bounds[column])));
+    }
+
+    /** Appends the start and the end of each value of {@code row} to the bounds of its column. */
+    private void distributeValues(int row, int[][] bounds, int[] boundCounts) {
+        int[] fragments = schema.skeletons[rows[ROW_INTS * row + SKELETON]];
+        int firstValue = rows[ROW_INTS * row + FIRST_VALUE];
+        int position = getSourceOffset(row);
+        for (int slot = 0; slot < fragments.length - 1; slot++) {
+            int column = schema.fragmentColumns[fragments[slot]];
+            int[] columnBounds = bounds[column];
+            int bound = boundCounts[column];
+            columnBounds[bound] = position + schema.literals.getLength(fragments[slot]);
+            position = valueEnds[firstValue + slot];
+            columnBounds[bound + 1] = position;
+            boundCounts[column] = bound + 2;
+        }
+    }
+}

@@ -1,0 +1,131 @@
+package io.seqstore.common.column;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.SourceAppender;
+import io.seqstore.common.batch.SourceBlocks;
+import io.seqstore.common.batch.SourceReader;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class LineSplitterTest {
+    private static final String[] LINE_ENDS = {"\n", "\r\n", " \n", "\r\r\n", "\r \n"};
+
+    /** Returns, for each line, its end or the error. */
+    private static List<String> validateLines(String body, IntUnaryOperator validator) {
+        List<String> results = new ArrayList<>();
+        for (int start = 0; start < body.length(); start = (body + '\n').indexOf('\n', start) + 1) {
+            try {
+                results.add("" + validator.applyAsInt(start));
+            } catch (StoreException invalid) {
+                results.add(invalid.getReason());
+            }
+        }
+        return results;
+    }
+
+    /** Asserts that the splitter gives the results and makes the repairs of the validator. */
+    private static SplitSources splitBody(String body, int paddingBytes) {
+        byte[] bytes = (body + "1}\n".repeat(paddingBytes).substring(0, paddingBytes)).getBytes(ISO_8859_1);
+        byte[] expectedBytes = bytes.clone();
+        LineSplitter splitter = new LineSplitter(bytes, 0, body.length());
+        assertThat(validateLines(body, splitter::validateDocument))
+                .isEqualTo(
+                        validateLines(body, new JsonValidator(expectedBytes, body.length(), true)::validateDocument));
+        assertThat(Arrays.mismatch(bytes, expectedBytes)).isEqualTo(-1);
+        return splitter.build();
+    }
+
+    private static String getSource(SplitSources sources, int row) {
+        return new String(sources.getBuffer(), sources.getSourceOffset(row), sources.getSourceLength(row), ISO_8859_1);
+    }
+
+    @Test
+    void agreesWithTheValidatorOnFuzzedBodies() {
+        int rowCount = 0;
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            int lineEndCount = 1 + random.nextInt(LINE_ENDS.length);
+            StringBuilder body = new StringBuilder();
+            for (String source : new SourceFuzzer(seed).generateDamaged()) {
+                body.append(random.nextInt(50) == 0 ? source : source.replace('\n', ' '))
+                        .append(LINE_ENDS[random.nextInt(lineEndCount)]);
+            }
+            body.setLength(Math.max(0, body.length() - random.nextInt(3)));
+            SplitSources sources = splitBody(body.toString(), random.nextInt(100));
+            if (sources != null) {
+                int[] rows = IntStream.range(0, sources.getRowCount())
+                        .filter(_ -> random.nextInt(3) > 0)
+                        .toArray();
+                assertThat(Leaves.listLeaves(sources.selectRows(rows).buildTable()))
+                        .as("seed=%d", seed)
+                        .isEqualTo(Arrays.stream(rows)
+                                .mapToObj(row -> Leaves.parseLeaves(getSource(sources, row)))
+                                .toList());
+                rowCount += rows.length;
+            }
+        }
+        assertThat(rowCount).isGreaterThan(10_000);
+    }
+
+    @Test
+    void appliesTheLimitsAndRepairsOfTheValidatorToEveryDocument() {
+        String prefix = "{\"text\":\"a value of some length\"}\n".repeat(2000);
+        for (String source : List.of(
+                "{\"\\ud800\":1}",
+                "{\"a\":" + "[".repeat(99) + "]".repeat(99) + "}",
+                "{\"a\":" + "[".repeat(100) + "]".repeat(100) + "}",
+                "{\"a\":" + "[".repeat(100_000),
+                "{\"a\":1}\n{\"a\":" + "1".repeat(1001) + "}",
+                "{\"" + "a".repeat(32_001) + "\":1}",
+                "{\"a\":[" + "1,".repeat(100_000) + "1]}",
+                "{\"text\":\"\u00ff\"}",
+                "{\"text\":\"a\"}x")) {
+            assertThat(splitBody(prefix + (source + '\n').repeat(3) + prefix, 64)
+                            .getRowCount())
+                    .isGreaterThanOrEqualTo(2000);
+        }
+    }
+
+    @Test
+    void aBlockHasOnlyTheFieldsOfItsOwnSources() {
+        SplitSources sources = splitBody(
+                "{\"mine\":\"a long enough value\"}\r\n{\"other\":\"a long enough value\"}\n".repeat(500), 64);
+        int[] rows = IntStream.range(0, 500).map(index -> 2 * index).toArray();
+        assertThat(new String(
+                        ColumnBlockWriter.writeBlock(sources.selectRows(rows).buildTable(), null), ISO_8859_1))
+                .contains("mine")
+                .doesNotContain("other");
+    }
+
+    @Test
+    void knownAndOtherSourcesShareABlock() {
+        String source = "{\"text\":\"a value of some length\"}";
+        SplitSources known = splitBody((source + '\n').repeat(1000), 64);
+        for (int otherIndex : new int[] {-1, 0, 700}) {
+            SourceAppender appender = SourceAppender.ofColumns(known.getSourceBytes(), known);
+            List<String> expected = new ArrayList<>(Collections.nCopies(1000, source));
+            for (int row = 0; row < 1000; row++) {
+                int length = row == otherIndex ? 5 : source.length();
+                expected.set(row, source.substring(0, length));
+                assertThat(appender.addSource(known.getBuffer(), known.getSourceOffset(row), length))
+                        .isEqualTo(row);
+            }
+            SourceBlocks blocks = appender.build();
+            SourceReader reader = new SourceReader();
+            assertThat(blocks.hasColumnBlock()).isTrue();
+            assertThat(IntStream.range(0, blocks.getSourceCount())
+                            .mapToObj(index ->
+                                    new String(reader.seek(blocks, index).toByteArray(), ISO_8859_1)))
+                    .isEqualTo(expected);
+        }
+    }
+}

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
 
 /**
  * Rebuilds the lost metadata of a batch for a salvage. It pairs the ids in the id index with the batch's sources by order, as if each
@@ -53,13 +54,8 @@ record BatchMetadataRebuilder(CopyDirectory directory, SegmentInfo segmentInfo, 
 
     private boolean rebuildBatch(byte[] content, BatchLocation location, List<BatchLocation> locations)
             throws IOException {
-        SourceBlocks.Builder blockBuilder = new SourceBlocks.Builder();
-        SourceScanner.scanSources(
-                content,
-                location.offset() + location.metadataLength(),
-                location.offset() + location.length(),
-                source -> blockBuilder.addSource(source, 0, source.length));
-        SourceBlocks sources = blockBuilder.build();
+        SourceBlocks sources = SourceScanner.recoverBlocks(
+                content, location.offset() + location.metadataLength(), location.offset() + location.length());
         if (sources.getSourceCount() != location.lastSeqNo() - location.firstSeqNo() + 1
                 || sources.getStoredBytes() != location.length() - location.metadataLength()) {
             return false;
@@ -70,11 +66,32 @@ record BatchMetadataRebuilder(CopyDirectory directory, SegmentInfo segmentInfo, 
             return false;
         }
         List<Operation> operations = listOperations(entries, location.lastSeqNo());
+        long term = firstRequest.decodeValue().term();
+        return restoreBatch(
+                        content,
+                        location,
+                        locations,
+                        version -> buildBatch(new BatchBuilder(term, version), sources, operations))
+                || restoreBatch(
+                        content,
+                        location,
+                        locations,
+                        version -> buildBatch(new BatchBuilder(term, version).markSealed(), sources, operations));
+    }
+
+    private static Batch buildBatch(BatchBuilder builder, SourceBlocks sources, List<Operation> operations) {
+        builder.addBlocks(sources);
+        operations.forEach(operation -> builder.addOperation(operation, builder.getOperationCount()));
+        return builder.build();
+    }
+
+    private boolean restoreBatch(
+            byte[] content,
+            BatchLocation location,
+            List<BatchLocation> locations,
+            IntFunction<Batch> batchByMappingVersion) {
         for (int mappingVersion = 0; mappingVersion <= MAX_MAPPING_VERSION; mappingVersion++) {
-            BatchBuilder builder = new BatchBuilder(firstRequest.decodeValue().term(), mappingVersion);
-            builder.addBlocks(sources);
-            operations.forEach(operation -> builder.addOperation(operation, builder.getOperationCount()));
-            Batch batch = builder.build();
+            Batch batch = batchByMappingVersion.apply(mappingVersion);
             // These mapping versions take one or two bytes.
             if (Math.abs(batch.getEncodedLength() - location.length()) > 1) {
                 return false;

@@ -13,6 +13,7 @@ import io.seqstore.common.batch.BatchRepair;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceAppender;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
@@ -286,6 +287,37 @@ class CopySalvageTest {
                 .isEqualTo(intactOperations);
         assertThat(damageReports).singleElement().asString().startsWith("rebuilt the metadata");
         assertThat(sourcesWithoutIds).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void lostMetadataOfColumnBlocksIsRebuilt(boolean isSealed) throws IOException {
+        WriteRequest.Builder builder = new WriteRequest.Builder(SourceAppender.ofColumns(0, null));
+        for (int number = 0; number < 1000; number++) {
+            builder.addItem(WriteItem.GENERATED, ("{\"number\":" + number + "}").getBytes(UTF_8));
+        }
+        StoredCopy copy = test.storage.createCopy(OTHER_SHARD_ID, CopyModel.createEmptyState());
+        copy.appendBatch(BatchBuilder.stampGenerated(builder.build(RequestId.generate(0, test.random, 0, 1)), 1, 0, 1));
+        test.storage.commitLog();
+        copy.advanceGlobalCheckpoint(999);
+        copy.flush();
+        if (isSealed) {
+            copy.compact();
+        }
+        Batch stored = copy.getHistory()
+                .readOverlappingBatches(0, 999, Integer.MAX_VALUE)
+                .getFirst();
+        assertThat(stored.getSources().hasColumnBlock()).isTrue();
+        assertThat(stored.isSealed()).isEqualTo(isSealed);
+        List<String> intactOperations = salvageOperations("copies/1-1");
+        for (Path path : test.findFiles(".seg")) {
+            if (path.startsWith(copy.getDirectory())) {
+                invertBytes(path, FileFormat.HEADER_BYTES, 50);
+            }
+        }
+
+        assertThat(salvageOperations("copies/1-1")).hasSize(1000).isEqualTo(intactOperations);
+        assertThat(damageReports).singleElement().asString().startsWith("rebuilt the metadata");
     }
 
     @ParameterizedTest

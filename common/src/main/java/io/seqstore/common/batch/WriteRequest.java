@@ -114,18 +114,18 @@ public final class WriteRequest {
     /** Compresses on the calling thread. It is empty, and reusable, after {@link #build}. */
     public static final class Builder {
         private final List<WriteItem> items = new ArrayList<>();
-        private final SourceBlocks.Builder sources;
+        private final SourceAppender sources;
 
+        /** Stores the sources as rows. */
         public Builder() {
-            this(0);
+            this(new SourceBlocks.Builder());
         }
 
-        /** See {@link SourceBlocks.Builder#Builder(long)}. */
-        public Builder(long expectedSourceBytes) {
-            sources = new SourceBlocks.Builder(expectedSourceBytes);
+        public Builder(SourceAppender sources) {
+            this.sources = sources;
         }
 
-        /** Copies the source bytes. A request holds at most {@link GeneratedIds#MAX_ITEM_COUNT} items. */
+        /** A request holds at most {@link GeneratedIds#MAX_ITEM_COUNT} items. */
         public Builder addItem(WriteItem item, byte[] source, int offset, int length) {
             if (items.size() == GeneratedIds.MAX_ITEM_COUNT) {
                 throw new IllegalStateException("request already has the maximum itemCount=" + items.size());

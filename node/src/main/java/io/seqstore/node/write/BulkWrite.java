@@ -6,6 +6,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.replication.retry.UnappliedWriteException;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The items of one client request, grouped by shard as they are added. Not thread-safe. */
@@ -107,9 +109,22 @@ public final class BulkWrite {
 
     /** Has all items that were added so far indexed under {@code version} of their index's mapping. */
     public void setMappingVersion(int version) {
+        forEachGroup(group -> group.setMappingVersion(version));
+    }
+
+    /**
+     * Lets the items that were added so far be encoded as columns, which needs feature level 3.
+     *
+     * @param sources those that need no further scan
+     */
+    public void enableColumns(@Nullable SplitSources sources) {
+        forEachGroup(group -> group.enableColumns(sources));
+    }
+
+    private void forEachGroup(Consumer<ItemGroup> action) {
         for (ItemGroup first : firstGroups) {
             for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
-                group.setMappingVersion(version);
+                action.accept(group);
             }
         }
     }

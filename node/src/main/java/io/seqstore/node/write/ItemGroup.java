@@ -5,9 +5,12 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceAppender;
+import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.metadata.IndexMetadata;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,8 @@ final class ItemGroup {
     private int updateCount;
     private long aliasEpoch = WriteRequest.NO_ALIAS;
     private int mappingVersion = WriteRequest.LATEST_MAPPING;
+    private boolean mayUseColumns;
+    private @Nullable SplitSources splitSources;
     private @Nullable ItemGroup successor;
     private volatile @Nullable ShardResponse response;
     private int firstResultIndex;
@@ -87,6 +92,12 @@ final class ItemGroup {
         return mappingVersion;
     }
 
+    /** See {@link BulkWrite#enableColumns}. */
+    void enableColumns(@Nullable SplitSources sources) {
+        mayUseColumns = true;
+        splitSources = sources;
+    }
+
     /** Creates the group for the items that follow this group's. It is refused whenever this one is, which keeps their order. */
     ItemGroup createSuccessor() {
         successor = new ItemGroup(index, shardNumber, cancellation);
@@ -94,11 +105,26 @@ final class ItemGroup {
         return successor;
     }
 
+    /** Encodes a request of only this group's items. Returns null for a complete group, whose sources may be released. */
+    synchronized @Nullable WriteRequest tryBuildRequest(RequestId requestId) {
+        WriteRequest.Builder builder = new WriteRequest.Builder(
+                mayUseColumns
+                        ? SourceAppender.ofColumns(sourceBytes, splitSources)
+                        : new SourceBlocks.Builder(sourceBytes));
+        if (!tryCopyTo(builder)) {
+            return null;
+        }
+        WriteRequest request = builder.build(requestId);
+        compressedBytes = request.getSources().getStoredBytes();
+        return request.withAliasEpoch(aliasEpoch).withMappingVersion(mappingVersion);
+    }
+
     /** Appends the items to a request that may also hold other groups. Returns false for a complete group, whose sources may be released. */
     synchronized boolean tryCopyTo(WriteRequest.Builder builder) {
         if (response != null) {
             return false;
         }
+        splitSources = null;
         firstResultIndex = builder.getItemCount();
         for (int itemIndex = 0; itemIndex < itemCount; itemIndex++) {
             builder.addItem(
@@ -165,10 +191,6 @@ final class ItemGroup {
 
     long getSourceBytes() {
         return sourceBytes;
-    }
-
-    void setCompressedBytes(int byteCount) {
-        compressedBytes = byteCount;
     }
 
     /** Returns the size of the sources in the shard request. A small group is not compressed on its own. */

@@ -85,14 +85,10 @@ final class ShardWriter {
                     .addGroup(new WaitingGroup(group, onComplete)));
             return;
         }
-        WriteRequest.Builder builder = new WriteRequest.Builder(group.getSourceBytes());
-        if (!group.tryCopyTo(builder)) {
+        WriteRequest request = group.tryBuildRequest(generateRequestId(shardId, group.getIndex()));
+        if (request == null) {
             return;
         }
-        WriteRequest request = builder.build(generateRequestId(shardId, group.getIndex()))
-                .withAliasEpoch(group.getAliasEpoch())
-                .withMappingVersion(group.getMappingVersion());
-        group.setCompressedBytes(request.getSources().getStoredBytes());
         loop.execute(() -> {
             if (!group.isComplete()) {
                 sendRequest(

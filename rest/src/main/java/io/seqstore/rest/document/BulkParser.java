@@ -8,7 +8,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
-import io.seqstore.common.column.JsonValidator;
+import io.seqstore.common.column.LineSplitter;
 import io.seqstore.rest.http.RequestBody;
 import java.io.IOException;
 import java.util.HashMap;
@@ -57,7 +57,6 @@ final class BulkParser {
     private final Function<String, @Nullable String> parameters;
     private final byte[] bytes;
     private final int end;
-    private final JsonValidator validator;
     private final int maxDocumentBytes;
     private final long memoryBytesPerItem;
     private final long maxSliceBytes;
@@ -76,7 +75,6 @@ final class BulkParser {
         bytes = body.getArray();
         position = body.getOffset();
         end = position + body.getLength();
-        validator = new JsonValidator(bytes, end, true);
         recentLines = new ActionLineCache(bytes, end);
         items = new WriteItems(bytes, maxDocumentBytes);
         this.maxDocumentBytes = maxDocumentBytes;
@@ -125,15 +123,17 @@ final class BulkParser {
     }
 
     private void fillSlice() {
+        LineSplitter splitter = new LineSplitter(bytes, position, end);
         while (position < end
                 && sliceBytes <= maxSliceBytes
                 && items.getTargets().size() < MAX_SLICE_TARGET_COUNT) {
             if (bytes[position] == '\n') {
                 position++;
             } else {
-                parseItem();
+                parseItem(splitter);
             }
         }
+        items.setSplitSources(splitter.build());
     }
 
     private void addSliceBytes(long byteCount) {
@@ -144,7 +144,7 @@ final class BulkParser {
         }
     }
 
-    private void parseItem() {
+    private void parseItem(LineSplitter splitter) {
         WriteHeader header = recentLines.matchLine(position);
         if (header != null) {
             position = recentLines.getMatchEnd();
@@ -157,16 +157,16 @@ final class BulkParser {
         if (header.action() == WriteAction.DELETE) {
             items.addItem(header, 0, 0);
         } else {
-            parseSource(header);
+            parseSource(header, splitter);
         }
         String id = header.item().id();
         addSliceBytes(memoryBytesPerItem + (id == null ? 0 : (long) MEMORY_BYTES_PER_ID_CHARACTER * id.length()));
     }
 
-    private void parseSource(WriteHeader header) {
-        int start = validator.skipByteOrderMark(Math.min(position, end));
+    private void parseSource(WriteHeader header, LineSplitter splitter) {
+        int start = splitter.skipByteOrderMark(Math.min(position, end));
         try {
-            int lineEnd = validator.validateDocument(start);
+            int lineEnd = splitter.validateDocument(start);
             items.addItem(header, start, lineEnd - start - (bytes[lineEnd - 1] == '\r' ? 1 : 0));
             position = lineEnd + 1;
         } catch (StoreException invalid) {

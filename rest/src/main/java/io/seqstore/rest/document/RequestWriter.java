@@ -1,9 +1,12 @@
 package io.seqstore.rest.document;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.node.catalog.Catalog;
@@ -321,6 +324,10 @@ final class RequestWriter {
                 mayHaveExecuted -> request.isDisconnected()
                         || (isHeld && shouldEndHeldRequest(mayHaveExecuted, startNanos, shardTimeout)),
                 isBulk);
+        SplitSources splitSources = items.takeSplitSources();
+        if (FeatureLevels.hasLevel(services.catalog.getMetadataAccess().getMetadata(), Release.FEATURE_LEVEL_0_4_0)) {
+            bulk.enableColumns(splitSources);
+        }
         CompletableFuture<BulkResults> results =
                 services.writeService.executeBulk(bulk, isHeld ? getHeldShardTimeout() : shardTimeout);
         request.getBody().reserveOverhead(Math.min(0, bulk.getShardRequestBytes() - estimatedBytes));

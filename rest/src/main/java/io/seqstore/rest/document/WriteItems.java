@@ -5,6 +5,7 @@ import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexOptions;
@@ -37,6 +38,9 @@ final class WriteItems {
 
     /** Passes the changes of a pipeline on to the items from which these were selected. */
     private ObjIntConsumer<Item> changeListener = (_, _) -> {};
+
+    /** What validation found out about the sources. It is kept only until they are encoded. */
+    private @Nullable SplitSources splitSources;
 
     private record DocumentKey(String indexName, @Nullable String id) {}
 
@@ -118,6 +122,18 @@ final class WriteItems {
 
     void addFailure(WriteHeader header, StoreException failure) {
         items.add(new Item(header, body, 0, 0, /* isProcessed= */ false, failure));
+    }
+
+    void setSplitSources(@Nullable SplitSources sources) {
+        splitSources = sources;
+    }
+
+    /** Only the first call has a result. */
+    @Nullable
+    SplitSources takeSplitSources() {
+        SplitSources sources = splitSources;
+        splitSources = null;
+        return sources;
     }
 
     /** Gives an item the output of a pipeline. */

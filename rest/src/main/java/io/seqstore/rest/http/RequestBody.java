@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.column.ByteStrings;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.Inflater;
@@ -143,8 +144,10 @@ public final class RequestBody {
         int capacityBytes = (int) Math.max(requiredBytes, preferredBytes);
         reserveMemory(capacityBytes - buffer.capacity());
         reserveOverhead(computePaddingBytes(capacityBytes) - computePaddingBytes(buffer.capacity()));
+        // Documents are split eight bytes at a time, which reads past their end.
         ByteBuf larger = capacityBytes < MIN_POOLED_BYTES || capacityBytes > MAX_POOLED_BYTES
-                ? Unpooled.wrappedBuffer(new byte[capacityBytes]).clear()
+                ? Unpooled.wrappedBuffer(new byte[capacityBytes + ByteStrings.PADDING_BYTES], 0, capacityBytes)
+                        .clear()
                 : POOL.heapBuffer(capacityBytes, capacityBytes);
         larger.writeBytes(buffer);
         buffer.release();

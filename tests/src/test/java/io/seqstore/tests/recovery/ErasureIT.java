@@ -74,6 +74,31 @@ class ErasureIT {
     }
 
     @Test
+    void noColumnBlockHoldsADeletedOrRejectedSourceOfABulk() throws Exception {
+        try (TestCluster cluster = TestCluster.start(1)) {
+            JsonClient client = cluster.getClient();
+            StringBuilder body = new StringBuilder();
+            for (int number = 0; number < 2000; number++) {
+                // Document 7 is deleted, and the second creation of document 8 is rejected.
+                boolean isSecret = number == 7 || number == 1999;
+                body.append("{\"create\":{\"_id\":\"%d\"}}\n{\"user\":\"%s\"}\n"
+                        .formatted(number == 1999 ? 8 : number, isSecret ? SECRET : "user-" + number % 100));
+            }
+            client.post("/logs/_bulk", body.toString()).requireSuccess();
+            client.post("/logs/_flush").requireSuccess();
+            assertThat(findFilesWithSecret(cluster)).anyMatch(ErasureIT::isSegment);
+            client.delete("/logs/_doc/7").requireSuccess();
+
+            waitUntil("no segment or log holds the source", () -> {
+                client.post("/logs/_forcemerge").requireSuccess();
+                return findFilesWithSecret(cluster).stream()
+                        .noneMatch(file -> isSegment(file) || file.toString().endsWith(".wal"));
+            });
+            assertThat(client.get("/logs/_doc/8").text()).contains("user-8");
+        }
+    }
+
+    @Test
     void forceMergeErasesTheLogOfANodeThatNoLongerHoldsACopy() throws Exception {
         try (TestCluster cluster = TestCluster.start(3)) {
             JsonClient client = cluster.getClient();

@@ -78,16 +78,22 @@ def start_node(cluster: Cluster, index: int) -> None:
     wait_until(lambda: cluster.get_health(observer)["status"] == "green", "green health")
 
 
+def wait_until_safe_to_stop(cluster: Cluster, index: int) -> None:
+    path = f"/_cluster/safe_to_stop?nodes=node-{index}"
+    wait_until(lambda: cluster.get_json(index, path)["safe"], f"node-{index} to be safe to stop")
+
+
 def stop_node(cluster: Cluster, index: int, stop_signal: signal.Signals) -> None:
     cluster.processes[index].send_signal(stop_signal)
     cluster.processes[index].wait()
 
 
 def measure_rolling_restart(run: Run) -> Report:
-    """At 60% of the peak, restart each node and wait for green."""
+    """At 60% of the peak, restart each node once that is safe, and wait for green."""
 
     def restart_nodes() -> None:
         for index in NODE_RANGE:
+            wait_until_safe_to_stop(run.cluster, index)
             stop_node(run.cluster, index, signal.SIGTERM)
             start_node(run.cluster, index)
 
@@ -95,10 +101,11 @@ def measure_rolling_restart(run: Run) -> Report:
 
 
 def measure_disk_replacement(run: Run) -> Report:
-    """With 5M documents stored and 30% of the peak, restart each node with an empty disk and wait for green."""
+    """With 5M documents stored and 30% of the peak, restart each node with an empty disk once that is safe, and wait for green."""
 
     def replace_disks() -> None:
         for index in NODE_RANGE:
+            wait_until_safe_to_stop(run.cluster, index)
             stop_node(run.cluster, index, signal.SIGTERM)
             shutil.rmtree(run.cluster.directory / f"node-{index}")
             start_node(run.cluster, index)

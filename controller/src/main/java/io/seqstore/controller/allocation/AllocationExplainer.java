@@ -98,8 +98,17 @@ public final class AllocationExplainer {
             return metadata.describeShard(shard.shardId()) + " would have fewer than index.min_in_sync_copies";
         }
         Predicate<String> isSearchReady = name -> metadata.isCopySearchReady(shard, name);
-        return stopped.stream().anyMatch(isSearchReady) && remaining.stream().noneMatch(isSearchReady)
-                ? metadata.describeShard(shard.shardId()) + " would have no search-ready copy"
-                : null;
+        if (stopped.stream().noneMatch(isSearchReady)) {
+            return null;
+        } else if (remaining.stream().noneMatch(isSearchReady)) {
+            return metadata.describeShard(shard.shardId()) + " would have no search-ready copy";
+        }
+        // A node whose index is catching up cannot take its share of the searches, so the last restart has not ended.
+        return shard.assignedCopies().stream()
+                .filter(copy -> remaining.contains(copy.nodeName()) && copy.indexBehind() && copy.replacedCopyId() == 0)
+                .findFirst()
+                .map(copy -> metadata.describeShard(shard.shardId()) + " has a copy on node [" + copy.nodeName()
+                        + "] whose search index is catching up")
+                .orElse(null);
     }
 }

@@ -325,8 +325,8 @@ class AllocationTest {
         ModelCluster cluster = new ModelCluster(3, 3);
         cluster.createIndex("logs", 1);
         cluster.settleShards();
+        assertThat(findStopObstacle(cluster, "n2")).isNull();
         for (String name : List.of("n0", "n1")) {
-            assertThat(findStopObstacle(cluster, "n2")).isNull();
             cluster.indexingNodes.add(name);
             cluster.restartNode(name, "disk", 0);
             cluster.settleShards();
@@ -334,6 +334,9 @@ class AllocationTest {
         assertThat(findStopObstacle(cluster, "n2")).isEqualTo("shard [logs][0] would have no search-ready copy");
         assertThat(findStopObstacle(cluster, "n0")).isNull();
         cluster.indexingNodes.remove("n1");
+        cluster.settleShards();
+        assertThat(findStopObstacle(cluster, "n2")).endsWith("on node [n0] whose search index is catching up");
+        cluster.indexingNodes.clear();
         cluster.settleShards();
         assertThat(findStopObstacle(cluster, "n2")).isNull();
     }

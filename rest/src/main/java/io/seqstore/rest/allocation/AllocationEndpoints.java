@@ -13,6 +13,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.allocation.AllocationExplainer;
+import io.seqstore.controller.allocation.NodeReadiness;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
@@ -221,10 +222,11 @@ public final class AllocationEndpoints {
                         .toList())
                 .join();
         boolean keepsQuorum = remainingVoterCount > voters.size() / 2;
+        boolean keepsReadyNode = !NodeReadiness.leavesOnlyUnreadyNodes(metadata, nodeNames, System.currentTimeMillis());
         List<String> rejoinObstacles = certificates.listRejoinObstacles(metadata, nodeNames);
         ObjectNode body = Json.MAPPER
                 .createObjectNode()
-                .put("safe", keepsQuorum && obstacles.isEmpty() && rejoinObstacles.isEmpty());
+                .put("safe", keepsQuorum && keepsReadyNode && obstacles.isEmpty() && rejoinObstacles.isEmpty());
         nodeNames.forEach(body.putArray("nodes")::add);
         ArrayNode reasons = body.put("keeps_controller_quorum", keepsQuorum)
                 .put("blocking_shard_count", obstacles.size())
@@ -232,6 +234,9 @@ public final class AllocationEndpoints {
         rejoinObstacles.forEach(reasons::add);
         if (!keepsQuorum) {
             reasons.add("only " + remainingVoterCount + " of " + voters.size() + " controllers would remain connected");
+        }
+        if (!keepsReadyNode) {
+            reasons.add("none of the remaining data nodes is ready");
         }
         obstacles.stream().limit(MAX_LISTED_SHARDS).forEach(reasons::add);
         return body;

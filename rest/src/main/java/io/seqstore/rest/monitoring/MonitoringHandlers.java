@@ -6,6 +6,7 @@ import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import io.seqstore.controller.allocation.NodeReadiness;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.HttpStatistics;
@@ -67,9 +68,14 @@ public final class MonitoringHandlers {
         if (node.getController().isStalled()) {
             return RestResponse.ofText(503, "not ready: a thread is stalled\n");
         }
-        return metadataAccess.checkQuorum()
+        if (!metadataAccess.checkQuorum()) {
+            return RestResponse.ofText(503, "not ready: no controller quorum\n");
+        }
+        String obstacle =
+                NodeReadiness.findObstacle(metadataAccess.getMetadata(), node.getName(), System.currentTimeMillis());
+        return obstacle == null
                 ? RestResponse.ofText(200, "ready\n")
-                : RestResponse.ofText(503, "not ready: no controller quorum\n");
+                : RestResponse.ofText(503, "not ready: " + obstacle + "\n");
     }
 
     private static void registerHeapGauge(Node node) {

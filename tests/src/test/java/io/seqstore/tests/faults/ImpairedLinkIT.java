@@ -41,6 +41,15 @@ class ImpairedLinkIT {
                             .toString()
                             .contains("links to its peers are slow or broken"));
 
+            JsonClient impairedClient = scenario.cluster.getClient(impairedNode);
+            waitUntil(
+                    "the node is not ready",
+                    () -> impairedClient.get("/_health/ready").text().contains("its peers find it slow"));
+            assertThat(client.get("/_health/ready").status()).isEqualTo(200);
+            assertThat(client.get("/_cluster/safe_to_stop?nodes=" + String.join(",", peers))
+                            .text())
+                    .contains("none of the remaining data nodes is ready");
+
             client.put("/created-later", Map.of("settings", Map.of("number_of_shards", 8)))
                     .requireSuccess();
             assertThat(client.get("/_cat/shards/created-later?format=json")
@@ -53,6 +62,9 @@ class ImpairedLinkIT {
             client.put("/on-every-node", Map.of("settings", Map.of("number_of_replicas", 3)))
                     .requireSuccess();
             scenario.recoverCluster();
+            waitUntil(
+                    "the node is ready",
+                    () -> impairedClient.get("/_health/ready").isSuccessful());
             scenario.checkPromises();
         }
     }

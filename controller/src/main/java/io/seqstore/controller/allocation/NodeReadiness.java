@@ -1,0 +1,65 @@
+package io.seqstore.controller.allocation;
+
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterHealth;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps clients off a node that is busy with its catch-up, or too slow to finish it. That needs a copy out of sync, whose primary
+ * is on a live node, and no primary on the node itself. So some node is always ready, and all are while health is green.
+ */
+public final class NodeReadiness {
+    /** A node that refills a disk for longer is limited by the transfer, and has processor time for clients. */
+    private static final long MAX_CATCH_UP_MILLIS = 30_000;
+
+    private NodeReadiness() {}
+
+    /** Returns why clients should use other nodes, or null. */
+    public static @Nullable String findObstacle(ClusterMetadata metadata, String nodeName, long wallClockMillis) {
+        NodeMetadata node = metadata.findNode(nodeName);
+        if (node == null || node.isAtFloodStage() || node.diskState() == DiskState.FAILED) {
+            return null;
+        }
+        boolean catchingUp = false;
+        for (ShardMetadata shard : metadata.getShards()) {
+            AssignedCopy copy = shard.findAssignedCopy(nodeName);
+            if (nodeName.equals(shard.primaryNode()) && metadata.hasStartedPrimary(shard)) {
+                return null;
+            } else if (copy != null && !catchingUp && isCatchingUp(metadata, shard, copy)) {
+                long sinceMillis = Math.max(node.stateSinceMillis(), copy.outOfSyncSinceMillis());
+                catchingUp = node.linksImpaired() || Math.abs(wallClockMillis - sinceMillis) < MAX_CATCH_UP_MILLIS;
+            }
+        }
+        if (!catchingUp) {
+            return null;
+        }
+        return node.linksImpaired() ? "its peers find it slow or unreachable" : "its copies are catching up";
+    }
+
+    /** Returns whether {@code stoppedNodes} include every data node that is ready, although another would keep running. */
+    public static boolean leavesOnlyUnreadyNodes(
+            ClusterMetadata metadata, Set<String> stoppedNodes, long wallClockMillis) {
+        var remainingNodes = metadata.getNodes().stream()
+                .filter(node -> node.isLive() && node.descriptor().hasDataRole() && !stoppedNodes.contains(node.name()))
+                .toList();
+        return !remainingNodes.isEmpty()
+                && remainingNodes.stream()
+                        .allMatch(node -> findObstacle(metadata, node.name(), wallClockMillis) != null);
+    }
+
+    /** Relocations and surplus copies do not count, since health is green with them. */
+    private static boolean isCatchingUp(ClusterMetadata metadata, ShardMetadata shard, AssignedCopy copy) {
+        String primaryNode = shard.primaryNode();
+        return primaryNode != null
+                && !metadata.isCopyStarted(shard, copy.nodeName())
+                && !copy.failed()
+                && metadata.hasStartedPrimary(shard)
+                && metadata.getNode(primaryNode).isLive()
+                && ClusterHealth.ofShard(metadata, shard).status() != ClusterHealth.Status.GREEN;
+    }
+}

@@ -1,8 +1,5 @@
 package io.seqstore.cli.cluster;
 
-import io.seqstore.client.RestClient;
-import io.seqstore.client.bench.BenchOptions;
-import io.seqstore.client.bench.BenchRunner;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -10,13 +7,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 
-/** Records the classes and method profiles of a node that ingests, searches and wins a controller election. */
+/** Records the classes and method profiles of a node during a {@link TrainingRun}. */
 @Command(
         name = "create-aot-cache",
         description = "Create the JVM's ahead-of-time cache for this release, JDK and processor, unless it is intact."
@@ -56,45 +52,10 @@ public final class CreateAotCacheCommand implements Callable<Integer> {
 
     /** Returns the recording, which a JVM writes when it exits. */
     private static Path recordTraining(LocalCluster cluster) throws IOException, InterruptedException {
-        cluster.start();
-        generateLoad(cluster.getNodes(), BenchOptions.MappingType.EXPLICIT);
-        LocalNode firstLeader = findLeader(cluster);
-        cluster.killNodes(List.of(firstLeader));
-        cluster.startNodes(List.of(firstLeader));
-        LocalNode secondLeader = findLeader(cluster);
-        generateLoad(cluster.getNodes(), BenchOptions.MappingType.DYNAMIC);
-        cluster.stopNodes(List.of(secondLeader));
+        LocalNode trainee = TrainingRun.trainNode(cluster);
+        cluster.stopNodes(List.of(trainee));
         cluster.killNodes(cluster.getNodes());
-        return cluster.getDirectory().resolve(secondLeader.name() + RECORDING_SUFFIX);
-    }
-
-    private static LocalNode findLeader(LocalCluster cluster) throws IOException {
-        try (RestClient client = cluster.getNodes().getFirst().openClient()) {
-            cluster.waitForGreen(client);
-            return cluster.getNode(client.getJson("/_cat/master?format=json")
-                    .requiredAt("/0/node")
-                    .asText());
-        }
-    }
-
-    private static void generateLoad(List<LocalNode> nodes, BenchOptions.MappingType mapping)
-            throws IOException, InterruptedException {
-        BenchOptions options = new BenchOptions();
-        options.mapping = mapping;
-        options.shardCount = 3;
-        options.writerCount = 3;
-        options.documentsPerSecond = 10_000;
-        options.bulkSize = 100;
-        options.warmupSeconds = 0;
-        options.durationSeconds = 4;
-        options.searchesPerSecond = 4;
-        options.keepIndices = true;
-        options.sharedCluster = true;
-        List<RestClient> clients = new ArrayList<>();
-        for (LocalNode node : nodes) {
-            clients.add(node.openClient());
-        }
-        BenchRunner.runBenchmark(clients, options);
+        return cluster.getDirectory().resolve(trainee.name() + RECORDING_SUFFIX);
     }
 
     private static void assembleCache(Path recordingFile, Path cacheFile) throws IOException, InterruptedException {

@@ -24,6 +24,9 @@ public final class Simulation {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), drawControllers(scheduler), scheduler);
         cluster.getNetwork().setDelayingLazyMessages(seed % 2 == 1);
+        if (seed % 16 == 12) {
+            cluster.startHealthMonitors();
+        }
         runFaultsAndRepair(cluster, scheduler);
         return cluster.getCoverage();
     }

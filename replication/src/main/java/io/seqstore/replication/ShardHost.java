@@ -187,7 +187,7 @@ public final class ShardHost {
     }
 
     public void setHealthVerdict(HealthVerdict verdict) {
-        if (!verdict.equals(context.getHealthVerdict())) {
+        if (verdict.changesLinksOf(context.getHealthVerdict())) {
             nextFullSweepMillis = 0;
         }
         context.setHealthVerdict(verdict);

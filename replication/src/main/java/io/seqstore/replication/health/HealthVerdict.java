@@ -55,6 +55,13 @@ public record HealthVerdict(
         return isPeerLoaded(nodeName) || (loaded && !silentPeers.contains(nodeName));
     }
 
+    /** Returns whether a primary without pending writes may decide differently than under {@code previous}. Load concerns only lag. */
+    public boolean changesLinksOf(HealthVerdict previous) {
+        return isolated != previous.isolated
+                || !impairedPeers.equals(previous.impairedPeers)
+                || (!impairedPeers.isEmpty() && !roundTripsMillis.equals(previous.roundTripsMillis));
+    }
+
     public boolean isLinkImpaired(String nodeName) {
         return impairedPeers.contains(nodeName);
     }

@@ -111,7 +111,7 @@ final class CopyCompactor {
         expiredTombstoneSeqNo = seqNo;
     }
 
-    /** Returns a low estimate of the bytes of superseded versions, as of the last plan since the last compaction. */
+    /** Returns an estimate of the bytes of superseded versions, as of the last plan since the last compaction. */
     long getMeasuredObsoleteBytes() {
         return measuredObsoleteBytes;
     }
@@ -213,7 +213,7 @@ final class CopyCompactor {
         planMillis = nowMillis;
         plannedLimitSeqNo = limitSeqNo;
         plannedLastSeqNo = planSeqNo;
-        long releasedBytes = createPlan(files, planSeqNo).getReleasedBytes();
+        long releasedBytes = createPlan(files, planSeqNo).getObsoleteBytes();
         measuredObsoleteBytes = Math.max(measuredObsoleteBytes, releasedBytes);
         return !measuring && releasedBytes >= minBytes;
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.io.DirectoryLock;
 import io.seqstore.storage.io.LocalDisk;
@@ -20,6 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class NodeStorageTest {
     @Test
@@ -117,8 +120,10 @@ class NodeStorageTest {
         DirectoryLock.acquire(directory).close();
     }
 
-    @Test
-    void readsStayCorrectDuringBackgroundFlushesAndCompactions(@TempDir Path directory) throws Exception {
+    @ParameterizedTest
+    @ValueSource(ints = {Release.FEATURE_LEVEL_0_3_0, Release.FEATURE_LEVEL_0_4_0})
+    void readsStayCorrectDuringBackgroundFlushesAndCompactions(int featureLevel, @TempDir Path directory)
+            throws Exception {
         CopyModel model = new CopyModel();
         Queue<Exception> failures = new ConcurrentLinkedQueue<>();
         Semaphore durableSignal = new Semaphore(0);
@@ -130,12 +135,18 @@ class NodeStorageTest {
                         failures::add,
                         (shardId, cause) -> failures.add(cause));
                 ExecutorService readers = Executors.newFixedThreadPool(2)) {
+            storage.setFeatureLevel(() -> featureLevel);
             StoredCopy copy = storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
             copy.expireTombstones(Long.MAX_VALUE);
             for (int round = 0; round < 20; round++) {
                 CopyModel expected = model.copyModel();
                 AtomicBoolean writing = new AtomicBoolean(true);
                 Future<?> reader = readers.submit(() -> verifyRecentOperations(copy.getHistory(), expected, writing));
+                Future<?> sealer = readers.submit(() -> {
+                    while (writing.get()) {
+                        storage.runSealing(System::nanoTime); // At this rate of the clock, the copy is always idle.
+                    }
+                });
                 try {
                     for (int index = 0; index < 15; index++) {
                         long position = copy.appendBatch(model.generateBatch(random));
@@ -151,6 +162,7 @@ class NodeStorageTest {
                     writing.set(false);
                 }
                 reader.get();
+                sealer.get();
                 model.retentionFloor = expected.checkpoint;
                 model.appendState(copy);
             }

@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
@@ -7,6 +8,9 @@ import io.seqstore.common.Release;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.BatchSealer;
+import io.seqstore.common.batch.Operation;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.storage.SealedBatchSource.Offer;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.SealingPolicy;
@@ -16,6 +20,7 @@ import io.seqstore.storage.io.MemoryDisk;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -226,6 +231,36 @@ class SealingTest {
                     .matches(slice -> slice.getOperationCount() % 2 == 0)
                     .matches(slice -> slice.getLastSeqNo() < sealed.getLastSeqNo());
         }
+    }
+
+    @Test
+    void largeSupersededVersionsInColumnBlocksStartACompaction() throws IOException {
+        List<Batch> requests = new ArrayList<>();
+        long previousSeqNo = -1;
+        for (int version = 1; version <= 20; version++) {
+            BatchBuilder builder = new BatchBuilder(1, 1);
+            RequestId requestId = RequestId.generate(0, primary.random, 0, 1);
+            for (int index = 0; index < 10; index++, documentCount++) {
+                byte[] text = new byte[index == 0 ? 20_000 : 10];
+                primary.random.nextBytes(text);
+                byte[] source = ("{\"text\":\"" + Base64.getEncoder().encodeToString(text) + "\"}").getBytes(UTF_8);
+                Operation operation = index == 0
+                        ? new Operation(
+                                documentCount, OperationType.INDEX, "large", null, version, previousSeqNo, requestId, 0)
+                        : new Operation(documentCount, OperationType.INDEX, null, null, 1, -1, requestId, index);
+                builder.addOperation(operation, builder.addSource(source, 0, source.length));
+            }
+            requests.add(builder.build());
+            previousSeqNo = requests.getLast().getFirstSeqNo();
+        }
+        primary.copy.appendBatch(BatchSealer.sealBatches(requests));
+        primary.storage.commitLog();
+        primary.copy.advanceGlobalCheckpoint(documentCount - 1);
+        primary.copy.appendState(1, 1, primary.copy.getState().historyId(), documentCount - 1);
+        primary.copy.flush();
+
+        primary.storage.runMaintenance(3_600_000);
+        assertThat(getFiles(primary).getSizeBytes()).isLessThan(40_000);
     }
 
     /** Writes requests of two new documents to both copies. */

@@ -3,6 +3,7 @@ package io.seqstore.storage.history;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.BatchSealer;
+import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.Segment;
@@ -15,8 +16,10 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
 
-/** What a compaction through one sequence number would drop and rewrite. Computing it reads batch metadata only. */
+/** What a compaction through one sequence number would drop and rewrite. Computing it reads batch metadata and a few sources. */
 public final class CompactionPlan {
+    private static final int SAMPLED_SOURCE_COUNT = 8;
+
     final Roaring64NavigableMap droppedSeqNos = new Roaring64NavigableMap();
 
     /** Null below feature level 3, where the output is in rows. */
@@ -28,6 +31,7 @@ public final class CompactionPlan {
     /** The bytes that each rewritten segment releases, by file number. */
     private final Map<Long, Long> releasedBytesByFile = new HashMap<>();
 
+    private long obsoleteBytes;
     private boolean partial;
 
     /** {@code cancellationCheck} is called often, and throws to abandon the work. */
@@ -49,8 +53,10 @@ public final class CompactionPlan {
             cancellationCheck.run();
             Batch batch = segment.readMetadata(location);
             if (changesBatch(batch)) {
-                releasedBytesByFile.merge(
-                        segment.getFileNumber(), location.length() - estimateKeptBytes(batch), Long::sum);
+                long releasedBytes = location.length() - estimateKeptBytes(batch);
+                releasedBytesByFile.merge(segment.getFileNumber(), releasedBytes, Long::sum);
+                obsoleteBytes +=
+                        batch.hasColumnFormat() ? Math.max(releasedBytes, sampleDroppedBytes(batch)) : releasedBytes;
             } else if (segment.getInfo().dataBytes() < segmentBytes / 16) {
                 releasedBytesByFile.putIfAbsent(segment.getFileNumber(), 0L);
             }
@@ -101,8 +107,13 @@ public final class CompactionPlan {
         return partial;
     }
 
+    /** Returns an estimate of the bytes of the dropped operations, which decides whether a compaction pays. */
+    public long getObsoleteBytes() {
+        return obsoleteBytes;
+    }
+
     /** Returns a low estimate. */
-    public long getReleasedBytes() {
+    private long getReleasedBytes() {
         return releasedBytesByFile.values().stream().mapToLong(Long::longValue).sum();
     }
 
@@ -154,6 +165,24 @@ public final class CompactionPlan {
             }
         }
         return builder.build().getEncodedLength();
+    }
+
+    /** The metadata has no source lengths, and one survivor makes {@link #estimateKeptBytes} count a whole column block. */
+    private long sampleDroppedBytes(Batch batch) {
+        int[] droppedIndices = IntStream.range(0, batch.getOperationCount())
+                .filter(index -> !keepsOperation(batch.getSeqNo(index)) && batch.getType(index) == OperationType.INDEX)
+                .toArray();
+        int sampleCount = Math.min(SAMPLED_SOURCE_COUNT, droppedIndices.length);
+        SourceReader reader = new SourceReader();
+        double meanLength = IntStream.range(0, sampleCount)
+                .map(sample -> reader.seek(batch, droppedIndices[sample * droppedIndices.length / sampleCount])
+                        .getLength())
+                .average()
+                .orElse(0);
+        double share = meanLength
+                * droppedIndices.length
+                / Math.max(1, batch.getSources().getRawBytes());
+        return (long) (Math.min(1, share) * batch.getSources().getStoredBytes());
     }
 
     private long estimateKeptBytes(Batch batch) {

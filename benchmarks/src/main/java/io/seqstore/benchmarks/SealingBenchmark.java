@@ -129,13 +129,13 @@ public final class SealingBenchmark {
             }
         }
         System.out.printf(
-                "%-9s maintenance %.3f us, %.1f bytes, get %.0f us, replay %.3f us, replay in 1 MiB slices %.3f us%n",
+                "%-9s maintenance %.3f us, %.1f bytes, get %.0f us, replay %.3f us, replay in 2 MiB slices %.3f us%n",
                 name,
                 node.maintenanceNanos / 1e3 / documentCount,
                 node.copy.getStatistics().sizeBytes() / documentCount,
                 (getCpuNanos() - startNanos) / 1e3 / GET_COUNT,
                 measureReplayNanos(node, Integer.MAX_VALUE) / 1e3 / documentCount,
-                measureReplayNanos(node, 1 << 20) / 1e3 / documentCount);
+                measureReplayNanos(node, 2 << 20) / 1e3 / documentCount);
     }
 
     private long measureReplayNanos(Node node, int maxBatchBytes) {

@@ -140,6 +140,11 @@ public final class SourceBlocks {
         return position >= 0 ? blocks.get(position) : null;
     }
 
+    /** Returns the index of the first source in the block of {@code sourceIndex}. */
+    public int findBlockStart(int sourceIndex) {
+        return firstSourceIndices[findBlockIndex(sourceIndex)];
+    }
+
     int findBlockIndex(int sourceIndex) {
         Objects.checkIndex(sourceIndex, getSourceCount());
         int position = Arrays.binarySearch(firstSourceIndices, sourceIndex);

@@ -29,12 +29,18 @@ public final class BatchRanges {
         return endSeqNo;
     }
 
-    /** Returns the end of a slice that starts at {@code fromSeqNo} and takes about {@code maxBytes}. */
+    /**
+     * Returns the end of a slice that starts at {@code fromSeqNo} and takes about {@code maxBytes}. It prefers the end of a block,
+     * because a slice copies whole blocks and encodes the rest again.
+     */
     static long findSliceEnd(Batch batch, long fromSeqNo, int maxBytes) {
-        long lastIndex = batch.findCeilingIndex(fromSeqNo)
-                + (long) batch.getOperationCount() * maxBytes / batch.getEncodedLength();
-        return lastIndex >= batch.getOperationCount()
-                ? batch.getLastSeqNo()
-                : findRequestEnd(batch, batch.getSeqNo((int) lastIndex));
+        int startIndex = batch.findCeilingIndex(fromSeqNo);
+        long lastIndex = startIndex + (long) batch.getOperationCount() * maxBytes / batch.getEncodedLength();
+        if (lastIndex >= batch.getOperationCount()) {
+            return batch.getLastSeqNo();
+        }
+        // A sealed batch has one source per operation.
+        int blockStart = batch.isSealed() ? batch.getSources().findBlockStart((int) lastIndex) : 0;
+        return findRequestEnd(batch, batch.getSeqNo(blockStart > startIndex ? blockStart - 1 : (int) lastIndex));
     }
 }

@@ -60,6 +60,7 @@ public final class SealingBenchmark {
             batches.forEach(copy::appendBatch);
             storage.commitLog();
             copy.advanceGlobalCheckpoint(batches.getLast().getLastSeqNo());
+            copy.appendState(1, 1, 1, batches.getLast().getLastSeqNo());
             runMaintenance(0);
         }
 

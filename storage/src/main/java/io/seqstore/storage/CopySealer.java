@@ -31,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class CopySealer {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopySealer.class);
     private static final long NOT_WAITING = Long.MIN_VALUE;
+    private static final long NOT_SETTLED = Long.MIN_VALUE;
 
     private final CopyDirectory directory;
     private final StorageContext context;
@@ -42,6 +43,9 @@ final class CopySealer {
 
     /** Held by whatever replaces segments. It is fair, so that a long conversion lets a compaction run between its steps. */
     private final ReentrantLock segmentLock = new ReentrantLock(true);
+
+    /** While the checkpoint has this value, no step is due. */
+    private volatile long settledCheckpoint = NOT_SETTLED;
 
     // Guarded by segmentLock.
     /** The oldest unsealed batches, as far as they have been scanned. */
@@ -74,13 +78,16 @@ final class CopySealer {
             action.run();
         } finally {
             group = null;
+            settledCheckpoint = NOT_SETTLED;
             segmentLock.unlock();
         }
     }
 
     /** Runs one step if one is due, and returns whether it changed the copy. */
     boolean sealIfDue(long nowMillis) {
-        if (segmentLock.hasQueuedThreads() || !segmentLock.tryLock()) {
+        if (settledCheckpoint == log.getGlobalCheckpoint()
+                || segmentLock.hasQueuedThreads()
+                || !segmentLock.tryLock()) {
             return false;
         }
         try {
@@ -167,10 +174,12 @@ final class CopySealer {
             FileSet files = history.getFiles();
             lastSeqNo = files.sealedSeqNo();
             Group first = scanGroup(lastSeqNo);
-            boolean isIdle = Math.abs(nowMillis - activeMillis) >= policy.idleMillis();
+            boolean isIdle = Math.abs(nowMillis - activeMillis) >= policy.idleMillis()
+                    && log.getRetentionFloor() >= observedCheckpoint;
             Action action = first == null ? Action.WAIT : policy.selectAction(first, isIdle, isForced);
             if (first == null || action == Action.WAIT) {
                 waitStartMillis = NOT_WAITING;
+                settledCheckpoint = !isForced && (first == null || isIdle) ? observedCheckpoint : NOT_SETTLED;
                 return;
             }
             Segment input = history.getFiles().findCeilingSegment(first.lastSeqNo());

@@ -44,11 +44,11 @@ class SealingTest {
 
     @Test
     void fullGroupGoesFromTheHeapToOneBatch() throws IOException {
-        writeRequests(GROUP_OPERATION_COUNT / 2 - 1);
+        writeRequests(GROUP_OPERATION_COUNT / 2 - 2);
         sealAt(primary, 0);
         assertThat(primary.findFiles(".seg")).isEmpty();
 
-        writeRequests(2);
+        writeRequests(3);
         sealAt(primary, 0);
         assertThat(getFiles(primary).sealedSeqNo()).isEqualTo(GROUP_OPERATION_COUNT - 1);
         assertThat(listOperationCounts(primary)).containsExactly(GROUP_OPERATION_COUNT, 2);
@@ -76,6 +76,26 @@ class SealingTest {
         assertThat(listOperationCounts(primary)).allMatch(count -> count >= GROUP_OPERATION_COUNT / 2);
         assertThat(primary.storage.getStatistics().encodedOperationCount())
                 .isBetween(documentCount + 1L, 4L * documentCount);
+    }
+
+    @Test
+    void almostFullGroupIsSealedWithoutARemainder() throws IOException {
+        writeRequests(GROUP_OPERATION_COUNT / 2 - 1);
+        sealAt(primary, 0);
+        assertThat(getFiles(primary).sealedSeqNo()).isEqualTo(documentCount - 1);
+    }
+
+    @Test
+    void idleCopyMergesOnlyOnceNoAbsentCopyNeedsItsBatches() throws IOException {
+        writeRequests(3);
+        primary.copy.appendState(1, 1, primary.copy.getState().historyId(), 1);
+        sealAt(primary, 0);
+        sealAt(primary, POLICY.idleMillis());
+        assertThat(listOperationCounts(primary)).containsExactly(2, 2, 2);
+
+        primary.copy.appendState(1, 1, primary.copy.getState().historyId(), documentCount - 1);
+        sealAt(primary, POLICY.idleMillis());
+        assertThat(listOperationCounts(primary)).containsExactly(6);
     }
 
     @Test

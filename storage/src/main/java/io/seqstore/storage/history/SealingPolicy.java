@@ -11,6 +11,12 @@ import org.jspecify.annotations.Nullable;
  * @param encoderTimeoutMillis how long a replica waits for its primary's sealed batch before it encodes its own
  */
 public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMillis) {
+    /**
+     * From this share of the limit on, a group is sealed with all that it holds. A coordinator's turn of 200,000 operations thus
+     * leaves no remainder, which would wait for the next turn.
+     */
+    private static final double FULL_RATIO = 0.85;
+
     /** @param metadataBytes what a get must read before any source */
     public record Size(long operationCount, long sourceBytes, long encodedBytes, long metadataBytes) {
         /** The metadata of an unmerged batch, so that a request counts the same before and after a merge. */
@@ -77,7 +83,7 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
     public static SealingPolicy ofHeap(long maxHeapBytes) {
         return new SealingPolicy(
                 new Size(
-                        200_000,
+                        230_000,
                         Math.min(maxHeapBytes / 8, 256L << 20),
                         Math.min(maxHeapBytes / 64, 32L << 20),
                         256 << 10),
@@ -112,9 +118,14 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
     /**
      * A merge must add half as many operations as the previous one produced, so all merges of a group together encode each
      * operation at most three times on average.
+     *
+     * @param isIdle whether no operation has arrived for {@link #idleMillis}, and every copy holds all of them. The catch-up of
+     *     an absent copy would have to cut a batch that spans its checkpoint.
      */
     public Action selectAction(Group group, boolean isIdle, boolean isForced) {
-        if (group.isClosed() || ((isIdle || isForced) && isLarge(group.size))) {
+        if (group.isClosed()
+                || group.size.computeRatio(limit) >= FULL_RATIO
+                || ((isIdle || isForced) && isLarge(group.size))) {
             return Action.SEAL;
         }
         long addedCount = group.size.operationCount - group.mergedOperationCount;

@@ -1,6 +1,6 @@
 # The CPU of the fan-out
 
-**Not on main;** the code is in commit 3c681986. Not ported yet.
+**Not on main;** the code is in commit 3c681986. [A later profile](#setting-up-once-per-node-and-index) found no measurable gain in its first change.
 
 Two changes removed work that grew with shards and nodes, but gain only a few percent of a search. The fixed cost of a search is mostly thread wake-ups and cold code, and remains.
 
@@ -37,3 +37,34 @@ Three nodes, 45 shards, 40 searches a second during ingest; milliseconds of CPU 
 | Confirming the index pattern with the controller, at most | 1.8 |
 | Parking search threads | 1.2 |
 | Parsing on three nodes | 0.6 |
+
+## Setting up once per node and index
+
+The aim was to halve the CPU of searches by doing per node and index what is done per shard. **It was missed:** the profile has no such half.
+
+Three nodes of one core, 45 shards, 3,000 documents/s in bulks of 100, and 20 searches a second of the six default kinds. The index had a small segment per refresh, not yet an open tail.
+Samples of the search threads and the coordinator's thread over 45 s, 2,065 in all:
+
+| Work | Samples | Done per |
+|---|---|---|
+| Collecting matches, hits and buckets | 726 | Segment |
+| Term statistics, and rewriting ranges by each segment's bounds | 284 | Segment |
+| Coordinator, with 47 for ordering copies | 264 | Search |
+| Opening views | 156 | Shard |
+| Encoding and merging shard results | 118 | Shard |
+| Rendering hits | 108 | Hit |
+| Building queries | 95 | Shard |
+| Creating sort columns and aggregators | 93 | Shard |
+| Parsing | 48 | Node |
+| Futures and parking | about 45 | Shard |
+
+Parsing, the task and the response were per node already, and barriers are shared by the searches of a second. A query depends on its view's fields and bounds, and sharing it would save under 5%.
+Across those rows, 252 samples verify pages, which every search does again for [indexing-8](indexing-8-damaged-page.md), and 117 look up a field in a segment. The rest is spread thinly over cold objects of each segment.
+
+| Change | Result |
+|---|---|
+| Merge a shard's hits, field types and errors without encoding them | Encoding and merging were 4.4% of the search threads' samples before and 4.7% after, side by side on a busy machine. Dropped. |
+| Order copies without streams, in `CopyChooser` | From 18% of the coordinator's samples to 7%, in separate runs. Kept. |
+
+What remains, by estimated gain: fewer segments per shard; each segment's bounds and column headers on the heap, so that ranges and sorts verify no page for a segment that they skip;
+one view per shard and barrier instead of per search; and whether a field has ignored values, per view.

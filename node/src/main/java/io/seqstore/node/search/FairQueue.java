@@ -27,8 +27,11 @@ final class FairQueue {
     /** Below this slot time the factor is proportionally less, so that in a queue of ordinary searches the oldest go first. */
     private static final long FULL_DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-    /** Each started job holds a thread and its heap, also while it is preempted. */
-    static final int MAX_STARTED_JOBS_PER_SHARE_AND_SLOT = 16;
+    /**
+     * Each started job holds a thread and its heap, also while it is preempted. A share may have as many as this limit leaves
+     * free, and always one.
+     */
+    static final int MAX_STARTED_JOBS_PER_SLOT = 32;
 
     private static final class Share {
         long virtualNanos;
@@ -89,6 +92,7 @@ final class FairQueue {
     private final List<Request> waitingRequests = new ArrayList<>();
     private final List<Job> runningJobs = new ArrayList<>();
     private long virtualClockNanos;
+    private int startedJobCount;
 
     FairQueue(int slotCount) {
         this.slotCount = slotCount;
@@ -120,6 +124,7 @@ final class FairQueue {
         }
         Share share = job.request.share;
         share.startedJobCount--;
+        startedJobCount--;
         if (--share.jobCount == 0) {
             boolean isQueueIdle = isEmpty();
             shares.values()
@@ -145,7 +150,7 @@ final class FairQueue {
                 return acquireSlot(first, nowNanos);
             }
             boolean mayRun =
-                    first.isStarted || request.share.startedJobCount < MAX_STARTED_JOBS_PER_SHARE_AND_SLOT * slotCount;
+                    first.isStarted || request.share.startedJobCount < Math.max(1, MAX_STARTED_JOBS_PER_SLOT * slotCount - startedJobCount);
             if (mayRun && (next == null || getLead(request, next, isMemoryScarce) > 0)) {
                 next = request;
             }
@@ -206,6 +211,7 @@ final class FairQueue {
         if (!job.isStarted) {
             job.isStarted = true;
             request.share.startedJobCount++;
+            startedJobCount++;
         }
         if (request.runningJobCount++ == 0) {
             request.runningSinceNanos = nowNanos;

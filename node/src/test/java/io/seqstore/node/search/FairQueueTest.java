@@ -86,7 +86,18 @@ class FairQueueTest {
             advanceClock(100);
             assertThat(awaitLatency(startSearch(2, 6, 11))).isEqualTo(33);
         }
-        assertThat(startedJobs).hasSizeLessThanOrEqualTo(FairQueue.MAX_STARTED_JOBS_PER_SHARE_AND_SLOT * SLOT_COUNT);
+        assertThat(startedJobs).hasSizeLessThanOrEqualTo(FairQueue.MAX_STARTED_JOBS_PER_SLOT / 2 * SLOT_COUNT);
+    }
+
+    @Test
+    void manyBusyIndicesStartFewJobsAndDoNotDelayAnIdleOne() {
+        int indexCount = 20;
+        for (int search = 0; search < 30 * indexCount; search++) {
+            startSearch(search % indexCount, 2, 5_000);
+        }
+        advanceClock(30_000);
+        assertThat(startedJobs).hasSizeLessThanOrEqualTo(FairQueue.MAX_STARTED_JOBS_PER_SLOT * SLOT_COUNT + indexCount);
+        assertThat(awaitLatency(startSearch(indexCount, 1, 11))).isEqualTo(11);
     }
 
     @Test

@@ -57,6 +57,7 @@ public final class DistributedSearch implements AutoCloseable {
 
     private final Peers peers;
     private final CopyChooser chooser;
+    private final SearchScheduler scheduler;
     private final SearchStatistics statistics;
     private final SearchRequest request;
     private final Preference preference;
@@ -72,7 +73,13 @@ public final class DistributedSearch implements AutoCloseable {
     private @Nullable Hit previousLastHit;
     private long scrollTotalHits = -1;
 
-    DistributedSearch(Peers peers, CopyChooser chooser, SearchStatistics statistics, SearchRequest request) {
+    DistributedSearch(
+            Peers peers,
+            CopyChooser chooser,
+            SearchScheduler scheduler,
+            SearchStatistics statistics,
+            SearchRequest request) {
+        this.scheduler = scheduler;
         this.chooser = chooser;
         this.statistics = statistics;
         this.peers = peers;
@@ -139,8 +146,10 @@ public final class DistributedSearch implements AutoCloseable {
     private SearchResult executePhases(SearchTask task) throws IOException, InterruptedException {
         SearchSource source = SearchSource.parse(request.body(), nowMillis);
         validateSource(source);
-        SearchResult result = new SearchResult(source, request.indices(), positions, new QueryResult(source), task);
-        Page page = new Page(source, result.queryResult, task);
+        AggregationExecutor aggregationExecutor = createAggregationExecutor(task);
+        SearchResult result = new SearchResult(
+                source, request.indices(), positions, new QueryResult(source), aggregationExecutor, task);
+        Page page = new Page(source, result.queryResult, aggregationExecutor, task);
         SearchRequest.PointInTimeUse pointInTime = request.pointInTime();
         if (pointInTime != null) {
             long keepAliveMillis = pointInTime.keepAlive() == null
@@ -204,6 +213,16 @@ public final class DistributedSearch implements AutoCloseable {
             request.body().remove(List.of("aggs", "aggregations"));
         }
         return result;
+    }
+
+    /** Its jobs have the arrival time of the search, so that they do not wait behind the searches that began meanwhile. */
+    private AggregationExecutor createAggregationExecutor(SearchTask task) {
+        long arrivalNanos = System.nanoTime();
+        return new AggregationExecutor(
+                () -> scheduler
+                        .createRequest(ShardTarget.getShareKey(peers.getMetadata(), targets), arrivalNanos, task)
+                        .createExecutor(targets.getFirst().shardId().indexId()),
+                task);
     }
 
     /** Makes the next page of a scroll repeat the last one, which did not reach the client. */
@@ -270,13 +289,16 @@ public final class DistributedSearch implements AutoCloseable {
 
     private final class Page extends ShardFanOut {
         private final QueryResult queryResult;
+        private final AggregationExecutor aggregationExecutor;
+        private final boolean hasAggregations;
         private final SearchTask task;
         private final QueryRequest query;
         private final PhaseTrace queryTrace;
         private final Map<Integer, RemoteContext> contextsByShard = new HashMap<>();
         private final Map<RemoteContext, WireReader> renderedHits = new HashMap<>();
 
-        Page(SearchSource source, QueryResult queryResult, SearchTask task) throws IOException {
+        Page(SearchSource source, QueryResult queryResult, AggregationExecutor aggregationExecutor, SearchTask task)
+                throws IOException {
             Duration remainingTime = task.getRemainingTime();
             Duration timeout = Collections.min(
                     List.of(remainingTime, Objects.requireNonNullElse(source.timeout(), remainingTime)));
@@ -289,6 +311,8 @@ public final class DistributedSearch implements AutoCloseable {
                     Objects.equals(request.allowPartialResults(), true),
                     timeout);
             this.queryResult = queryResult;
+            this.aggregationExecutor = aggregationExecutor;
+            hasAggregations = !source.aggregations().isEmpty();
             this.task = task;
             queryTrace = new PhaseTrace(task.getTrace(), "query", "");
             ObjectNode body = scrollTotalHits < 0
@@ -339,7 +363,8 @@ public final class DistributedSearch implements AutoCloseable {
             }
             succeededTargets.forEach(target -> contextsByShard.put(target.shardIndex(), context));
             long arrivalNanos = System.nanoTime();
-            queryResult.mergeFrom(reader, task);
+            aggregationExecutor.mergeResponse(
+                    hasAggregations ? reader.getRemainingBytes() : 0, () -> queryResult.mergeFrom(reader, task));
             boolean hasRenderedHits = reader.readBoolean();
             queryTrace.recordResponse(context, arrivalNanos, reader);
             if (hasRenderedHits) {

@@ -149,8 +149,9 @@ final class FairQueue {
             if (!first.isStarted && runningJobs.size() <= slotCount && !request.isActive.test(nowNanos)) {
                 return acquireSlot(first, nowNanos);
             }
-            boolean mayRun =
-                    first.isStarted || request.share.startedJobCount < Math.max(1, MAX_STARTED_JOBS_PER_SLOT * slotCount - startedJobCount);
+            boolean mayRun = first.isStarted
+                    || request.share.startedJobCount
+                            < Math.max(1, MAX_STARTED_JOBS_PER_SLOT * slotCount - startedJobCount);
             if (mayRun && (next == null || getLead(request, next, isMemoryScarce) > 0)) {
                 next = request;
             }

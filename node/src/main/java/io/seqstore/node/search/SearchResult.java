@@ -26,6 +26,7 @@ public final class SearchResult {
     private final SearchSource source;
     private final List<IndexMetadata> indices;
     private final DocumentPositions positions;
+    private final AggregationExecutor aggregationExecutor;
     private final SearchTask task;
     private final long startNanos = System.nanoTime();
     private boolean isUnconfirmed;
@@ -47,7 +48,9 @@ public final class SearchResult {
             List<IndexMetadata> indices,
             DocumentPositions positions,
             QueryResult queryResult,
+            AggregationExecutor aggregationExecutor,
             SearchTask task) {
+        this.aggregationExecutor = aggregationExecutor;
         this.task = task;
         this.source = source;
         this.indices = indices;
@@ -110,10 +113,10 @@ public final class SearchResult {
         generator.writeEndObject();
         if (!source.aggregations().isEmpty()) {
             generator.writeObjectFieldStart("aggregations");
-            queryResult
+            aggregationExecutor.renderResult(() -> queryResult
                     .getAggregations()
                     .renderResponseFields(
-                            new RenderContext(generator, typedKeys, queryResult.getFieldTypes(), positions, task));
+                            new RenderContext(generator, typedKeys, queryResult.getFieldTypes(), positions, task)));
             generator.writeEndObject();
         }
     }

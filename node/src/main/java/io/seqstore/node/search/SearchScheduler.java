@@ -43,8 +43,8 @@ final class SearchScheduler implements AutoCloseable {
         private final FairQueue.Request request;
         private final SearchTask task;
 
-        private ScheduledRequest(String shareKey, SearchTask task) {
-            this.request = new FairQueue.Request(shareKey, System.nanoTime(), task::isActive);
+        private ScheduledRequest(String shareKey, long arrivalNanos, SearchTask task) {
+            this.request = new FairQueue.Request(shareKey, arrivalNanos, task::isActive);
             this.task = task;
         }
 
@@ -105,8 +105,8 @@ final class SearchScheduler implements AutoCloseable {
     }
 
     /** @param shareKey see {@link ShardTarget#getShareKey} */
-    ScheduledRequest createRequest(String shareKey, SearchTask task) {
-        return new ScheduledRequest(shareKey, task);
+    ScheduledRequest createRequest(String shareKey, long arrivalNanos, SearchTask task) {
+        return new ScheduledRequest(shareKey, arrivalNanos, task);
     }
 
     synchronized int getWaitingRequestCount() {

@@ -196,7 +196,7 @@ public final class SearchService implements AutoCloseable {
         if (request.scrollKeepAlive() != null) {
             Scrolls.validateKeepAlive("scroll", request.scrollKeepAlive());
         }
-        return new DistributedSearch(peers, chooser, statistics, request);
+        return new DistributedSearch(peers, chooser, scheduler, statistics, request);
     }
 
     public PointsInTime getPointsInTime() {

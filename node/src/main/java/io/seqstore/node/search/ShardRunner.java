@@ -74,7 +74,7 @@ record ShardRunner(
     }
 
     RequestProgress startRequest(SearchContext context, SearchTask task) {
-        return new RequestProgress(scheduler.createRequest(context.shareKey, task));
+        return new RequestProgress(scheduler.createRequest(context.shareKey, System.nanoTime(), task));
     }
 
     private CompletableFuture<WireWriter> runShards(

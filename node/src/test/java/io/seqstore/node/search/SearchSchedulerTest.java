@@ -26,7 +26,9 @@ class SearchSchedulerTest {
     }
 
     private static SliceExecutor createExecutor(SearchScheduler scheduler, long indexId, SearchTask task) {
-        return scheduler.createRequest("index-" + indexId, task).createExecutor(indexId);
+        return scheduler
+                .createRequest("index-" + indexId, System.nanoTime(), task)
+                .createExecutor(indexId);
     }
 
     private static SearchTask createTask() {

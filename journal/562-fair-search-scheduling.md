@@ -73,3 +73,19 @@ With three nodes of one core and two slots each, the small search took 12 / 84 m
 The suspect is that two jobs on one core yield to each other every 0.25 ms; it was not profiled.
 
 Searches of different shares interleave even when memory is scarce, so many indices with large aggregations at once can get 429 where the old pool ran them in turn.
+
+### The tail
+
+**The target, a p99 within three times that alone plus 20 ms, is not shown.** Two runs on one node had 59 and 68 ms against limits of 56 and 58. No slow search had waited for a slot.
+They had waited for cores, and probably for young collections, which took 10 to 20 ms several times a second while the heavy searches kept their heaps alive together.
+
+`beside-heavy-searches` ran once, on three nodes of one core and 2 GB, while the machine's load average was 40 on 32 cores. Its p50 rose from 11 to 19 ms, but its p99 from 24 to 1,399 ms.
+Many traces had hundreds of milliseconds in no phase, that is on the coordinator's virtual thread. Merging and rendering there was up to 13% of a heavy search's CPU, and is not preempted.
+
+| Change | Small p99 beside the heavy searches, ms |
+|---|---|
+| The coordinator merges and renders aggregations above 64 KiB as jobs; three nodes of one core, load average 45 | 242 and 280 before, 220 and 140 after. Kept. |
+| Yield after 5 ms instead of 50; one node, load average 28 | 152 and 91 before, 91 and 80 after. Within the noise, and ordinary searches would give way to writes. Dropped. |
+| A demotion factor of 2, for less interleaving | 142, in one run. Dropped. |
+
+A fifth to a third of such a search, the encoding and merging of its buckets, has no checks, so it neither pauses nor yields. A check there must not throw, because that would turn a timeout's partial result into a failure.

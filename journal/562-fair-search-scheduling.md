@@ -56,7 +56,7 @@ Shares are per index, so a tenant with many indices gets many, though one search
 | A share is an index, a data stream, or the set of those that one search reads | The first index had paid for a whole wide search, and each backing index had its own share. Charging each job to its own index would give a search of 2,000 streams 2,000 shares. |
 | The queue is a `SharedQuota` | The limit of open contexts had refused whoever came last. The rule for scrolls, "no more than stays free", refuses the heavy share and needs no eviction. |
 | Started jobs are limited per node, by the same rule | Each has a thread, and a thread that fails to start ends the process. The limit had been per index. |
-| The unstarted job of an expired or cancelled request takes one extra slot | It had waited behind the started jobs of its share, held its position in the queue, and answered after the coordinator's timeout. The ported `ExpensiveSearchIT` failed on that. |
+| The unstarted job of an expired or cancelled request takes one extra slot | It had waited behind the started jobs of its share, held its position in the queue, and answered after the coordinator's timeout. The ported `ExpensiveSearchIT` failed on that. At first a regular job could preempt it and keep the extra slot, and the test failed again. |
 | A shard adds slices while a thread is free | Fixed slices by size would make cheap searches set up their query several times. A slice is added between segments, if the estimated remainder is ten times its setup. All slices take from one queue, and merge only if all succeed. |
 | Slices only if they change no result | Each slice would truncate `terms` to `shard_size`, so the result would depend on the load. |
 | CPU time per index, from the thread's clock | The scheduler still charges the time for which a job holds a slot, which includes page faults and needs no system call. |

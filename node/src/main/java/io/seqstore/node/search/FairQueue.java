@@ -94,6 +94,9 @@ final class FairQueue {
     private long virtualClockNanos;
     private int startedJobCount;
 
+    /** A job that only reports the end of its request, which must not wait. It has an extra slot that no other job can take. */
+    private @Nullable Job endingJob;
+
     FairQueue(int slotCount) {
         this.slotCount = slotCount;
     }
@@ -117,6 +120,9 @@ final class FairQueue {
 
     /** Removes a started job, which may have been preempted. */
     void finishJob(Job job, long nowNanos) {
+        if (job.equals(endingJob)) {
+            endingJob = null;
+        }
         if (job.hasSlot) {
             releaseSlot(job, nowNanos);
         } else {
@@ -145,9 +151,10 @@ final class FairQueue {
         long leastVirtualNanos = Long.MAX_VALUE;
         for (Request request : waitingRequests) {
             Job first = request.waitingJobs.getFirst();
-            // Such a job only reports the end of its request, which must not wait. It may use one extra slot.
-            if (!first.isStarted && runningJobs.size() <= slotCount && !request.isActive.test(nowNanos)) {
-                return acquireSlot(first, nowNanos);
+            if (endingJob == null && !first.isStarted && !request.isActive.test(nowNanos)) {
+                endingJob = acquireSlot(first, nowNanos);
+                runningJobs.remove(first);
+                return first;
             }
             boolean mayRun = first.isStarted
                     || request.share.startedJobCount
@@ -184,7 +191,7 @@ final class FairQueue {
     }
 
     boolean isEmpty() {
-        return runningJobs.isEmpty() && waitingRequests.isEmpty();
+        return endingJob == null && runningJobs.isEmpty() && waitingRequests.isEmpty();
     }
 
     int getWaitingRequestCount() {

@@ -163,6 +163,22 @@ class FairQueueTest {
     }
 
     @Test
+    void jobsOfAnExpiredRequestRunInTurnBesideTheSlots() {
+        isMemoryScarce = true;
+        startSearch(1, 3, 1_000);
+        advanceClock(100);
+        long nowNanos = nowMillis * MILLISECOND;
+        FairQueue.Request request = new FairQueue.Request("index-1", nowNanos, _ -> false);
+        List<FairQueue.Job> jobs = List.of(new FairQueue.Job(request), new FairQueue.Job(request));
+        jobs.forEach(queue::addJob);
+        for (FairQueue.Job job : jobs) {
+            assertThat(queue.assignSlot(nowNanos, isMemoryScarce)).isSameAs(job);
+            assertThat(queue.assignSlot(nowNanos, isMemoryScarce)).isNull();
+            queue.finishJob(job, nowNanos);
+        }
+    }
+
+    @Test
     void randomSearchesAllFinishWithoutAnIdleSlot() {
         SplittableRandom random = new SplittableRandom(1);
         List<Search> searches = new ArrayList<>();

@@ -66,6 +66,8 @@ final class PeerSession implements HistoryStream.Target {
     private long sentRound;
     private long confirmedRound;
     private long quietSinceMillis;
+    private long lastBatchMillis = -Timeouts.LAZY_SEND_MILLIS;
+    private long batchIntervalMillis = Long.MAX_VALUE;
 
     private long probeId;
 
@@ -173,6 +175,7 @@ final class PeerSession implements HistoryStream.Target {
     /** Notes that reads on the copy pass their barrier now, and may select any slot that it has been sent. */
     void onBarrierPassed() {
         readSeqNo = log.getMaxSeqNo();
+        announceCheckpoint();
     }
 
     boolean isConfirmingTerm() {
@@ -186,6 +189,8 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     void replicateBatch(ToReplica.Replicate replicate) {
+        batchIntervalMillis = copy.getNowMillis() - lastBatchMillis;
+        lastBatchMillis = copy.getNowMillis();
         if (durableSlots.getCheckpoint() + 1 == replicate.fromSeqNo()) {
             quietSinceMillis = copy.getNowMillis();
         }
@@ -231,8 +236,16 @@ final class PeerSession implements HistoryStream.Target {
             liveAfterSeqNo = log.getMaxSeqNo();
             FaultPoints.hit(peer.isRequired() ? "reconciliation.report_received" : "catch_up.joined_live_stream");
         }
-        if (isLive() && announcedGlobalCheckpoint < log.getGlobalCheckpoint()) {
-            boolean lazy = peer.isInSync() && announcedGlobalCheckpoint >= Math.max(readSeqNo, promotionSeqNo);
+        announceCheckpoint();
+    }
+
+    /** While batches follow each other closely, the next one carries the checkpoint, or else the probe does. */
+    private void announceCheckpoint() {
+        if (!isLive() || announcedGlobalCheckpoint >= log.getGlobalCheckpoint()) {
+            return;
+        }
+        boolean lazy = peer.isInSync() && announcedGlobalCheckpoint >= Math.max(readSeqNo, promotionSeqNo);
+        if (!lazy || batchIntervalMillis >= Timeouts.LAZY_SEND_MILLIS) {
             announcedGlobalCheckpoint = log.getGlobalCheckpoint();
             ToReplica announcement = new ToReplica.Checkpoint(announcedGlobalCheckpoint, log.getRetentionFloor());
             copy.sendMessage(peer.identity.nodeName(), peer.identity.incarnation(), id, announcement, lazy);

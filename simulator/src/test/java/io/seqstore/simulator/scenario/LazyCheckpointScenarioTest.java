@@ -6,6 +6,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,12 +55,16 @@ class LazyCheckpointScenarioTest extends Scenario {
         indexDocument("a");
         scheduler.runFor(1_000);
 
+        assertCheckpointAfterPowerLoss(0);
+    }
+
+    private void assertCheckpointAfterPowerLoss(long expectedCheckpoint) {
         network.holdMessages(_ -> true);
         cluster.getNodes().forEach(SimulatedNode::cutPower);
         cluster.getNodes().forEach(SimulatedNode::startProcess);
         cluster.runUntil(
                 "the copies are open", () -> cluster.getNodes().stream().allMatch(node -> getStatus(node) != null));
-        assertThat(cluster.getNodes()).allMatch(node -> getStatus(node).globalCheckpoint() == 0);
+        assertThat(cluster.getNodes()).allMatch(node -> getStatus(node).globalCheckpoint() == expectedCheckpoint);
     }
 
     @Test
@@ -72,6 +77,40 @@ class LazyCheckpointScenarioTest extends Scenario {
             scheduler.runFor(135);
         }
         assertThat(countSyncs() - initialSyncCount).isEqualTo(3L * writeCount);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 100, 200, 300})
+    void closeWritesSendNoAnnouncementsAndPersistTheirCheckpointWithinOneSecond(int phaseMillis) {
+        scheduler.runFor(phaseMillis);
+        indexDocument("first");
+        scheduler.runFor(50);
+        indexDocument("second");
+        AtomicInteger announcementCount = new AtomicInteger();
+        network.holdMessages(envelope -> {
+            if (envelope.message().payload() instanceof ToReplica.Checkpoint) {
+                announcementCount.incrementAndGet();
+            }
+            return false;
+        });
+        for (int index = 0; index < 10; index++) {
+            scheduler.runFor(50);
+            indexDocument("document-" + index);
+        }
+        scheduler.runFor(1_000);
+
+        assertThat(announcementCount).hasValue(0);
+        assertCheckpointAfterPowerLoss(11);
+    }
+
+    @Test
+    void readOnAReplicaDoesNotWaitForTheProbeAfterCloseWrites() {
+        indexDocument("a");
+        indexDocument("a");
+        scheduler.runFor(5);
+
+        assertThat(measureMillis(() -> assertThat(readSeqNo(replicaA, "a")).isOne()))
+                .isLessThan(15);
     }
 
     @Test

@@ -28,9 +28,6 @@ public final class StorageThreads implements AutoCloseable {
     /** Each holds the inputs and the output of one sealed batch, up to 1/20 of the heap. */
     private static final int MAX_SEALING_THREAD_COUNT = 3;
 
-    /** The flush thread is also woken whenever the log has grown by this much. */
-    private static final int FLUSH_CHECK_BYTES = 1 << 20;
-
     /** Commits wait while unflushed data exceeds this multiple of its heap budget, which in turn stops its growth. */
     private static final int STALL_FACTOR = 3;
 
@@ -84,21 +81,24 @@ public final class StorageThreads implements AutoCloseable {
     }
 
     private void startThreads(LongConsumer durableListener) {
+        ScanPacer flushPacer = createPacer();
         Thread flushThread = startLoop("flush", () -> {
-            storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            if (isScanDue(flushPacer)) {
+                storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+            }
             LockSupport.parkNanos(context.stopping ? 0 : FLUSH_CHECK_INTERVAL.toNanos());
         });
         startLoop("wal", () -> runCommits(durableListener, flushThread));
         int sealingThreadCount =
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_SEALING_THREAD_COUNT);
         for (int index = 0; index < sealingThreadCount; index++) {
-            startPeriodic(
+            startScans(
                     "sealing-" + index,
                     FLUSH_CHECK_INTERVAL,
                     () -> storage.runSealing(() -> TimeUnit.NANOSECONDS.toMillis(System.nanoTime())));
         }
-        startPeriodic("merge", REWRITE_CHECK_INTERVAL, storage::runMerges);
-        startPeriodic(
+        startScans("merge", REWRITE_CHECK_INTERVAL, storage::runMerges);
+        startScans(
                 "compaction", REWRITE_CHECK_INTERVAL, () -> storage.runCompactions(FaultPoints.getWallClockMillis()));
         if (context.config.scrubBytesPerSecond() > 0) {
             startPeriodic(
@@ -130,7 +130,7 @@ public final class StorageThreads implements AutoCloseable {
             long position = wal.getDurablePosition();
             if (position > reportedPosition) {
                 durableListener.accept(position);
-                if (position / FLUSH_CHECK_BYTES > reportedPosition / FLUSH_CHECK_BYTES) {
+                if (position / ScanPacer.LOG_BYTES_PER_SCAN > reportedPosition / ScanPacer.LOG_BYTES_PER_SCAN) {
                     LockSupport.unpark(flushThread);
                 }
                 reportedPosition = position;
@@ -155,6 +155,24 @@ public final class StorageThreads implements AutoCloseable {
             }
             scrubDebtBytes = 0;
         }
+    }
+
+    private ScanPacer createPacer() {
+        return new ScanPacer(() -> storage.listStoredShards().size(), System.nanoTime());
+    }
+
+    private boolean isScanDue(ScanPacer pacer) {
+        return pacer.tryStartScan(context.wal.getDurablePosition(), System.nanoTime())
+                || context.heapBytes.get() > context.config.heapBytes();
+    }
+
+    private void startScans(String name, Duration interval, Runnable scan) {
+        ScanPacer pacer = createPacer();
+        startPeriodic(name, interval, () -> {
+            if (isScanDue(pacer)) {
+                scan.run();
+            }
+        });
     }
 
     private void startPeriodic(String name, Duration interval, Runnable action) {

@@ -1,9 +1,12 @@
 package io.seqstore.storage;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -11,10 +14,13 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,20 +44,29 @@ public final class StorageThreads implements AutoCloseable {
     private final NodeStorage storage;
     private final StorageContext context;
     private final Consumer<Exception> logFailureListener;
+    private final LongConsumer durableListener;
+
+    /** Held during a commit and its report, so that positions are reported in order. */
+    private final ReentrantLock commitLock = new ReentrantLock();
+
     private final List<Thread> threads = new ArrayList<>();
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile LongConsumer syncListener = durationNanos -> {};
-    private volatile Executor commitTrigger = Runnable::run;
+    private volatile Runnable commitTrigger = this::wakeCommitThread;
+    private volatile @Nullable Thread flushThread;
+    private volatile @Nullable Thread commitThread;
+    private volatile long reportedPosition;
     private long scrubDebtBytes;
 
-    private StorageThreads(NodeStorage storage, Consumer<Exception> logFailureListener) {
+    private StorageThreads(NodeStorage storage, LongConsumer durableListener, Consumer<Exception> logFailureListener) {
+        this.durableListener = durableListener;
         this.storage = storage;
         this.logFailureListener = logFailureListener;
         context = storage.context;
     }
 
     /**
-     * Starts the threads, on which the listeners run and must not block.
+     * Starts the threads. The listeners run on them or in {@link #commitGroup}, and must not block.
      *
      * @param durableListener receives each new durable position
      * @param logFailureListener called at most once; the storage is then unusable until it is opened again
@@ -62,8 +77,8 @@ public final class StorageThreads implements AutoCloseable {
             Consumer<Exception> logFailureListener,
             BiConsumer<ShardId, Exception> copyFailureListener) {
         storage.setFailureListener(copyFailureListener);
-        StorageThreads started = new StorageThreads(storage, logFailureListener);
-        started.startThreads(durableListener);
+        StorageThreads started = new StorageThreads(storage, durableListener, logFailureListener);
+        started.startThreads();
         return started;
     }
 
@@ -73,22 +88,51 @@ public final class StorageThreads implements AutoCloseable {
     }
 
     /**
-     * Sets the executor to which the first append of a group hands the wake-up of the commit thread. A writer that runs the
-     * wake-up after its remaining appends gets one fsync for all of them.
+     * Sets the action that runs when a group gets its first record. It must lead to {@link #wakeCommitThread} or {@link
+     * #commitGroup}. A writer that calls them after its remaining appends gets one fsync for all of them.
      */
-    public void setCommitTrigger(Executor commitTrigger) {
+    public void setCommitTrigger(Runnable commitTrigger) {
         this.commitTrigger = commitTrigger;
     }
 
-    private void startThreads(LongConsumer durableListener) {
+    public void wakeCommitThread() {
+        LockSupport.unpark(commitThread);
+    }
+
+    /**
+     * Commits a group and runs the listeners on the calling thread, unless a commit is running or must wait. The commit thread
+     * takes whatever remains, and reports a failure.
+     *
+     * @param blockingRunner runs the I/O, before it returns
+     */
+    public void commitGroup(Executor blockingRunner) {
+        boolean locked = !isStalled() && getSyncIntervalNanos() == 0 && commitLock.tryLock();
+        try {
+            if (locked && !context.stopping) {
+                commitAndReport(blockingRunner);
+            }
+        } catch (UncheckedIOException _) {
+            // The log keeps its failure, and the group stays unreported.
+        } finally {
+            if (locked) {
+                commitLock.unlock();
+            }
+            if (context.wal.getAppendedPosition() > reportedPosition) {
+                wakeCommitThread();
+            }
+        }
+    }
+
+    private void startThreads() {
         ScanPacer flushPacer = createPacer();
-        Thread flushThread = startLoop("flush", () -> {
+        flushThread = startLoop("flush", () -> {
             if (isScanDue(flushPacer)) {
                 storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
             }
             LockSupport.parkNanos(context.stopping ? 0 : FLUSH_CHECK_INTERVAL.toNanos());
         });
-        startLoop("wal", () -> runCommits(durableListener, flushThread));
+        context.wal.setAppendListener(() -> commitTrigger.run());
+        startLoop("wal", this::runCommits);
         int sealingThreadCount =
                 Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_SEALING_THREAD_COUNT);
         for (int index = 0; index < sealingThreadCount; index++) {
@@ -108,41 +152,75 @@ public final class StorageThreads implements AutoCloseable {
         }
     }
 
-    private void runCommits(LongConsumer durableListener, Thread flushThread) throws IOException {
+    private void runCommits() throws IOException {
+        commitThread = Thread.currentThread();
         WriteAheadLog wal = context.wal;
-        Thread commitThread = Thread.currentThread();
-        Runnable wakeUp = () -> LockSupport.unpark(commitThread);
-        wal.setAppendListener(() -> commitTrigger.execute(wakeUp));
-
-        for (long reportedPosition = 0; !context.stopping; ) {
+        while (!context.stopping) {
             if (wal.getAppendedPosition() == reportedPosition) {
-                wal.commitThrough(reportedPosition); // Throws if another thread's commit failed.
+                wal.commitThrough(0); // Throws if another thread's commit failed.
                 LockSupport.parkNanos(REWRITE_CHECK_INTERVAL.toNanos());
                 continue;
             }
             long startNanos = System.nanoTime();
-            if (context.heapBytes.get() > STALL_FACTOR * context.config.heapBytes()) {
-                LockSupport.unpark(flushThread);
-                LockSupport.parkNanos(STALL_NANOS);
-            } else if (wal.commitGroup(Long.MAX_VALUE)) {
-                syncListener.accept(System.nanoTime() - startNanos);
-            }
-            long position = wal.getDurablePosition();
-            if (position > reportedPosition) {
-                durableListener.accept(position);
-                if (position / ScanPacer.LOG_BYTES_PER_SCAN > reportedPosition / ScanPacer.LOG_BYTES_PER_SCAN) {
+            commitLock.lock();
+            try {
+                if (isStalled()) {
                     LockSupport.unpark(flushThread);
+                    LockSupport.parkNanos(STALL_NANOS);
+                    reportDurablePosition();
+                } else {
+                    commitAndReport(Runnable::run);
                 }
-                reportedPosition = position;
+            } catch (UncheckedIOException e) {
+                throw requireNonNull(e.getCause());
+            } finally {
+                commitLock.unlock();
             }
-            boolean throttled = context.oldestUnflushedPosition < position - 2 * context.config.walBytes();
-            long intervalNanos = throttled
-                    ? THROTTLED_SYNC_INTERVAL_NANOS
-                    : context.config.walSyncInterval().toNanos();
+            long intervalNanos = getSyncIntervalNanos();
             if (intervalNanos > 0) {
                 waitForStop(startNanos + intervalNanos - System.nanoTime());
             }
         }
+    }
+
+    private void commitAndReport(Executor blockingRunner) {
+        AtomicLong durationNanos = new AtomicLong(-1);
+        blockingRunner.execute(() -> {
+            long startNanos = System.nanoTime();
+            try {
+                if (context.wal.commitGroup(Long.MAX_VALUE)) {
+                    durationNanos.set(System.nanoTime() - startNanos);
+                }
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
+        if (durationNanos.get() >= 0) {
+            syncListener.accept(durationNanos.get());
+        }
+        reportDurablePosition();
+    }
+
+    private void reportDurablePosition() {
+        long position = context.wal.getDurablePosition();
+        if (position > reportedPosition) {
+            durableListener.accept(position);
+            if (position / ScanPacer.LOG_BYTES_PER_SCAN > reportedPosition / ScanPacer.LOG_BYTES_PER_SCAN) {
+                LockSupport.unpark(flushThread);
+            }
+            reportedPosition = position;
+        }
+    }
+
+    private boolean isStalled() {
+        return context.heapBytes.get() > STALL_FACTOR * context.config.heapBytes();
+    }
+
+    private long getSyncIntervalNanos() {
+        boolean throttled = context.oldestUnflushedPosition < reportedPosition - 2 * context.config.walBytes();
+        return throttled
+                ? THROTTLED_SYNC_INTERVAL_NANOS
+                : context.config.walSyncInterval().toNanos();
     }
 
     private void throttleScrub(long byteCount) {
@@ -220,6 +298,13 @@ public final class StorageThreads implements AutoCloseable {
             }
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
+        }
+        // Waits for a commitGroup in progress, so that no position is reported after this returns.
+        commitLock.lock();
+        try {
+            commitTrigger = () -> {};
+        } finally {
+            commitLock.unlock();
         }
     }
 }

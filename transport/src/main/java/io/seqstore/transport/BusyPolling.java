@@ -57,7 +57,7 @@ public final class BusyPolling {
         return readyCount;
     }
 
-    boolean isPolling(long nowNanos) {
+    public boolean isPolling(long nowNanos) {
         return nowNanos - pollingEndNanos < 0;
     }
 }

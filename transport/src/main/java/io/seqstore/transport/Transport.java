@@ -124,7 +124,7 @@ public final class Transport implements AutoCloseable {
         // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
         int dataLoopCount = Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16);
         busyPolling = new BusyPolling(settings.get(NodeSettings.NODE_PROCESSORS), dataLoopCount);
-        dataGroup = createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
+        dataGroup = BlockableEventLoop.createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
         localDeliveryLoop = sharedGroup.next();
         handshakeExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
                 Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 2, 1, 8),

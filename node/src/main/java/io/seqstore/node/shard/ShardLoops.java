@@ -49,17 +49,6 @@ public final class ShardLoops {
         return Math.floorMod(shardId.indexId() + shardId.shardNumber(), loops.size());
     }
 
-    /** Runs {@code task} after the present pass if the caller is a loop, and otherwise at once. */
-    void runAfterPass(Runnable task) {
-        for (EventExecutor thread : peers.getTransport().getDataEventLoopGroup()) {
-            if (thread.inEventLoop() && !thread.isShuttingDown()) {
-                thread.execute(task);
-                return;
-            }
-        }
-        task.run();
-    }
-
     void notifyHosts(Consumer<ShardHost> event) {
         for (ShardLoop loop : loops) {
             loop.notifyHost(event);

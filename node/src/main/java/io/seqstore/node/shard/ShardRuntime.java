@@ -98,9 +98,11 @@ public final class ShardRuntime implements Closeable {
                 },
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),
                 (shardId, failure) -> loops.getLoop(shardId).notifyHost(host -> host.failCopy(shardId, failure)));
-        storageThreads.setCommitTrigger(loops::runAfterPass);
+        CommitDispatcher commitDispatcher = new CommitDispatcher(peers.getTransport(), storageThreads);
+        storageThreads.setCommitTrigger(commitDispatcher::scheduleCommit);
         health = new HealthMonitor(peers, pressure, loops, copies, storage);
         storageThreads.setSyncListener(durationNanos -> {
+            commitDispatcher.recordCommit(durationNanos);
             health.recordSync(durationNanos);
             syncListener.accept(durationNanos);
         });

@@ -200,6 +200,10 @@ public final class WriteAheadLog implements Closeable {
             return frame != null;
         } catch (IOException | RuntimeException e) {
             throw recordFailure(e);
+        } catch (Error e) {
+            // The frame has left the queue, so no other thread may write the next one.
+            var _ = recordFailure(e);
+            throw e;
         } finally {
             commitLock.unlock();
         }
@@ -321,7 +325,7 @@ public final class WriteAheadLog implements Closeable {
         }
     }
 
-    private synchronized IOException recordFailure(Exception cause) {
+    private synchronized IOException recordFailure(Throwable cause) {
         if (failure == null) {
             failure =
                     new IOException("the write-ahead log stopped at position=" + durablePosition + ": " + cause, cause);

@@ -40,6 +40,10 @@ final class ShardWriter {
     private final ShardLoop loop;
     private final ShardRequestRunner runner;
     private final WriteMetrics metrics;
+    private final StallWatchdog watchdog = new StallWatchdog(
+            CompletableFuture.delayedExecutor(
+                    StallWatchdog.CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run),
+            ShardLoop::getMonotonicMillis);
     private final Map<MergeKey, MergeQueue> mergeQueues = new HashMap<>();
     private final WriteRequest.Builder mergeBuilder = new WriteRequest.Builder();
 
@@ -47,30 +51,22 @@ final class ShardWriter {
         this.loop = loop;
         this.runner = runner;
         this.metrics = metrics;
-        loop.addPoller(runner::advanceRetries);
         // A stuck request must not hold back later ones for more than a tick.
         loop.addPoller(() -> List.copyOf(mergeQueues.values()).forEach(MergeQueue::sendGroups));
     }
 
     /** Any thread may call this. {@code onComplete} runs after the group's response is set, on the loop unless that is stalled. */
     void writeGroup(ShardId shardId, ShardSelector selector, ItemGroup group, long timeoutMillis, Runnable onComplete) {
-        CompletableFuture<Boolean> timer = new CompletableFuture<>();
-        timer.completeOnTimeout(
-                        true,
-                        Math.max(timeoutMillis, WriteService.MIN_TIMEOUT_MILLIS) + STALL_MARGIN_MILLIS,
-                        TimeUnit.MILLISECONDS)
-                .thenAccept(isExpired -> {
-                    if (isExpired
-                            && group.tryExpire(
-                                    shardId,
-                                    StoreException.ofUnavailableShard(
-                                            "write to shard " + shardId
-                                                    + " timed out, outcome unknown: a shard thread of the coordinating node is stalled"))) {
+        StallWatchdog.Watch watch = watchdog.startWatch(
+                Math.max(timeoutMillis, WriteService.MIN_TIMEOUT_MILLIS) + STALL_MARGIN_MILLIS, () -> {
+                    StoreException failure = StoreException.ofUnavailableShard("write to shard " + shardId
+                            + " timed out, outcome unknown: a shard thread of the coordinating node is stalled");
+                    if (group.tryExpire(shardId, failure)) {
                         onComplete.run();
                     }
                 });
         submitGroup(shardId, selector, group, timeoutMillis, () -> {
-            timer.complete(false);
+            watch.cancel();
             onComplete.run();
         });
     }

@@ -68,6 +68,17 @@ public final class ShardLoop implements Executor {
         schedulePass();
     }
 
+    /** As {@link #execute}, but the task may wait for {@link #startQueuedTasks}, so that many share one pass. */
+    public void queueTask(Runnable task) {
+        tasks.add(task);
+    }
+
+    public void startQueuedTasks() {
+        if (!tasks.isEmpty()) {
+            schedulePass();
+        }
+    }
+
     public void scheduleTask(Runnable task, long delayMillis) {
         thread.schedule(() -> execute(task), delayMillis, TimeUnit.MILLISECONDS);
     }
@@ -175,9 +186,7 @@ public final class ShardLoop implements Executor {
             LOG.error("the flush of a shard loop failed", e);
         } finally {
             passScheduled.set(false);
-            if (!tasks.isEmpty()) {
-                schedulePass();
-            }
+            startQueuedTasks();
             planNextTick();
         }
     }

@@ -55,7 +55,10 @@ final class ShardWriter {
         loop.addPoller(() -> List.copyOf(mergeQueues.values()).forEach(MergeQueue::sendGroups));
     }
 
-    /** Any thread may call this. {@code onComplete} runs after the group's response is set, on the loop unless that is stalled. */
+    /**
+     * Any thread may call this, and must then call {@link ShardLoop#startQueuedTasks}. {@code onComplete} runs after the group's
+     * response is set, on the loop unless that is stalled.
+     */
     void writeGroup(ShardId shardId, ShardSelector selector, ItemGroup group, long timeoutMillis, Runnable onComplete) {
         StallWatchdog.Watch watch = watchdog.startWatch(
                 Math.max(timeoutMillis, WriteService.MIN_TIMEOUT_MILLIS) + STALL_MARGIN_MILLIS, () -> {
@@ -74,7 +77,7 @@ final class ShardWriter {
     private void submitGroup(
             ShardId shardId, ShardSelector selector, ItemGroup group, long timeoutMillis, Runnable onComplete) {
         if (group.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES) {
-            loop.execute(() -> mergeQueues
+            loop.queueTask(() -> mergeQueues
                     .computeIfAbsent(
                             new MergeKey(shardId, timeoutMillis, group.getAliasEpoch(), group.getMappingVersion()),
                             key -> new MergeQueue(key, selector))
@@ -85,7 +88,7 @@ final class ShardWriter {
         if (request == null) {
             return;
         }
-        loop.execute(() -> {
+        loop.queueTask(() -> {
             if (!group.isComplete()) {
                 sendRequest(
                         shardId,

@@ -74,16 +74,27 @@ public final class WriteService {
                 results.complete(new BulkResults(bulk));
             }
         };
-        for (ItemGroup first : bulk.getFirstGroups()) {
-            if (first.getShardNumber() == ItemGroup.ANY_SHARD) {
-                for (ItemGroup group = first; group != null; group = group.getSuccessor()) {
+        // The groups that a loop takes in one pass share their frames and fsyncs on every node.
+        long queuedBytes = 0;
+        try {
+            for (ItemGroup first : bulk.getFirstGroups()) {
+                boolean isOrdered = first.getShardNumber() != ItemGroup.ANY_SHARD;
+                for (ItemGroup group = first; group != null; group = isOrdered ? null : group.getSuccessor()) {
                     remainingCount.incrementAndGet();
-                    writeGroup(group, bulk.getFailedShards(), timeout.toMillis(), countDown);
+                    if (isOrdered) {
+                        writeGroupsInOrder(group, bulk.getFailedShards(), timeout.toMillis(), countDown);
+                    } else {
+                        writeGroup(group, bulk.getFailedShards(), timeout.toMillis(), countDown);
+                    }
+                    queuedBytes += group.getSourceBytes();
+                    if (queuedBytes >= ItemGroup.TARGET_SOURCE_BYTES) {
+                        queuedBytes = 0;
+                        startQueuedGroups();
+                    }
                 }
-            } else {
-                remainingCount.incrementAndGet();
-                writeGroupsInOrder(first, bulk.getFailedShards(), timeout.toMillis(), countDown);
             }
+        } finally {
+            startQueuedGroups();
         }
         countDown.run();
         return results;
@@ -124,7 +135,14 @@ public final class WriteService {
                 timeoutMillis,
                 successor == null
                         ? onComplete
-                        : () -> writeGroupsInOrder(successor, failedShards, timeoutMillis, onComplete));
+                        : () -> {
+                            writeGroupsInOrder(successor, failedShards, timeoutMillis, onComplete);
+                            startQueuedGroups();
+                        });
+    }
+
+    private void startQueuedGroups() {
+        loops.getLoops().forEach(ShardLoop::startQueuedTasks);
     }
 
     private void writeGroup(

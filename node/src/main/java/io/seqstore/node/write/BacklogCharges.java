@@ -53,7 +53,7 @@ public final class BacklogCharges {
     }
 
     /** Returns whether no node of the shard's in-sync copies charges its index. It does not block, and uses their last answers. */
-    boolean isExempt(ShardId shardId, int backlogPercent) {
+    public boolean isExempt(ShardId shardId, int backlogPercent) {
         ClusterMetadata metadata = peers.getMetadata();
         ShardMetadata shard = metadata.findShard(shardId);
         if (shard == null

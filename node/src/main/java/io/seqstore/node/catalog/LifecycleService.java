@@ -130,7 +130,13 @@ public final class LifecycleService implements AutoCloseable {
 
     private void runActions(IndexMetadata index, @Nullable String streamName, List<Action> actions) {
         try {
-            for (Action action : actions) {
+            // The step may have waited for a thread, or for the previous step of its index.
+            ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+            IndexMetadata current = metadata.findIndex(index.indexId());
+            List<Action> currentActions =
+                    current == null ? List.of() : selectActions(metadata, current, FaultPoints.getWallClockMillis());
+            for (Action action :
+                    actions.stream().filter(currentActions::contains).toList()) {
                 switch (action) {
                     case ExpandReplicas _ -> expandReplicas(index, streamName);
                     case ConfirmDate _ -> confirmDate(index, streamName);

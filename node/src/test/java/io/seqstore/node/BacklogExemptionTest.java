@@ -14,6 +14,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BacklogExemptionTest {
+    private static final int UNUSED_MESSAGE_TYPE = 225;
+
     private record FixedBacklog(double ratio, Map<ShardId, Long> operationCounts) implements DerivedIndices {
         @Override
         public double getBacklogRatio() {
@@ -64,6 +66,9 @@ class BacklogExemptionTest {
 
     private static BacklogCharges createCharges(Node node, DerivedIndices backlog) {
         return new BacklogCharges(
-                new Peers(node.getName(), node.getTransport(), node::getMetadata), node.getLocalCopies(), backlog);
+                new Peers(node.getName(), node.getTransport(), node::getMetadata),
+                node.getLocalCopies(),
+                backlog,
+                UNUSED_MESSAGE_TYPE);
     }
 }

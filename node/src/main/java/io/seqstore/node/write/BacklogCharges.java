@@ -39,17 +39,23 @@ public final class BacklogCharges {
     private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(2);
 
     private final Peers peers;
+    private final int messageType;
     private final LocalCopies copies;
     private final DerivedIndices searchIndices;
     private final Map<String, NodeCharges> chargesByNode = new ConcurrentHashMap<>();
 
     public BacklogCharges(Peers peers, LocalCopies copies, DerivedIndices searchIndices) {
+        this(peers, copies, searchIndices, MessageTypes.BACKLOG_CHARGES);
+    }
+
+    /** A transport has one handler per type, so a second instance on a node needs another {@code messageType}. */
+    public BacklogCharges(Peers peers, LocalCopies copies, DerivedIndices searchIndices, int messageType) {
+        this.messageType = messageType;
         this.peers = peers;
         this.copies = copies;
         this.searchIndices = searchIndices;
         peers.registerHandler(
-                MessageTypes.BACKLOG_CHARGES,
-                _ -> CompletableFuture.supplyAsync(this::encodeLocalCharges, Thread::startVirtualThread));
+                messageType, _ -> CompletableFuture.supplyAsync(this::encodeLocalCharges, Thread::startVirtualThread));
     }
 
     /** Returns whether no node of the shard's in-sync copies charges its index. It does not block, and uses their last answers. */
@@ -119,12 +125,7 @@ public final class BacklogCharges {
         synchronized boolean isExempt(long indexId) {
             if (ShardLoop.getMonotonicMillis() >= nextRequestMillis) {
                 nextRequestMillis = Long.MAX_VALUE;
-                var _ = peers.sendRequest(
-                                nodeName,
-                                Lane.CONTROL,
-                                MessageTypes.BACKLOG_CHARGES,
-                                new WireWriter(0),
-                                REQUEST_TIMEOUT)
+                var _ = peers.sendRequest(nodeName, Lane.CONTROL, messageType, new WireWriter(0), REQUEST_TIMEOUT)
                         .thenApply(response -> Set.copyOf(response.readList(WireReader::readVarLong)))
                         .whenComplete((indexIds, _) -> recordAnswer(indexIds));
             }

@@ -73,6 +73,13 @@ public final class BatchRepair {
 
     private static void repairColumnBlock(
             Block block, Block.Columns columns, byte[] content, int start, IntConsumer repairListener) {
+        byte[] header = ColumnBlock.createHeader(columns.directoryLength(), columns.directoryChecksum());
+        for (int index = 0; index < header.length; index++) {
+            if (content[start + index] != header[index]) {
+                content[start + index] = header[index];
+                repairListener.accept(start + index);
+            }
+        }
         ChecksummedRange directory =
                 new ChecksummedRange(ColumnBlock.HEADER_BYTES, columns.directoryLength(), columns.directoryChecksum());
         repairRange(content, start, directory, () -> listPages(block) != null, repairListener);

@@ -9,7 +9,7 @@ import java.util.function.LongPredicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Merges stable batches into one sealed batch. Its methods are deterministic, do no I/O of their own, and run on any thread. */
+/** Merges stable batches into one sealed batch. Its methods are deterministic for a heap size, do no I/O of their own, and run on any thread. */
 public final class BatchSealer {
     private static final Logger LOG = LoggerFactory.getLogger(BatchSealer.class);
 

@@ -55,6 +55,11 @@ class ColumnBlocksBuilder implements SourceAppender {
         return sourceCount++;
     }
 
+    /** Stores the next few megabytes of sources as rows, without trying to split them. */
+    final void skipColumns() {
+        rowsEndBytes = sourceBytes + 4L * MAX_SPLIT_BYTES;
+    }
+
     /** Returns whether {@link #addBlock} can take all sources of {@code block} without assembling them. */
     boolean acceptsBlock(Block block) {
         return block.columns() != null
@@ -114,8 +119,9 @@ class ColumnBlocksBuilder implements SourceAppender {
         }
     }
 
-    protected static boolean fitsColumns(SplitSources sources) {
-        return sources.getSourceBytes() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES && sources.hasRepeatedFields();
+    private static boolean fitsColumns(SplitSources sources) {
+        return sources.getSourceBytes() >= SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES
+                && sources.hasRepeatedFields(sources.getSourceBytes());
     }
 
     protected final void appendRows(SplitSources sources) {
@@ -134,7 +140,7 @@ class ColumnBlocksBuilder implements SourceAppender {
         }
         target.addSource(bytes, offset, length);
         if (!target.hasRepeatedFields(Math.max(expectedBytes, target.getSourceBytes()))) {
-            rowsEndBytes = earlierBytes + 4L * MAX_SPLIT_BYTES;
+            skipColumns();
             closeSplitter();
         } else if (target.getSourceBytes() >= MAX_SPLIT_BYTES || target.getRowCount() == ColumnBlock.MAX_ROW_COUNT) {
             closeSplitter();

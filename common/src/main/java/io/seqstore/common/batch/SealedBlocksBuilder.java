@@ -1,13 +1,12 @@
 package io.seqstore.common.batch;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.column.TableConcatenator;
+import java.util.Arrays;
 import java.util.function.Function;
 
 /**
@@ -15,22 +14,48 @@ import java.util.function.Function;
  * the sources as they were sent; otherwise the call throws. Not thread-safe.
  */
 final class SealedBlocksBuilder extends ColumnBlocksBuilder {
-    // These bound the heap that encoding a block takes, and the directory and templates that a get decodes.
-    private static final int MAX_SOURCE_BYTES = 40 << 20;
-    private static final int MAX_INPUT_BYTES = 4 << 20;
-    private static final int MAX_SCHEMA_BYTES = 1 << 20;
-
-    /** Split rows count as if they were stored with this compression ratio. */
-    private static final int EXPECTED_COMPRESSION_RATIO = 4;
+    /** Bounds the directory that a get decodes. */
+    private static final int MAX_SCHEMA_BYTES = 512 << 10;
 
     private final Function<ColumnTable, byte[]> encoder;
     private TableConcatenator tables = new TableConcatenator();
     private SourceDigest digest = new SourceDigest();
-    private int pendingSourceBytes;
-    private int pendingInputBytes;
+    private Size pendingSize = Size.ZERO;
 
     /** Whether the blocks that follow have been sealed before, so that large ones need no encoding. */
     private boolean isInputSealed;
+
+    /** The limits bound the heap that encoding a block takes, and the templates that a get decodes. */
+    private record Size(int rowCount, int sourceBytes, long valueCount, long textBytes) {
+        static final Size ZERO = new Size(0, 0, 0, 0);
+
+        /** Encoding a full block takes about 100 MB, so a heap below 1 GiB gets smaller blocks. */
+        static final long HEAP_MEBIBYTES = Math.min(Runtime.getRuntime().maxMemory() >> 20, 1024);
+
+        static final Size LIMIT =
+                new Size(ColumnBlock.MAX_ROW_COUNT, 40 << 20, HEAP_MEBIBYTES << 10, (7 * HEAP_MEBIBYTES) << 10);
+
+        static Size measureTable(ColumnTable table, int sourceBytes) {
+            long valueCount =
+                    Arrays.stream(table.countValues(table.getRowCount())).sum();
+            return new Size(table.getRowCount(), sourceBytes, valueCount, table.countTextBytes());
+        }
+
+        Size plus(Size other) {
+            return new Size(
+                    rowCount + other.rowCount,
+                    sourceBytes + other.sourceBytes,
+                    valueCount + other.valueCount,
+                    textBytes + other.textBytes);
+        }
+
+        boolean exceedsLimit() {
+            return rowCount > LIMIT.rowCount
+                    || sourceBytes > LIMIT.sourceBytes
+                    || valueCount > LIMIT.valueCount
+                    || textBytes > LIMIT.textBytes;
+        }
+    }
 
     SealedBlocksBuilder(long expectedSourceBytes, Function<ColumnTable, byte[]> encoder) {
         super(expectedSourceBytes, encoder);
@@ -43,27 +68,29 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
 
     @Override
     protected void appendBlock(Block block) {
-        boolean isLarge = block.sourceCount() > ColumnBlock.MAX_ROW_COUNT / 2
-                || block.rawLength() > MAX_SOURCE_BYTES / 2
-                || block.storedLength() > MAX_INPUT_BYTES / 4;
-        if (block.columns() == null || (isInputSealed && isLarge)) {
+        if (block.columns() == null) {
+            super.appendBlock(block);
+            return;
+        }
+        ColumnTable table = block.openColumns(/* isCached= */ false).readTable();
+        Size size = Size.measureTable(table, block.rawLength());
+        if (isInputSealed && size.plus(size).exceedsLimit()) {
             super.appendBlock(block);
             return;
         }
         closeSplitter();
-        reserveRows(block.sourceCount(), block.rawLength(), block.storedLength());
-        digest.addDigest(requireNonNull(block.columns()).sourceDigest(), block.sourceCount());
-        tables.addTable(block.openColumns(/* isCached= */ false).readTable());
+        addTable(table, size);
+        digest.addDigest(block.columns().sourceDigest(), block.sourceCount());
     }
 
     @Override
     protected void appendSplitSources(SplitSources sources) {
-        boolean isSmall = sources.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES;
-        if (fitsColumns(sources) || (isSmall && tables.getRowCount() > 0)) {
-            int sourceBytes = sources.getSourceBytes();
-            reserveRows(sources.getRowCount(), sourceBytes, sourceBytes / EXPECTED_COMPRESSION_RATIO);
+        // A few rows between column blocks join them whatever their fields are.
+        if (sources.hasRepeatedFields(Math.max(sources.getSourceBytes(), SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES))
+                || (sources.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES && tables.getRowCount() > 0)) {
+            ColumnTable table = sources.buildDetachedTable();
+            addTable(table, Size.measureTable(table, sources.getSourceBytes()));
             sources.addToDigest(digest);
-            tables.addTable(sources.buildTable());
         } else {
             closeBlock();
             appendRows(sources);
@@ -76,21 +103,18 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
         closeBlock();
     }
 
-    /** Small row batches alternate with column blocks, and each run of them keeps its buffer until the block is closed. */
+    /** Small row batches may alternate with column blocks. */
     @Override
     protected int getInitialSplitBytes() {
         return SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES;
     }
 
-    private void reserveRows(int rowCount, int sourceBytes, int inputBytes) {
-        if (tables.getRowCount() + rowCount > ColumnBlock.MAX_ROW_COUNT
-                || pendingSourceBytes + sourceBytes > MAX_SOURCE_BYTES
-                || pendingInputBytes + inputBytes > MAX_INPUT_BYTES
-                || tables.estimateSchemaBytes() > MAX_SCHEMA_BYTES) {
+    private void addTable(ColumnTable table, Size size) {
+        if (pendingSize.plus(size).exceedsLimit() || tables.estimateSchemaBytes() > MAX_SCHEMA_BYTES) {
             closeBlock();
         }
-        pendingSourceBytes += sourceBytes;
-        pendingInputBytes += inputBytes;
+        pendingSize = pendingSize.plus(size);
+        tables.addTable(table);
     }
 
     private void closeBlock() {
@@ -98,8 +122,8 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
         if (rowCount == 0) {
             return;
         }
-        Block block =
-                Block.ofColumns(rowCount, pendingSourceBytes, digest.getValue(), encoder.apply(tables.buildTable()));
+        Block block = Block.ofColumns(
+                rowCount, pendingSize.sourceBytes, digest.getValue(), encoder.apply(tables.buildTable()));
         tables = new TableConcatenator();
         SourceAssembler assembler = new SourceAssembler(block.openColumns(/* isCached= */ false));
         SourceDigest decoded = new SourceDigest();
@@ -112,7 +136,6 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
         }
         blocks.addBlock(block);
         digest = new SourceDigest();
-        pendingSourceBytes = 0;
-        pendingInputBytes = 0;
+        pendingSize = Size.ZERO;
     }
 }

@@ -11,8 +11,9 @@ public interface SourceAppender {
      * @param known sources that need no scan or copy; their array must not change until {@link #build} returns
      */
     static SourceAppender ofColumns(long expectedSourceBytes, @Nullable SplitSources known) {
-        ColumnBlocksBuilder blocks = new ColumnBlocksBuilder(expectedSourceBytes);
-        return known == null ? blocks : new SplitSourceSelector(known, blocks);
+        return known == null
+                ? new ColumnBlocksBuilder(expectedSourceBytes)
+                : new SplitSourceSelector(known, expectedSourceBytes);
     }
 
     /** Returns the index of the source. */

@@ -10,14 +10,16 @@ import io.seqstore.common.column.SplitSources;
  */
 final class SplitSourceSelector implements SourceAppender {
     private final SplitSources known;
+    private final long expectedSourceBytes;
     private final ColumnBlocksBuilder blocks;
     private final IntArrayList selectedRows = new IntArrayList();
     private boolean isSelecting = true;
     private int nextRow;
 
-    SplitSourceSelector(SplitSources known, ColumnBlocksBuilder blocks) {
+    SplitSourceSelector(SplitSources known, long expectedSourceBytes) {
         this.known = known;
-        this.blocks = blocks;
+        this.expectedSourceBytes = expectedSourceBytes;
+        blocks = new ColumnBlocksBuilder(expectedSourceBytes);
     }
 
     @Override
@@ -30,6 +32,10 @@ final class SplitSourceSelector implements SourceAppender {
                 selectedRows.add(row);
                 nextRow = row + 1;
                 return selectedRows.size() - 1;
+            }
+            if (selectedRows.size() == known.getRowCount() && !known.hasRepeatedFields(expectedSourceBytes)) {
+                // Validation gave up splitting at these sources, and a second attempt would too.
+                blocks.skipColumns();
             }
             for (int selected : selectedRows.toArray()) {
                 blocks.addSource(known.getBuffer(), known.getSourceOffset(selected), known.getSourceLength(selected));

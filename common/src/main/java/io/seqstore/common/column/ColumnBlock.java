@@ -6,6 +6,7 @@ import io.seqstore.common.column.StringPages.Encoding;
 import io.seqstore.common.column.message.MessageDecoder;
 import io.seqstore.common.column.message.MessageDictionary;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +62,14 @@ public final class ColumnBlock {
         directory = DIRECTORIES.decodePage(stored, directoryChecksum, isCached);
     }
 
+    public static byte[] createHeader(int directoryLength, int directoryChecksum) {
+        return new WireWriter(HEADER_BYTES)
+                .writeInt(MAGIC_NUMBER)
+                .writeInt(directoryChecksum)
+                .writeInt(directoryLength)
+                .getBuffer();
+    }
+
     public int getRowCount() {
         return directory.skeletonIndices.length;
     }
@@ -87,6 +96,11 @@ public final class ColumnBlock {
                     @Override
                     public Column loadColumn(int columnIndex) {
                         return readColumn(directory.columns[columnIndex]);
+                    }
+
+                    @Override
+                    public long findTextBytes() {
+                        return directory.textBytes;
                     }
 
                     @Override
@@ -136,10 +150,10 @@ public final class ColumnBlock {
         return ordinals;
     }
 
-    /** The strings are not inline. */
-    ByteStrings readStrings(ColumnLayout column, int startPage, int endPage, TemplateReader templates) {
+    /** The strings are not inline. They may overwrite {@code buffer}. */
+    ByteStrings readStrings(ColumnLayout column, int startPage, int endPage, TemplateReader templates, byte[] buffer) {
         PageIndex pages = column.stringPages;
-        StringPages strings = new StringPages(pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage));
+        StringPages strings = new StringPages(pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage), buffer);
         for (StoredPage page : loadPages(pages, startPage, endPage)) {
             switch (column.stringEncoding) {
                 case HEX -> strings.addHexPage(page.bytes, page.valueCount);
@@ -167,7 +181,7 @@ public final class ColumnBlock {
     private ByteStrings readAllStrings(ColumnLayout column) {
         return column.stringEncoding == Encoding.INLINE
                 ? column.inlineStrings
-                : readStrings(column, 0, column.stringPages.getPageCount(), new TemplateReader(column));
+                : readStrings(column, 0, column.stringPages.getPageCount(), new TemplateReader(column), new byte[0]);
     }
 
     private int[] readAllOrdinals(ColumnLayout column) {

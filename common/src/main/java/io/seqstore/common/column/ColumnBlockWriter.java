@@ -34,7 +34,8 @@ public final class ColumnBlockWriter {
     /** Fewer bytes do not repay a dictionary of templates. */
     private static final int MIN_TEMPLATE_BYTES = 32 << 10;
 
-    private static final int TEMPLATE_SAMPLE_BYTES = 128 << 10;
+    /** The encoder judges a shorter sample more strictly than the whole column. */
+    private static final int TEMPLATE_SAMPLE_BYTES = 192 << 10;
 
     /** Frames with fewer stored bytes per value may have short values that repeat across blocks. */
     private static final int MIN_REUSED_BYTES_PER_VALUE = 16;
@@ -86,6 +87,7 @@ public final class ColumnBlockWriter {
                 isCorrelated[dependency.keyColumn()] = true;
             }
         }
+        long textBytes = 0;
         for (int index = 0; index < columns.length; index++) {
             if (reusedFrames.get(index).isEmpty()) {
                 writeColumn(columns[index], dependencies[index], isCorrelated[index]);
@@ -93,14 +95,19 @@ public final class ColumnBlockWriter {
                 structure.writeEnum(ValueType.TEXT).writeEnum(Encoding.FRAMES);
                 copyPages(reusedFrames.get(index));
             }
+            textBytes += columns[index].getStrings().countBytes();
+            for (StoredPage frame : reusedFrames.get(index)) {
+                textBytes += Frames.readContentLength(frame.openBytes()) - frame.valueCount();
+            }
         }
+        structure.writeVarLong(textBytes);
         WireWriter directory = new WireWriter(1024);
         writeFrame(text, directory);
         writeFrame(structure, directory);
-        return new WireWriter(ColumnBlock.HEADER_BYTES + directory.getLength() + pages.getLength())
-                .writeInt(ColumnBlock.MAGIC_NUMBER)
-                .writeInt(Checksums.computeCrc32c(directory.getBuffer(), 0, directory.getLength()))
-                .writeInt(directory.getLength())
+        byte[] header = ColumnBlock.createHeader(
+                directory.getLength(), Checksums.computeCrc32c(directory.getBuffer(), 0, directory.getLength()));
+        return new WireWriter(header.length + directory.getLength() + pages.getLength())
+                .writeRawBytes(header, 0, header.length)
                 .writeRawBytes(directory.getBuffer(), 0, directory.getLength())
                 .writeRawBytes(pages.getBuffer(), 0, pages.getLength())
                 .getBuffer();
@@ -253,16 +260,15 @@ public final class ColumnBlockWriter {
         return frames;
     }
 
-    /** Encodes a sample, for which it takes frames at equal distances. */
+    /** Encodes the first frames as a sample. */
     private boolean hasTemplates(List<StoredPage> frames) {
-        int frameBytes = Math.max(1, Frames.readContentLength(frames.getFirst().openBytes()));
-        int step = Math.max(1, frames.size() / Math.ceilDiv(TEMPLATE_SAMPLE_BYTES, frameBytes));
-        List<StoredPage> selected = new ArrayList<>();
-        for (int index = 0; index < frames.size(); index += step) {
-            selected.add(frames.get(index));
+        int frameCount = 0;
+        for (int byteCount = 0; frameCount < frames.size() && byteCount < TEMPLATE_SAMPLE_BYTES; frameCount++) {
+            byteCount += Frames.readContentLength(frames.get(frameCount).openBytes());
         }
+        List<StoredPage> selected = frames.subList(0, frameCount);
         StringPages sample = new StringPages(
-                selected.stream().mapToInt(StoredPage::valueCount).sum());
+                selected.stream().mapToInt(StoredPage::valueCount).sum(), new byte[0]);
         selected.forEach(frame -> sample.addFramePage(frame.openBytes(), frame.valueCount()));
         return encodeTemplates(sample.build()) != null;
     }

@@ -1,6 +1,7 @@
 package io.seqstore.common.column;
 
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Consecutive sources as a skeleton per row and typed columns. A column is decoded on first use. Not thread-safe. */
@@ -13,6 +14,11 @@ public final class ColumnTable {
 
     interface ColumnSource {
         Column loadColumn(int columnIndex);
+
+        /** Returns -1 unless {@link #countTextBytes} is known without loading the columns. */
+        default long findTextBytes() {
+            return -1;
+        }
 
         /** Returns the pages of a text column that is stored as frames, and otherwise none. */
         default List<ColumnBlock.StoredPage> findTextFrames(int columnIndex) {
@@ -67,6 +73,16 @@ public final class ColumnTable {
 
     public int getMaxSourceLength() {
         return maxSourceLength;
+    }
+
+    /** Returns the bytes of all strings that the columns hold once they are decoded. A dictionary's entries count once. */
+    public long countTextBytes() {
+        long storedCount = source.findTextBytes();
+        return storedCount >= 0
+                ? storedCount
+                : IntStream.range(0, columns.length)
+                        .mapToLong(index -> getColumn(index).getStrings().countBytes())
+                        .sum();
     }
 
     /** Decodes the column once, and keeps it. It may have no values. */

@@ -5,6 +5,7 @@ import io.seqstore.common.column.StringPages.Encoding;
 import io.seqstore.common.column.bytes.Frames;
 import io.seqstore.common.wire.WireReader;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +14,9 @@ final class Directory {
     /** The key column of a dictionary column that has its own ordinals. */
     static final int NO_KEY = -1;
 
-    static final int HEAP_BYTES_PER_COLUMN = 400;
+    static final int HEAP_BYTES_PER_COLUMN = 512;
 
+    private static final int CHECKPOINT_ROW_COUNT = 1024;
     private static final ValueType[] VALUE_TYPES = ValueType.values();
     private static final int[] NO_MAPPING = new int[0];
 
@@ -23,8 +25,14 @@ final class Directory {
     final int maxSourceLength;
     final ColumnLayout[] columns;
 
+    /** See {@link ColumnTable#countTextBytes}. */
+    final long textBytes;
+
     /** In stored order. */
     final List<PageIndex> pageIndices = new ArrayList<>();
+
+    /** For every {@link #CHECKPOINT_ROW_COUNT} rows, the number of earlier values in each column. */
+    private final int[][] checkpoints;
 
     private int pageBytes;
     private long heapBytes;
@@ -74,7 +82,12 @@ final class Directory {
         schema = Schema.readFrom(structure, text);
         IntegerPages integers = new IntegerPages();
         skeletonIndices = readIntegers(structure, integers, rowCount);
-        int[] valueCounts = schema.countValues(skeletonIndices, rowCount);
+        int[] valueCounts = new int[schema.getColumnCount()];
+        checkpoints = new int[Math.ceilDiv(rowCount, CHECKPOINT_ROW_COUNT)][];
+        for (int row = 0; row < rowCount; row += CHECKPOINT_ROW_COUNT) {
+            checkpoints[row / CHECKPOINT_ROW_COUNT] = valueCounts.clone();
+            addValueCounts(row, Math.min(rowCount, row + CHECKPOINT_ROW_COUNT), valueCounts);
+        }
         columns = new ColumnLayout[valueCounts.length];
         for (int index = 0; index < columns.length; index++) {
             ColumnLayout column = new ColumnLayout();
@@ -88,6 +101,7 @@ final class Directory {
                 case HEX, TEXT -> readStrings(structure, text, column, column.valueCount);
             }
         }
+        textBytes = structure.readVarLong();
         heapBytes += (long) HEAP_BYTES_PER_COLUMN * columns.length + 32L * schema.getSkeletonCount();
     }
 
@@ -101,12 +115,24 @@ final class Directory {
         return count;
     }
 
+    /** Returns, for each column, the index of its first value in or after {@code row}. */
+    int[] findValueIndices(int row) {
+        int[] valueIndices = checkpoints[row / CHECKPOINT_ROW_COUNT].clone();
+        addValueCounts(row - row % CHECKPOINT_ROW_COUNT, row, valueIndices);
+        return valueIndices;
+    }
+
     int getPageBytes() {
         return pageBytes;
     }
 
     long getHeapBytes() {
         return heapBytes;
+    }
+
+    private void addValueCounts(int startRow, int endRow, int[] valueCounts) {
+        int[] added = schema.countValues(Arrays.copyOfRange(skeletonIndices, startRow, endRow), endRow - startRow);
+        Arrays.setAll(valueCounts, column -> valueCounts[column] + added[column]);
     }
 
     private void readNumbers(WireReader structure, ColumnLayout column) {

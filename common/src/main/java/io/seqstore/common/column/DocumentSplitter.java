@@ -35,7 +35,7 @@ public final class DocumentSplitter {
         return length;
     }
 
-    /** As {@link SplitSources#hasRepeatedFields}, if no new field follows until the sources have {@code sourceBytes}. */
+    /** See {@link SplitSources#hasRepeatedFields(long)}. */
     public boolean hasRepeatedFields(int sourceBytes) {
         return matcher.hasRepeatedFields(sourceBytes);
     }

@@ -105,7 +105,7 @@ final class FragmentMatcher {
         return rows.size() / SplitSources.ROW_INTS;
     }
 
-    /** See {@link SplitSources#hasRepeatedFields}. */
+    /** See {@link SplitSources#hasRepeatedFields(long)}. */
     boolean hasRepeatedFields(int sourceBytes) {
         return SplitSources.hasRepeatedFields(
                 Math.max(schema.getFragmentCount(), schema.getPathCount() / 2), sourceBytes);

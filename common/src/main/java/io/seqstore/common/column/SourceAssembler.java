@@ -56,7 +56,7 @@ public final class SourceAssembler {
     public int assembleSource(int row) {
         Schema schema = directory.schema;
         if (row != nextRow) {
-            valueIndices = schema.countValues(directory.skeletonIndices, row);
+            valueIndices = directory.findValueIndices(row);
         }
         nextRow = -1;
         int[] fragments = schema.skeletons[directory.skeletonIndices[row]];
@@ -93,6 +93,7 @@ public final class SourceAssembler {
         private Column numbers = NO_NUMBERS;
         private int[] ordinals = NO_ORDINALS;
         private ByteStrings strings;
+        private byte[] pageBuffer = new byte[0];
         private @Nullable MessageDecoder decoder;
 
         /** The pages of a dictionary, of which all but the last have {@code 1 << entryPageShift} entries. */
@@ -140,7 +141,7 @@ public final class SourceAssembler {
             int page = ordinal >>> entryPageShift;
             ByteStrings entries = entryPages[page];
             if (entries == null) {
-                entries = block.readStrings(layout, page, page + 1, templates);
+                entries = block.readStrings(layout, page, page + 1, templates, new byte[0]);
                 entryPages[page] = entries;
             }
             return entries.copyString(ordinal - (page << entryPageShift), target, offset);
@@ -156,7 +157,10 @@ public final class SourceAssembler {
             int page = pages.findPage(valueIndex);
             switch (method) {
                 case NUMBER, TIMESTAMP -> numbers = block.readNumbers(layout, page, page + 1);
-                case STRING -> strings = block.readStrings(layout, page, page + 1, templates);
+                case STRING -> {
+                    strings = block.readStrings(layout, page, page + 1, templates, pageBuffer);
+                    pageBuffer = strings.getBytes();
+                }
                 case TEMPLATE ->
                     decoder = templates.openPage(
                             block.loadPages(pages, page, page + 1).getFirst());

@@ -1,5 +1,7 @@
 package io.seqstore.common.column;
 
+import java.util.List;
+
 /** Sources in one padded array, each with its skeleton and the positions of its values. Immutable while the array is. */
 public final class SplitSources {
     /** A longer source stays a row. It gains nothing from its neighbors, and splitting it could take several times its size. */
@@ -56,12 +58,12 @@ public final class SplitSources {
         return rows[ROW_INTS * row + SOURCE_END] - rows[ROW_INTS * row + SOURCE_START];
     }
 
-    /** Returns false if the sources have so many distinct fields that columns would cost more than compressing rows does. */
-    public boolean hasRepeatedFields() {
-        return hasRepeatedFields(schema.fragmentColumns.length, sourceBytes);
+    /** Returns false if, in a block of {@code blockBytes}, the distinct fields would cost more than compressing rows does. */
+    public boolean hasRepeatedFields(long blockBytes) {
+        return hasRepeatedFields(schema.fragmentColumns.length, blockBytes);
     }
 
-    static boolean hasRepeatedFields(int fragmentCount, int sourceBytes) {
+    static boolean hasRepeatedFields(int fragmentCount, long sourceBytes) {
         return fragmentCount <= FREE_FRAGMENT_COUNT + sourceBytes / SOURCE_BYTES_PER_FRAGMENT;
     }
 
@@ -129,6 +131,20 @@ public final class SplitSources {
                 maxSourceLength,
                 column ->
                         ColumnBuilder.buildColumn(tableSchema.getKind(column), new ByteStrings(text, bounds[column])));
+    }
+
+    /** As {@link #buildTable}, but the result has copies of the values, and so releases the array. */
+    public ColumnTable buildDetachedTable() {
+        ColumnTable table = buildTable();
+        Column[] columns = new Column[schema.getColumnCount()];
+        for (int index = 0; index < columns.length; index++) {
+            Column column = table.loadColumn(index);
+            boolean isHex = column.getType() == ValueType.HEX;
+            columns[index] = isHex || column.getType() == ValueType.TEXT
+                    ? Column.ofStrings(ColumnBuilder.spellValues(List.of(column)), isHex)
+                    : column;
+        }
+        return new ColumnTable(schema, table.getSkeletonIndices(), table.getMaxSourceLength(), index -> columns[index]);
     }
 
     /** Appends the start and the end of each value of {@code row} to the bounds of its column. */

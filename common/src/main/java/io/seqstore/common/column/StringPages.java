@@ -28,11 +28,13 @@ final class StringPages {
     }
 
     private final int[] bounds;
-    private byte[] bytes = new byte[0];
+    private byte[] bytes;
     private int boundCount;
     private int length;
 
-    StringPages(int stringCount) {
+    /** The result overwrites and shares {@code buffer}, if that is long enough. */
+    StringPages(int stringCount, byte[] buffer) {
+        bytes = buffer;
         bounds = new int[2 * stringCount];
     }
 
@@ -119,7 +121,8 @@ final class StringPages {
         if (bytes.length < requiredLength) {
             int filledBoundCount = boundCount + 2 * count;
             long remainingBytes = (long) requiredLength * (bounds.length - filledBoundCount) / filledBoundCount;
-            long spareBytes = Math.min(remainingBytes + remainingBytes / 8, Math.max(requiredLength, 4 << 20));
+            long spareBytes = Math.min(remainingBytes, Math.max(requiredLength, 4 << 20));
+            spareBytes += (requiredLength + spareBytes) / 16;
             bytes = Arrays.copyOf(bytes, Math.toIntExact(requiredLength + spareBytes));
         }
     }

@@ -29,6 +29,7 @@
  *             skeletonCount (deltas of fragment)*
  *             inline(skeleton of each row)
  *             column*                                         value counts follow from the skeletons
+ *             textBytes                                       of all strings, to plan the heap of a merge
  * deltas    = count svar*                                     each from the previous value, the first from 0
  * inline    = integers*                                       512 values each
  *

@@ -23,7 +23,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class BatchSealerTest {
@@ -129,6 +131,21 @@ class BatchSealerTest {
         assertThat(SEALED_LOGS.getEncodedLength() / (double) LOGS.size()).isLessThan(46);
         assertThat(SEALED_LOGS.getMetadataLength()).isLessThan(22 * LOG_BATCHES.size());
         assertThat(copyEncoding(BatchSealer.sealBatches(LOG_BATCHES))).isEqualTo(copyEncoding(SEALED_LOGS));
+    }
+
+    @Test
+    void blocksOfManyValuesOrMuchTextEndEarly() {
+        String padding = "x".repeat(4000);
+        List<IntFunction<String>> shapes =
+                List.of(_ -> "{\"a\":[" + "1,".repeat(999) + "1]}", index -> "{\"a\":\"" + index + padding + "\"}");
+        for (IntFunction<String> shape : shapes) {
+            List<String> sources = IntStream.range(0, 2500).mapToObj(shape).toList();
+            SourceBlocks sealed =
+                    BatchSealer.sealBatches(stampRequests(sources, 200)).getSources();
+            assertThat(sealed.getBlock(0).columns()).isNotNull();
+            assertThat(sealed.getBlock(0).sourceCount()).isBetween(1000, 2000);
+            assertThat(readSources(sealed)).isEqualTo(sources);
+        }
     }
 
     @Test

@@ -157,6 +157,17 @@ class ColumnBlockTest {
     }
 
     @Test
+    void aDamagedHeaderIsRepairedFromTheMetadata() {
+        Batch batch = stampBatch(encodeColumns(generateLogs(100, 1)), 0);
+        for (int index = 0; index < ColumnBlock.HEADER_BYTES; index++) {
+            byte[] content = copyEncoding(batch);
+            content[batch.getMetadataLength() + index]++;
+            BatchRepair.repairBlocks(BatchRepair.decodeBatch(content, 0), content, 0, _ -> {});
+            assertThat(content).isEqualTo(copyEncoding(batch));
+        }
+    }
+
+    @Test
     void aSalvageFindsTheSourcesOfIntactPagesWithoutMetadata() {
         List<String> sources = new ArrayList<>(generateLogs(1500, 1));
         sources.add("{\"a\":\"" + "x".repeat(300_000) + "\"}");

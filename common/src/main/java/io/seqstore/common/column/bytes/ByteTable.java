@@ -137,7 +137,7 @@ public final class ByteTable {
 
     private void growSlots() {
         long[] previousSlots = slots;
-        slots = new long[2 * previousSlots.length];
+        slots = new long[(previousSlots.length < 1 << 12 ? 4 : 2) * previousSlots.length];
         int mask = slots.length - 1;
         for (long entry : previousSlots) {
             if (entry != 0) {

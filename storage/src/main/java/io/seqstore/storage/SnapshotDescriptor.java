@@ -11,9 +11,18 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Describes a file copy. Its byte stream is the parts of {@code files}, in order. */
+/**
+ * Describes a file copy. Its byte stream is the parts of {@code files}, in order.
+ *
+ * @param featureLevel the highest level whose formats the files may have, or 0 from a release before 0.4.0
+ */
 record SnapshotDescriptor(
-        long checkpoint, TermRanges termRanges, long liveDocumentCount, ReceivedCounts received, FileSet files) {
+        long checkpoint,
+        TermRanges termRanges,
+        long liveDocumentCount,
+        ReceivedCounts received,
+        FileSet files,
+        int featureLevel) {
     /** The part of the stream that one physical file fills. */
     record Extent(DataFile file, DataFile.Part part, long startOffset) {
         long getEndOffset() {
@@ -28,7 +37,12 @@ record SnapshotDescriptor(
         long liveDocumentCount = reader.readLong();
         FileSet files = FileSet.readFrom(reader, directory).readSealedSeqNo(reader);
         return new SnapshotDescriptor(
-                checkpoint, termRanges, liveDocumentCount, ReceivedCounts.readFrom(reader), files);
+                checkpoint,
+                termRanges,
+                liveDocumentCount,
+                ReceivedCounts.readFrom(reader),
+                files,
+                reader.hasRemaining() ? reader.readVarInt() : 0);
     }
 
     byte[] encodeDescriptor() {
@@ -37,6 +51,7 @@ record SnapshotDescriptor(
             files.writeTo(writer.writeLong(liveDocumentCount));
             files.writeSealedSeqNo(writer);
             received.writeTo(writer);
+            writer.writeVarInt(featureLevel);
         });
     }
 

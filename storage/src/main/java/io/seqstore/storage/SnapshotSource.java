@@ -11,6 +11,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.IntSupplier;
 
 /** The sending side of a file copy. It verifies each file before sending from it, so corruption fails this copy, not the receiver. */
 final class SnapshotSource implements FileSnapshot {
@@ -22,7 +23,7 @@ final class SnapshotSource implements FileSnapshot {
     private final FileReclaimer.Epoch epoch;
     private boolean closed;
 
-    SnapshotSource(CopyDirectory directory, CopyGuard guard, CopyWriter writer) {
+    SnapshotSource(CopyDirectory directory, CopyGuard guard, CopyWriter writer, IntSupplier featureLevel) {
         this.directory = directory;
         this.guard = guard;
         synchronized (writer) {
@@ -32,7 +33,8 @@ final class SnapshotSource implements FileSnapshot {
                     manifest.state().termRanges(),
                     manifest.liveDocumentCount(),
                     manifest.received(),
-                    manifest.files());
+                    manifest.files(),
+                    featureLevel.getAsInt());
             epoch = guard.getReclaimer().pinEpoch();
         }
         descriptor.listExtents().forEach(extent -> extentsByStartOffset.put(extent.startOffset(), extent));

@@ -1,8 +1,10 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.RequestId;
 import io.seqstore.replication.port.CopyState;
@@ -140,7 +142,9 @@ public final class StoredCopy implements CopyStore {
     @Override
     public long appendBatch(Batch batch) {
         guard.checkUsable();
-        return log.appendBatch(batch);
+        // A batch can arrive before this node has recorded the level at which its coordinator encoded it.
+        boolean isPermitted = !batch.hasColumnFormat() || context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0);
+        return log.appendBatch(isPermitted ? batch : BatchBuilder.convertToRows(batch));
     }
 
     @Override
@@ -218,12 +222,18 @@ public final class StoredCopy implements CopyStore {
 
     @Override
     public FileSnapshot openSnapshot() {
-        return new SnapshotSource(directory, guard, writer);
+        return new SnapshotSource(directory, guard, writer, context.featureLevel);
     }
 
     @Override
     public SnapshotInstaller beginInstall(byte[] descriptor) throws IOException {
         guard.checkUsable();
+        int featureLevel =
+                SnapshotDescriptor.decodeDescriptor(descriptor, directory).featureLevel();
+        if (featureLevel >= Release.FEATURE_LEVEL_0_4_0 && !context.hasFeatureLevel(featureLevel)) {
+            throw new IOException(
+                    "the files have featureLevel=" + featureLevel + ", which this node has not yet recorded");
+        }
         synchronized (this) {
             retainStagedFiles();
             installerCount.incrementAndGet();

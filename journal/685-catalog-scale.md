@@ -26,7 +26,8 @@ The lifecycle poll used to confirm the metadata and request statistics once per 
 The encoding and the heap already had each mapping once. The checksum did not: it read every repetition, which is why one was charged 1/16.
 From level 3, an index's checksum has the CRC of its mapping, from a reference-counted table. Combining CRCs would have kept the old checksum and needed no level,
 but neither the JDK nor a dependency offers that for CRC32C. Decoding also interned each repetition, which hashes its text.
-`SharedMappingTest` builds, encodes and decodes 60,000 indices with one mapping of 312 KB in about a second. A cluster of that size was not run.
+`SharedMappingTest` builds, encodes and decodes 60,000 indices with one mapping of 312 KB in about a second. A cluster of that size was not run. With 1 GB heaps and 5,500 fields,
+120 backing indices of three copies took 0.133% of the metadata limit, which extrapolates to 89,000.
 
 ## Measurements
 
@@ -38,10 +39,11 @@ but neither the JDK nor a dependency offers that for CRC32C. Decoding also inter
 | This, 2,000 (`--sample 500`) | 146; 12.9 | 92; 20.5 |
 | This, 2,000 on three nodes | 194; 9.8 | 137; 14.0 |
 | This, 2,000 and 20,000 on five nodes, with a profiler | 101; 18.3, and 131; 12.4 | 73; 26.0, and 56; 27.8 |
+| The same later, without a profiler, and with shard loops that skip idle copies | 103; 18.5, and 181; 10.1 | 77; 25.2, and 117; 16.0 |
 | This, 3,000 with 5,500 fields, with a profiler | 90; 21.7 | 30; 65.3 |
 
-The cost of a step does not grow from 2,000 to 20,000 streams, but **500 a second was not shown**: at these costs it needs 6 to 14 cores.
-At 20,000, the catalog's planning took 3% of the CPU. Scans of all local copies took most: the choice of the next flush 24%, the indexing tick 9%, and
+The figures at 2,000 include compilation, which hides a small growth. **500 a second was not shown**: at the latest costs it needs 5 cores for creations and 8 for rollovers.
+In the profile at 20,000, the catalog's planning took 3% of the CPU. Scans of all local copies took most: the choice of the next flush 24%, the indexing tick 9%, and
 the count of copies that catch up 9%, which a delta now repeats only if it adds one. With 5,500 fields, composing the mapping takes 35%; a cache of it was not tried.
 
 **Test.** `LifecyclePlannerTest` runs the planners on the controller's state machine. The simulator now delivers deltas.

@@ -18,4 +18,4 @@ The refusal passes the read barrier, like a conflict, so "not applied" holds aft
 The action `readonly` marks the index, or the next poll would restore a block that an operator has lifted. It does not wait for settlement;
 a step that needs final documents calls `WriteBlocks.waitUntilSettled`.
 
-**Test.** `WriteBlockScenarioTest` has three scripted cases and 100 seeds of partitions and restarts. Without the comparison of the checkpoint, two of the scripted cases fail. `WriteLimitIT` counts documents at the acknowledgment under load.
+**Test.** `WriteBlockScenarioTest` has three scripted cases and 100 seeds of partitions and restarts. Without the comparison of the checkpoint, 20 of these 103 fail. The seeds first compared with the highest slot at the acknowledgment, which that mutation passed; they now use the global checkpoint. `WriteLimitIT` counts documents at the acknowledgment under load.

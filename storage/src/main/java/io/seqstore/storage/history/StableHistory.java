@@ -12,12 +12,8 @@ import io.seqstore.storage.segment.BatchLocation;
 import io.seqstore.storage.segment.Segment;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
@@ -28,8 +24,6 @@ import org.jspecify.annotations.Nullable;
  * the fields and is never held during I/O. Callers that read pin an epoch of the {@link FileReclaimer}.
  */
 public final class StableHistory {
-    /** The heap that a decoded batch takes beyond its encoding. */
-    private static final int BATCH_OVERHEAD_BYTES = 768;
 
     @FunctionalInterface
     private interface BatchLoader {
@@ -38,14 +32,12 @@ public final class StableHistory {
 
     private final AtomicLong nodeHeapBytes;
     private final MetadataCache metadataCache;
-    private final NavigableMap<Long, Batch> unwrittenByLastSeqNo = new TreeMap<>();
+    private final UnwrittenBatches unwrittenBatches = new UnwrittenBatches();
     private volatile FileSet files;
     private IdTable activeTable = new IdTable();
     private IdTable frozenTable = new IdTable();
     private long liveDocumentCount;
     private ReceivedCounts received;
-    private long unwrittenBytes;
-    private long unwrittenOperationCount;
     private long heapBytes;
     private long addedOperationCount;
     private long addedDeleteCount;
@@ -77,27 +69,8 @@ public final class StableHistory {
         }
         addedOperationCount += operationCount;
         received = received.addBatch(batch);
-        addUnwrittenBatch(batch);
+        unwrittenBatches.addLast(batch);
         updateHeapBytes();
-    }
-
-    /** A batch that shares a much larger array, such as a message for many shards, would retain heap that is not counted. */
-    private void addUnwrittenBatch(Batch batch) {
-        int length = batch.getEncodedLength();
-        unwrittenByLastSeqNo.put(
-                batch.getLastSeqNo(),
-                batch.getBuffer().length - length <= length / 4 + BATCH_OVERHEAD_BYTES / 2
-                        ? batch
-                        : Batch.wrap(
-                                Arrays.copyOfRange(batch.getBuffer(), batch.getOffset(), batch.getOffset() + length)));
-        unwrittenBytes += length;
-        unwrittenOperationCount += batch.getOperationCount();
-    }
-
-    private void removeFirstUnwrittenBatch() {
-        Batch batch = unwrittenByLastSeqNo.pollFirstEntry().getValue();
-        unwrittenBytes -= batch.getEncodedLength();
-        unwrittenOperationCount -= batch.getOperationCount();
     }
 
     private void addOperations(Batch batch) {
@@ -191,8 +164,8 @@ public final class StableHistory {
         synchronized (this) {
             int segmentIndex = files.findCeilingIndex(seqNo);
             if (segmentIndex == files.segments().size()) {
-                Map.Entry<Long, Batch> entry = unwrittenByLastSeqNo.ceilingEntry(seqNo);
-                return entry == null ? null : entry.getValue();
+                List<Batch> batches = unwrittenBatches.getBatchesFrom(seqNo);
+                return batches.isEmpty() ? null : batches.getFirst();
             }
             segment = files.segments().get(segmentIndex);
         }
@@ -258,7 +231,7 @@ public final class StableHistory {
 
     public synchronized List<Batch> getUnwrittenBatches(long fromSeqNo, long toSeqNo, long maxBytes) {
         BatchCollector collector = new BatchCollector(maxBytes);
-        for (Batch batch : unwrittenByLastSeqNo.tailMap(fromSeqNo, true).values()) {
+        for (Batch batch : unwrittenBatches.getBatchesFrom(fromSeqNo)) {
             if (batch.getFirstSeqNo() > toSeqNo || !collector.addBatch(batch)) {
                 break;
             }
@@ -269,9 +242,7 @@ public final class StableHistory {
     /** Publishes {@code segments}, which now also hold the first {@code batchCount} unwritten batches. */
     public synchronized void publishSegments(List<Segment> segments, int batchCount) {
         files = files.withSegments(segments);
-        for (int index = 0; index < batchCount; index++) {
-            removeFirstUnwrittenBatch();
-        }
+        unwrittenBatches.removeFirst(batchCount);
         updateHeapBytes();
     }
 
@@ -282,12 +253,9 @@ public final class StableHistory {
      */
     public synchronized void publishSealing(FileSet newFiles, long lastSeqNo, @Nullable Batch remainder) {
         files = newFiles;
-        while (!unwrittenByLastSeqNo.isEmpty()
-                && unwrittenByLastSeqNo.firstEntry().getValue().getFirstSeqNo() <= lastSeqNo) {
-            removeFirstUnwrittenBatch();
-        }
+        unwrittenBatches.removeStartingThrough(lastSeqNo);
         if (remainder != null) {
-            addUnwrittenBatch(remainder);
+            unwrittenBatches.addFirst(remainder);
         }
         updateHeapBytes();
     }
@@ -312,7 +280,7 @@ public final class StableHistory {
 
     /** Replaces everything. */
     public synchronized void resetContent(FileSet newFiles, long newLiveDocumentCount, ReceivedCounts newReceived) {
-        publishSegments(List.of(), unwrittenByLastSeqNo.size());
+        publishSegments(List.of(), unwrittenBatches.getBatchCount());
         files = newFiles;
         liveDocumentCount = newLiveDocumentCount;
         received = newReceived;
@@ -330,7 +298,7 @@ public final class StableHistory {
         synchronized (this) {
             StableHistory duplicate =
                     new StableHistory(mappedFiles, liveDocumentCount, received, new AtomicLong(), metadataCache);
-            duplicate.unwrittenByLastSeqNo.putAll(unwrittenByLastSeqNo);
+            unwrittenBatches.getBatchesFrom(0).forEach(duplicate.unwrittenBatches::addLast);
             duplicate.activeTable = activeTable;
             duplicate.frozenTable = frozenTable;
             return duplicate;
@@ -351,7 +319,7 @@ public final class StableHistory {
 
     /** Returns the number of superseded versions and tombstones. */
     public synchronized long getObsoleteOperationCount() {
-        return files.getOperationCount() + unwrittenOperationCount - liveDocumentCount;
+        return files.getOperationCount() + unwrittenBatches.getOperationCount() - liveDocumentCount;
     }
 
     /** Returns the index operations that this object has received through {@link #addBatch}. */
@@ -364,11 +332,11 @@ public final class StableHistory {
     }
 
     public synchronized long getSizeBytes() {
-        return files.getSizeBytes() + unwrittenBytes;
+        return files.getSizeBytes() + unwrittenBatches.getEncodedBytes();
     }
 
     public synchronized long getUnwrittenHeapBytes() {
-        return unwrittenBytes + (long) BATCH_OVERHEAD_BYTES * unwrittenByLastSeqNo.size();
+        return unwrittenBatches.getHeapBytes();
     }
 
     public synchronized long getHeapBytes() {

@@ -107,7 +107,7 @@ public final class Node implements AutoCloseable {
         IndexingService indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
-        controller.setIndexBacklog(indexingService::advanceCatchUp);
+        controller.setIndexBacklog(indexingService::getCatchUpBacklog);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
 
         writeService = new WriteService(

@@ -14,7 +14,7 @@ final class CatchUpDetector {
         this.localNodeName = localNodeName;
     }
 
-    /** Returns whether the catch-up continues. One thread calls it, on each tick. */
+    /** Returns whether the catch-up continues. One thread calls it, whenever an argument changes. */
     boolean updateState(ClusterMetadata metadata, boolean localCopiesInSync) {
         catchingUp = !localCopiesInSync || (catchingUp && isColocatedNodeCatchingUp(metadata));
         return catchingUp;

@@ -1,26 +1,23 @@
 package io.seqstore.node.indexing;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.node.indexing.plan.Priority;
 import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.ShardIndex;
 import io.seqstore.storage.HistoryLease;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.IOUtils;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Opens and closes the search index of one copy, also after failures, and retains the history that the next opening
- * needs. Thread-safe; the monitor is not held during I/O.
+ * Opens and closes the search index of one copy, and retains the history that the next opening needs. Thread-safe, because
+ * the shard's thread must stop all changes to the files before they are deleted. The monitor is not held during I/O.
  */
 final class IndexLifecycle {
     private static final Logger LOGGER = LoggerFactory.getLogger(IndexLifecycle.class);
-    private static final long METADATA_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-    private static final long FAILURE_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-    private static final int MAX_BACKOFF_EXPONENT = 7;
 
     private final Path directory;
     private final HistorySource source;
@@ -29,10 +26,8 @@ final class IndexLifecycle {
     private HistoryLease lease;
 
     private volatile @Nullable OpenIndex opened;
-    private long retryNanos = System.nanoTime();
-    private int failureCount;
+    private volatile boolean stopped;
     private boolean corrupt;
-    private boolean stopped;
 
     IndexLifecycle(Path directory, HistorySource source) {
         this.directory = directory;
@@ -49,13 +44,8 @@ final class IndexLifecycle {
         return opened;
     }
 
-    synchronized boolean isStopped() {
+    boolean isStopped() {
         return stopped;
-    }
-
-    /** Returns false after {@link #stop}, and during the backoff after a failure. */
-    synchronized boolean acceptsTasks() {
-        return !stopped && System.nanoTime() - retryNanos >= 0;
     }
 
     /** Reads the last commit. The caller passes the result to {@link #installIndex}. */
@@ -64,15 +54,14 @@ final class IndexLifecycle {
         source.fieldTypes().requireUpgradedFields(source.indexId());
         // A closed predecessor's opening, which deletes files, must not overlap with this one.
         synchronized (pool.getDirectoryLock(directory)) {
-            IndexResources resources = new IndexResources(
-                    bufferBytes, pool.getExecutor(IndexingPool.Priority.REFRESH), pool.getHeapBudget());
+            IndexResources resources = new IndexResources(bufferBytes, pool.getExecutor(Priority.REQUESTED));
             return OpenIndex.open(directory, source, resources, prepareOpening());
         }
     }
 
-    synchronized void installIndex(OpenIndex loaded) throws IOException {
+    synchronized void installIndex(OpenIndex loaded) {
         if (stopped) {
-            loaded.index().close();
+            IOUtils.closeWhileHandlingException(loaded.index());
             return;
         }
         opened = loaded;
@@ -80,38 +69,38 @@ final class IndexLifecycle {
         releaseHistory(loaded.index());
     }
 
-    synchronized void recordCommit(ShardIndex index) {
-        failureCount = 0;
-        releaseHistory(index);
-    }
-
-    /** Starts a backoff, and returns whether the index must be closed. */
-    synchronized boolean recordFailure(Throwable failure) {
-        // Metadata that has not arrived, or a history that is about to be closed, leaves the index intact.
-        if (stopped || (failure instanceof StoreException error && error.getStatus() != 500)) {
-            retryNanos = Math.max(retryNanos, System.nanoTime() + METADATA_RETRY_NANOS);
-            return false;
+    /** Lets compaction proceed to the last commit. A commit that ends after its index was closed releases nothing. */
+    synchronized void releaseHistory(ShardIndex index) {
+        if (!stopped && opened != null && index.equals(opened.index())) {
+            lease.advanceTo(index.getCommittedSeqNo());
         }
-        retryNanos = System.nanoTime() + (FAILURE_RETRY_NANOS << Math.min(failureCount++, MAX_BACKOFF_EXPONENT));
-        corrupt |= !(failure instanceof IOException);
-        LOGGER.warn("search index {} failed and will be {}", directory, corrupt ? "rebuilt" : "opened again", failure);
-        return true;
     }
 
-    /** Releases the history and refuses later openings. The caller then calls {@link #closeIndex}. */
-    synchronized void stop() {
-        stopped = true;
-        lease.close();
-    }
-
-    void closeIndex() {
-        OpenIndex closing;
+    /** Closes the index. The next opening discards its files unless {@code failure} is an I/O error. */
+    void closeFailedIndex(Throwable failure) {
         synchronized (this) {
-            closing = opened;
-            opened = null;
+            corrupt |= !(failure instanceof IOException);
+            LOGGER.warn(
+                    "search index {} failed and will be {}", directory, corrupt ? "rebuilt" : "opened again", failure);
         }
+        closeIndex();
+    }
+
+    /** Closes the index, releases the history and refuses later openings. */
+    void stop() {
+        synchronized (this) {
+            stopped = true;
+            lease.close();
+        }
+        closeIndex();
+    }
+
+    /** The index stays reachable until it is closed, so that {@link #stop} never returns before that. */
+    private void closeIndex() {
+        OpenIndex closing = opened;
         if (closing != null) {
             IOUtils.closeWhileHandlingException(closing.index());
+            opened = null;
         }
     }
 
@@ -124,12 +113,5 @@ final class IndexLifecycle {
             lease = source.history().acquireLease(-1);
         }
         return corrupt;
-    }
-
-    /** Lets compaction proceed to the last commit. A commit that ends after its index was closed releases nothing. */
-    private void releaseHistory(ShardIndex index) {
-        if (!stopped && opened != null && index.equals(opened.index())) {
-            lease.advanceTo(index.getCommittedSeqNo());
-        }
     }
 }

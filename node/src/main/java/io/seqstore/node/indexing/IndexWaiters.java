@@ -1,38 +1,44 @@
 package io.seqstore.node.indexing;
 
-import io.seqstore.search.index.ShardIndex;
+import io.seqstore.node.indexing.plan.Observation.Demand;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
-/** Callers that wait for an index to reach a sequence number. Thread-safe; futures complete outside the monitor. */
+/** Callers that wait for an index to reach a sequence number. Confined to the pipeline's thread. */
 final class IndexWaiters {
-    private final NavigableMap<Long, CompletableFuture<ShardIndex>> futures = new TreeMap<>();
+    private final NavigableMap<Long, List<CompletableFuture<Void>>> futures = new TreeMap<>();
 
-    synchronized CompletableFuture<ShardIndex> addWaiter(long seqNo) {
-        return futures.computeIfAbsent(seqNo, _ -> new CompletableFuture<>());
+    void addWaiter(long seqNo, CompletableFuture<Void> future) {
+        futures.computeIfAbsent(seqNo, _ -> new ArrayList<>()).add(future);
     }
 
-    synchronized boolean hasWaiterUpTo(long seqNo) {
-        return !futures.isEmpty() && futures.firstKey() <= seqNo;
+    /** Returns the lowest awaited number, or {@link Demand#NONE}. */
+    long getFirstSeqNo() {
+        return futures.isEmpty() ? Demand.NONE : futures.firstKey();
     }
 
-    void completeUpTo(long seqNo, ShardIndex index) {
-        detachUpTo(seqNo).complete(index);
+    /** Returns the lowest awaited number above {@code seqNo}, or {@link Demand#NONE}. */
+    long getFirstSeqNoAbove(long seqNo) {
+        Long first = futures.higherKey(seqNo);
+        return first == null ? Demand.NONE : first;
     }
 
-    void failAll(Exception failure) {
-        detachUpTo(Long.MAX_VALUE).completeExceptionally(failure);
+    void completeUpTo(long seqNo) {
+        removeUpTo(seqNo).forEach(future -> future.complete(null));
     }
 
-    /** Removes the present waiters up to {@code seqNo}, and returns the future that completes them. */
-    synchronized CompletableFuture<ShardIndex> detachUpTo(long seqNo) {
-        CompletableFuture<ShardIndex> outcome = new CompletableFuture<>();
-        while (hasWaiterUpTo(seqNo)) {
-            CompletableFuture<ShardIndex> waiter = futures.pollFirstEntry().getValue();
-            outcome.handle((index, failure) ->
-                    failure == null ? waiter.complete(index) : waiter.completeExceptionally(failure));
+    void failAll(Throwable failure) {
+        removeUpTo(Long.MAX_VALUE).forEach(future -> future.completeExceptionally(failure));
+    }
+
+    List<CompletableFuture<Void>> removeUpTo(long seqNo) {
+        List<CompletableFuture<Void>> removed = new ArrayList<>();
+        while (!futures.isEmpty() && futures.firstKey() <= seqNo) {
+            removed.addAll(futures.pollFirstEntry().getValue());
         }
-        return outcome;
+        return removed;
     }
 }

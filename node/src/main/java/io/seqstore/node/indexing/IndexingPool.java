@@ -1,5 +1,7 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.node.indexing.plan.Priority;
+import io.seqstore.node.indexing.plan.Task;
 import java.nio.file.Path;
 import java.util.Comparator;
 import java.util.List;
@@ -7,111 +9,98 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.PriorityBlockingQueue;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** The node's indexing threads. The queue is bounded because each copy submits a bounded number of tasks. */
+/** The threads that run a node's indexing tasks. The queues are bounded because each copy has a bounded number of tasks. */
 final class IndexingPool implements AutoCloseable {
-    /** How much earlier than a background task a refresh runs. A finite advantage means that neither kind starves. */
-    private static final long REFRESH_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
+    /** How much earlier than a background task a requested one runs. A finite advantage means that neither kind starves. */
+    private static final long REQUEST_ADVANTAGE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-    private static final long MAX_RECOVERY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final double UTILIZATION_WINDOW_NANOS = 2e9;
 
     /** Shared by all pools: after a restart within the process, a task of the closed pool can still run. */
     private static final List<Object> DIRECTORY_LOCKS =
             Stream.generate(Object::new).limit(64).toList();
 
-    enum Priority {
-        /** A search waits for the task. */
-        REFRESH,
-        BACKGROUND,
-        /** Long tasks, which may occupy half of the threads, so that refreshes do not wait for them. */
-        MERGE,
-        /** The backlog of a returning copy. It may occupy half of the threads, which leaves cores for live writes. */
-        RECOVERY,
-        /** As {@link #RECOVERY}, but a caller waits for the task, so it is not paused during a catch-up. */
-        REQUESTED_RECOVERY
-    }
-
-    private record Task(long deadlineNanos, Runnable action) implements Runnable {
+    private record QueuedAction(long deadlineNanos, Runnable action) implements Runnable {
         @Override
         public void run() {
             action.run();
         }
     }
 
-    private final Executor refreshExecutor = action -> submitTask(0, action);
-    private final Executor backgroundExecutor = action -> submitTask(REFRESH_ADVANTAGE_NANOS, action);
-    private final Executor mergeExecutor;
-    private final LimitedExecutor recoveryExecutor;
+    private final ThreadPoolExecutor buildExecutor;
 
-    private final ThreadPoolExecutor executor;
+    /** Appends are short, and have their own threads so that they never wait for another shard's batch. */
+    private final ExecutorService tailExecutor;
+
+    /** Merges are long, and have their own threads for the same reason. The pipeline limits how many run. */
+    private final ExecutorService mergeExecutor = Executors.newCachedThreadPool(createThreadFactory("indexing-merge-"));
+
+    /** For tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
     private final ExecutorService fileExecutor;
-    private final Semaphore heapBudget;
+
     private final ExecutorService transferExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("indexing-transfer").factory());
 
-    private long lastInSyncNanos = System.nanoTime();
+    // A decaying average of the threads that this node's own copies occupy. Guarded by the monitor.
+    private int ownTaskCount;
+    private double averageOwnTaskCount;
+    private long averageNanos = System.nanoTime();
 
-    IndexingPool(int threadCount, int heapSegmentBytes) {
-        heapBudget = new Semaphore(heapSegmentBytes);
-        Comparator<Runnable> order =
-                (left, right) -> Long.signum(((Task) left).deadlineNanos - ((Task) right).deadlineNanos);
-        mergeExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
-        recoveryExecutor = new LimitedExecutor(backgroundExecutor, Math.ceilDiv(threadCount, 2));
-        executor = new ThreadPoolExecutor(
+    IndexingPool(int threadCount) {
+        Comparator<Runnable> order = (left, right) ->
+                Long.signum(((QueuedAction) left).deadlineNanos - ((QueuedAction) right).deadlineNanos);
+        buildExecutor = new ThreadPoolExecutor(
                 threadCount,
                 threadCount,
                 0,
                 TimeUnit.SECONDS,
                 new PriorityBlockingQueue<>(threadCount, order),
-                Thread.ofPlatform().daemon().name("indexing-", 0).factory(),
+                createThreadFactory("indexing-"),
                 new ThreadPoolExecutor.DiscardPolicy());
-        fileExecutor = Executors.newFixedThreadPool(
-                Math.clamp(threadCount, 2, 4),
-                Thread.ofPlatform().daemon().name("indexing-files-", 0).factory());
+        tailExecutor = Executors.newFixedThreadPool(threadCount, createThreadFactory("indexing-tail-"));
+        fileExecutor =
+                Executors.newFixedThreadPool(Math.clamp(threadCount, 2, 4), createThreadFactory("indexing-files-"));
     }
 
-    Executor getExecutor(Priority priority) {
-        return switch (priority) {
-            case REFRESH -> refreshExecutor;
-            case BACKGROUND -> backgroundExecutor;
-            case MERGE -> mergeExecutor;
-            case RECOVERY -> recoveryExecutor;
-            case REQUESTED_RECOVERY -> recoveryExecutor::executeUrgently;
+    Executor getExecutor(Task task) {
+        return switch (task) {
+            case Task.Open _, Task.Commit _ -> fileExecutor;
+            case Task.Append _ -> action -> tailExecutor.execute(countOwnTask(action));
+            case Task.Import _ -> transferExecutor;
+            case Task.Seal seal -> getExecutor(seal.priority());
+            case Task.Merge _, Task.ForceMerge _, Task.Reindex _ ->
+                action -> mergeExecutor.execute(countOwnTask(action));
         };
     }
 
-    /** Redundancy comes before search readiness, so recovery indexing yields its CPU to catch-up. Called on each tick. */
-    void setCatchingUp(boolean catchingUp) {
-        long nowNanos = System.nanoTime();
-        lastInSyncNanos = catchingUp ? lastInSyncNanos : nowNanos;
-        recoveryExecutor.setPaused(catchingUp && nowNanos - lastInSyncNanos < MAX_RECOVERY_PAUSE_NANOS);
+    /** Returns the executor of building for this node's copies. */
+    Executor getExecutor(Priority priority) {
+        long delayNanos = priority == Priority.REQUESTED ? 0 : REQUEST_ADVANTAGE_NANOS;
+        return action -> submitAction(delayNanos, countOwnTask(action));
     }
 
-    private void submitTask(long delayNanos, Runnable action) {
-        executor.execute(new Task(System.nanoTime() + delayNanos, action));
+    /** Returns the executor of building for another node. */
+    Executor getDelegationExecutor() {
+        return action -> submitAction(0, action);
     }
 
-    /** Returns the executor of tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
-    Executor getFileExecutor() {
-        return fileExecutor;
-    }
-
-    /** Returns the executor of segment transfers, which wait for the network. Each copy runs at most one at a time. */
+    /** Returns the executor of actions that wait for the network or read a file for it. */
     Executor getTransferExecutor() {
         return transferExecutor;
     }
 
-    /** Returns the bytes, as permits, that the uncommitted segments of all copies may still take on the heap. */
-    Semaphore getHeapBudget() {
-        return heapBudget;
+    int getIdleThreadCount() {
+        return buildExecutor.getMaximumPoolSize() - buildExecutor.getActiveCount();
     }
 
-    int getIdleThreadCount() {
-        return executor.getMaximumPoolSize() - executor.getActiveCount();
+    /** Returns the threads that this node's copies have recently occupied, relative to the building threads. */
+    double getOwnUtilization() {
+        return addOwnTasks(0) / buildExecutor.getMaximumPoolSize();
     }
 
     /** Returns a monitor that is the same for equal paths. */
@@ -122,8 +111,36 @@ final class IndexingPool implements AutoCloseable {
     /** Does not wait: the running tasks belong to closed indices, which refuse further changes. */
     @Override
     public void close() {
-        executor.shutdown();
-        fileExecutor.shutdown();
-        transferExecutor.shutdown();
+        List.of(buildExecutor, tailExecutor, mergeExecutor, fileExecutor, transferExecutor)
+                .forEach(ExecutorService::shutdown);
+    }
+
+    private void submitAction(long delayNanos, Runnable action) {
+        buildExecutor.execute(new QueuedAction(System.nanoTime() + delayNanos, action));
+    }
+
+    private Runnable countOwnTask(Runnable action) {
+        return () -> {
+            var _ = addOwnTasks(1);
+            try {
+                action.run();
+            } finally {
+                var _ = addOwnTasks(-1);
+            }
+        };
+    }
+
+    /** Returns the average up to now. */
+    private synchronized double addOwnTasks(int count) {
+        long nowNanos = System.nanoTime();
+        double decay = Math.exp((double) (averageNanos - nowNanos) / UTILIZATION_WINDOW_NANOS);
+        averageOwnTaskCount = ownTaskCount + decay * (averageOwnTaskCount - ownTaskCount);
+        averageNanos = nowNanos;
+        ownTaskCount += count;
+        return averageOwnTaskCount;
+    }
+
+    private static ThreadFactory createThreadFactory(String namePrefix) {
+        return Thread.ofPlatform().daemon().name(namePrefix, 0).factory();
     }
 }

@@ -10,23 +10,23 @@ import java.util.List;
  * The node settings of indexing, resolved.
  *
  * @param bufferBytes the memory of one indexing thread
- * @param heapSegmentBytes the heap for the small, uncommitted segments of all copies
+ * @param tailBytes the heap for the open tails of all copies
  */
 public record IndexingSettings(
         int threadCount,
         long bufferBytes,
-        int heapSegmentBytes,
+        long tailBytes,
         Duration maxDelay,
         Duration backlogLimit,
         boolean shareSegments) {
     /**
-     * The heap that all indexing threads together may use for segments under construction. Small, uncommitted segments may
-     * take another quarter of it.
+     * The heap that all indexing threads together may use for segments under construction. The open tails may take
+     * another quarter of it.
      */
     public static final Setting<Long> MEMORY_LIMIT =
             Setting.ofByteSize("indexing.memory_limit", Runtime.getRuntime().maxMemory() / 5 + "b");
 
-    /** The longest time that an operation stays unindexed, or uncommitted, if no search needs it. */
+    /** The longest time that an operation stays out of the committed segments. */
     public static final Setting<Duration> MAX_DELAY = Setting.ofDuration("indexing.max_delay", "60s");
 
     /** The estimated time for the overdue operations at which writes wait. See {@link BacklogController}. */
@@ -49,7 +49,7 @@ public record IndexingSettings(
         return new IndexingSettings(
                 threadCount,
                 Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),
-                Math.clamp(memoryBytes / 4, 0, Integer.MAX_VALUE),
+                memoryBytes / 4,
                 settings.get(MAX_DELAY),
                 settings.get(BACKLOG_LIMIT),
                 settings.get(SHARE_SEGMENTS));

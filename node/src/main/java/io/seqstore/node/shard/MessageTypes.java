@@ -12,11 +12,7 @@ public final class MessageTypes {
     public static final int HISTORY_DIGEST = 47;
     public static final int OPERATIONS = 48;
     public static final int KEEP_ALIVE = 60;
-    public static final int RANGE_OFFER = 90;
-    public static final int MERGE_OFFER = 91;
-    public static final int SEGMENT_CHUNK = 92;
-    public static final int BUILD_RANGE = 93;
-    public static final int OFFER_REQUEST = 94;
+    // Release 0.3.0 shared search segments with the types 90 to 94.
     public static final int DECIDE_FIELDS = 95;
     public static final int DECIDE_SHARD_FIELDS = 96;
     public static final int SCAN_FIELDS = 97;
@@ -28,6 +24,7 @@ public final class MessageTypes {
     public static final int SNAPSHOT_SHARD = 140;
     public static final int RESTORE_SHARD = 141;
     public static final int VERIFY_REPOSITORY = 142;
+    public static final int PULL_SEGMENTS = 188;
     public static final int RELAY = 175;
     public static final int SEALED_BATCH = 182;
 

@@ -9,10 +9,10 @@ class IndexingPoolTest {
     @Test
     void directoryLockOutlivesARestartWithinTheProcess() {
         Object earlierLock;
-        try (IndexingPool pool = new IndexingPool(1, 0)) {
+        try (IndexingPool pool = new IndexingPool(1)) {
             earlierLock = pool.getDirectoryLock(Path.of("index"));
         }
-        try (IndexingPool pool = new IndexingPool(1, 0)) {
+        try (IndexingPool pool = new IndexingPool(1)) {
             assertThat(pool.getDirectoryLock(Path.of("index"))).isSameAs(earlierLock);
         }
     }

@@ -45,13 +45,27 @@ final class CommitFile {
                 .writeLong(catalog.getDynamicFields().computeHash());
         for (SegmentLeaf segment : snapshot.segments) {
             segment.getInfo().writeTo(writer);
-            writer.writeBoolean(verifier.isTyped(segment)).writeBoolean(segment.hasDeletions());
-            if (segment.hasDeletions()) {
-                Arrays.stream(segment.copyLiveDocuments().getBits()).forEach(writer::writeLong);
-            }
+            writer.writeBoolean(verifier.isTyped(segment));
+            writeLiveDocuments(writer, segment.hasDeletions() ? segment.copyLiveDocuments() : null);
         }
         writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getLength()));
         directory.replaceFile(NAME, writer.toByteArray());
+    }
+
+    static void writeLiveDocuments(WireWriter writer, @Nullable FixedBitSet liveDocuments) {
+        writer.writeBoolean(liveDocuments != null);
+        if (liveDocuments != null) {
+            Arrays.stream(liveDocuments.getBits()).forEach(writer::writeLong);
+        }
+    }
+
+    static @Nullable FixedBitSet readLiveDocuments(WireReader reader, SegmentInfo info) {
+        if (!reader.readBoolean()) {
+            return null;
+        }
+        FixedBitSet liveDocuments = new FixedBitSet(info.documentCount());
+        Arrays.setAll(liveDocuments.getBits(), _ -> reader.readLong());
+        return liveDocuments;
     }
 
     /** Returns what precedes the checksum, or null if there is no commit. */
@@ -87,11 +101,7 @@ final class CommitFile {
                 if (reader.readBoolean()) {
                     typedSegments.add(info);
                 }
-                FixedBitSet liveDocuments = reader.readBoolean() ? new FixedBitSet(info.documentCount()) : null;
-                if (liveDocuments != null) {
-                    Arrays.setAll(liveDocuments.getBits(), _ -> reader.readLong());
-                }
-                segments.add(references.addReference(directory.openSegment(info, liveDocuments)));
+                segments.add(references.addReference(directory.openSegment(info, readLiveDocuments(reader, info))));
             }
             verifier.restoreTypedSegments(typedSegments, fieldsHash);
             return new IndexSnapshot(segments, maxSeqNo, source);

@@ -7,7 +7,7 @@ import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
 import io.seqstore.search.index.segment.IndexDirectory;
-import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.FieldProposal;
@@ -139,7 +139,7 @@ public final class FieldScanner {
     /** Values that were past the field limit, or were indexed without a quorum, precede all unindexed ones. */
     private void parseFirstUntypedValues(SearchView view, DynamicFieldsBuilder fields, OperationParser parser)
             throws IOException {
-        for (SegmentLeaf segment : view.getFields().unsettledSegments()) {
+        for (IndexLeaf segment : view.getFields().unsettledSegments()) {
             if (fields.isLimitReached()) {
                 return;
             }

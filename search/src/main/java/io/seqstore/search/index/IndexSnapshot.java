@@ -1,28 +1,56 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.lucene.index.MultiReader;
+import org.apache.lucene.search.IndexSearcher;
+import org.jspecify.annotations.Nullable;
 
 /** One immutable state of a shard's index. While it is referenced, history keeps the sources of its documents. */
 final class IndexSnapshot extends MultiReader {
     final List<SegmentLeaf> segments;
-    final long maxSeqNo;
 
+    /** The segments, and then the tail. */
+    final List<IndexLeaf> readers;
+
+    final long maxSeqNo;
     private final Closeable historyLease;
+
+    /** Created on first use. A race only repeats that. */
+    private volatile @Nullable IndexSearcher searcher;
 
     /** Adds its own reference to each of {@code segments}. */
     IndexSnapshot(List<SegmentLeaf> segments, long maxSeqNo, OperationSource source) throws IOException {
-        super(segments.toArray(SegmentLeaf[]::new), false);
+        this(segments, null, maxSeqNo, source);
+    }
+
+    IndexSnapshot(List<SegmentLeaf> segments, @Nullable IndexLeaf tail, long maxSeqNo, OperationSource source)
+            throws IOException {
+        IndexLeaf[] leaves =
+                Stream.concat(segments.stream(), Stream.ofNullable(tail)).toArray(IndexLeaf[]::new);
+        super(leaves, false);
         this.segments = List.copyOf(segments);
+        readers = List.of(leaves);
         this.maxSeqNo = maxSeqNo;
         historyLease = source.retainHistory(maxSeqNo);
         // Lucene creates the context lazily, without synchronization, and compares it by identity.
         getContext();
+    }
+
+    IndexSearcher getSearcher() {
+        IndexSearcher current = searcher;
+        if (current == null) {
+            current = new IndexSearcher(this);
+            current.setQueryCache(null);
+            searcher = current;
+        }
+        return current;
     }
 
     /** Returns the last segments, whose ranges end above {@code seqNo}. */

@@ -1,7 +1,7 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.Cancellation;
-import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.RuleRange;
@@ -21,12 +21,12 @@ import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /** The terms of one of the {@link KeyedFields} in some segments, those of deleted documents included. */
-record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
-    static PathDictionary ofUndecidedObjects(List<SegmentLeaf> segments) {
+record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
+    static PathDictionary ofUndecidedObjects(List<IndexLeaf> segments) {
         return new PathDictionary(segments, KeyedFields.UNDECIDED_OBJECTS);
     }
 
-    static PathDictionary ofUntypedPaths(List<SegmentLeaf> segments) {
+    static PathDictionary ofUntypedPaths(List<IndexLeaf> segments) {
         return new PathDictionary(segments, KeyedFields.UNTYPED_PATHS);
     }
 
@@ -42,12 +42,12 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
 
     /** Returns whether a live document has a term with {@code prefix}. */
     boolean hasLiveDocument(BytesRef prefix) {
-        return hasDocument(prefix, term -> StringHelper.startsWith(term, prefix), SegmentLeaf::getLiveDocs);
+        return hasDocument(prefix, term -> StringHelper.startsWith(term, prefix), IndexLeaf::getLiveDocs);
     }
 
     /** As {@link #hasLiveDocument(BytesRef)}, for the documents that were written in {@code ranges}. */
     boolean hasLiveDocument(BytesRef prefix, List<RuleRange> ranges) {
-        List<SegmentLeaf> candidates = segments.stream()
+        List<IndexLeaf> candidates = segments.stream()
                 .filter(segment -> ranges.stream().anyMatch(range -> DocumentVersions.mayHaveDocuments(segment, range)))
                 .toList();
         return new PathDictionary(candidates, field)
@@ -59,12 +59,12 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
 
     boolean hasLivePath(String path) {
         BytesRef term = new BytesRef(path);
-        return hasDocument(term, term::equals, SegmentLeaf::getLiveDocs);
+        return hasDocument(term, term::equals, IndexLeaf::getLiveDocs);
     }
 
     /** Visits the consecutive terms from {@code start} that {@code filter} accepts. */
     private boolean hasDocument(
-            BytesRef start, Predicate<BytesRef> filter, Function<SegmentLeaf, @Nullable Bits> selector) {
+            BytesRef start, Predicate<BytesRef> filter, Function<IndexLeaf, @Nullable Bits> selector) {
         return segments.stream()
                 .anyMatch(segment -> new PathDictionary(List.of(segment), field).searchTerms(start, terms -> {
                     Bits liveDocuments = selector.apply(segment);
@@ -104,7 +104,7 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
     }
 
     /** Returns the first live document of {@code segment} for each untyped path that {@code filter} accepts. */
-    static BitSet findFirstDocuments(SegmentLeaf segment, Predicate<String> filter) {
+    static BitSet findFirstDocuments(IndexLeaf segment, Predicate<String> filter) {
         BitSet documents = new BitSet();
         Bits liveDocuments = segment.getLiveDocs();
         var _ = ofUntypedPaths(List.of(segment)).searchTerms(new BytesRef(), terms -> {
@@ -132,7 +132,7 @@ record PathDictionary(List<SegmentLeaf> segments, FieldMapping field) {
     private boolean searchTerms(BytesRef start, TermsPredicate predicate) {
         String name = field.getIndexedName();
         try {
-            for (SegmentLeaf segment : segments) {
+            for (IndexLeaf segment : segments) {
                 Terms terms = segment.terms(name);
                 TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
                 if (iterator.seekCeil(start) != TermsEnum.SeekStatus.END && predicate.test(iterator)) {

@@ -26,7 +26,7 @@ import org.apache.lucene.util.IOSupplier;
 /** Builds the segments for a range of sequence numbers. A long range is divided among threads and other copies. */
 final class RangeIndexer {
     private static final int MIN_BATCH_OPERATIONS = 64;
-    private static final int MAX_BATCH_OPERATIONS = 120_000;
+    private static final int MAX_BATCH_OPERATIONS = 200_000;
     private static final int MAX_PARTS_PER_BATCH = 4;
     private static final int INITIAL_BYTES_PER_OPERATION = 2048;
 
@@ -51,6 +51,15 @@ final class RangeIndexer {
         this.source = source;
         this.resources = resources;
         setBatchOperationCount((double) resources.bufferBytes() / INITIAL_BYTES_PER_OPERATION);
+    }
+
+    long getBufferBytes() {
+        return resources.bufferBytes();
+    }
+
+    /** Returns the length below which a range is not divided further among threads. */
+    int getMinPartOperationCount() {
+        return batchOperationCount / MAX_PARTS_PER_BATCH;
     }
 
     int getBatchOperationCount() {
@@ -154,7 +163,8 @@ final class RangeIndexer {
     }
 
     /** Stores the files of a range that another copy built. A failure of {@code files} leaves no file. */
-    Result fetchRange(IndexedRange range, SegmentBytesSource files, SegmentReferences references) throws IOException {
+    private Result fetchRange(IndexedRange range, SegmentBytesSource files, SegmentReferences references)
+            throws IOException {
         List<SegmentLeaf> segments = new ArrayList<>();
         try {
             for (SegmentFile file : range.files()) {
@@ -239,7 +249,7 @@ final class RangeIndexer {
         return operationCount;
     }
 
-    private void adaptBatchSize(int operationCount, SegmentBuilder builder) {
+    void adaptBatchSize(int operationCount, SegmentBuilder builder) {
         if (2 * operationCount >= batchOperationCount || builder.getMemoryRatio() > TARGET_MEMORY_RATIO) {
             setBatchOperationCount(operationCount * TARGET_MEMORY_RATIO / builder.getMemoryRatio());
         } else if (operationCount >= MIN_BATCH_OPERATIONS) {
@@ -248,7 +258,7 @@ final class RangeIndexer {
         }
     }
 
-    private void setBatchOperationCount(double operationCount) {
+    void setBatchOperationCount(double operationCount) {
         batchOperationCount = Math.clamp((long) operationCount, MIN_BATCH_OPERATIONS, MAX_BATCH_OPERATIONS);
     }
 }

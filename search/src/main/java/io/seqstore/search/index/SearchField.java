@@ -3,8 +3,11 @@ package io.seqstore.search.index;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.segment.ColumnRangesQuery;
 import io.seqstore.search.index.segment.ExactPhraseQuery;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SparseBatchReader;
+import io.seqstore.search.index.segment.TermSetQuery;
+import io.seqstore.search.index.segment.TextTermQuery;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -143,17 +146,16 @@ public final class SearchField {
 
     /** For TEXT, KEYWORD and IP. */
     public Query newTermQuery(BytesRef term) {
-        Query query = new TermQuery(new Term(getSearchableName(), toIndexedTerm(term)));
-        return applyScoring(query);
+        Term indexedTerm = new Term(getSearchableName(), toIndexedTerm(term));
+        return applyScoring(getKind() == FieldKind.TEXT ? new TextTermQuery(indexedTerm) : new TermQuery(indexedTerm));
     }
 
     /** For TEXT, KEYWORD and IP. */
     public MultiTermQuery newTermsQuery(Collection<BytesRef> terms) {
-        return new TermInSetQuery(
-                getSearchableName(),
-                keyedTerms == null
-                        ? terms
-                        : terms.stream().map(this::toIndexedTerm).toList());
+        Collection<BytesRef> indexedTerms = keyedTerms == null
+                ? terms
+                : terms.stream().map(this::toIndexedTerm).toList();
+        return new TermInSetQuery(TermSetQuery.createRewriteMethod(indexedTerms), getSearchableName(), indexedTerms);
     }
 
     /** For TEXT, KEYWORD and IP. A null bound is open. */
@@ -168,7 +170,10 @@ public final class SearchField {
     /** For TEXT and KEYWORD: prefix, wildcard, regexp and fuzzy queries. {@code automaton} is deterministic, over code points. */
     public AutomatonQuery newAutomatonQuery(Automaton automaton) {
         return new AutomatonQuery(
-                new Term(getSearchableName()), keyedTerms == null ? automaton : keyedTerms.addPrefix(automaton));
+                new Term(getSearchableName()),
+                keyedTerms == null ? automaton : keyedTerms.addPrefix(automaton),
+                false,
+                TermSetQuery.REWRITE);
     }
 
     /** For TEXT. {@code positions} has one ascending entry per term. */
@@ -222,7 +227,7 @@ public final class SearchField {
 
     /** For KEYWORD and IP: the ordinals, with fast bulk reads. Null unless every document has exactly one value. */
     public @Nullable NumericDocValues getDenseOrdinals(LeafReader leaf) {
-        return keyedTerms == null && leaf instanceof SegmentLeaf segment ? segment.getDenseOrdinals(indexedName) : null;
+        return keyedTerms == null && leaf instanceof IndexLeaf segment ? segment.getDenseOrdinals(indexedName) : null;
     }
 
     /** For KEYWORD and IP: the terms in ordinal order. Their {@code docFreq} includes deleted documents. */

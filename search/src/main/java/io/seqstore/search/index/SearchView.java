@@ -30,16 +30,16 @@ public final class SearchView implements AutoCloseable {
     private Function<Collection<String>, long[]> idResolver;
 
     /**
-     * Takes over one reference to {@code reader}.
+     * Takes over one reference to the reader of {@code searcher}.
      *
      * @param idResolver see {@link OperationSource#findSeqNos}
      */
-    SearchView(IndexReader reader, ViewFields fields, long maxSeqNo, Function<Collection<String>, long[]> idResolver) {
+    SearchView(
+            IndexSearcher searcher, ViewFields fields, long maxSeqNo, Function<Collection<String>, long[]> idResolver) {
         this.fields = fields;
         this.maxSeqNo = maxSeqNo;
         this.idResolver = idResolver;
-        searcher = new IndexSearcher(reader);
-        searcher.setQueryCache(null);
+        this.searcher = searcher;
     }
 
     private SearchView(SearchView base, ViewFields fields) {

@@ -5,7 +5,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
 
-/** A segment that one copy offers to another. */
+/** A segment that one copy lists for another. */
 public record SegmentFile(SegmentInfo info, int sizeBytes) {
     static SegmentFile of(SegmentLeaf segment) {
         return new SegmentFile(segment.getInfo(), (int) segment.getSizeBytes());

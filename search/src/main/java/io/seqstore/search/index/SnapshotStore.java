@@ -1,34 +1,54 @@
 package io.seqstore.search.index;
 
-import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.Closeable;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
-/** The current snapshot of a shard's index, with how much of it is committed and how much is sealed. Thread-safe. */
+/** The current state of a shard's index, and how much of it is committed. Thread-safe. */
 final class SnapshotStore {
+    /**
+     * @param sealed the segments alone, without the deletions of the tail: what is merged, committed and shared
+     * @param visible what searches see
+     * @param version changes with {@code sealed}
+     * @param lastSupersedingSeqNo no later sealed operation supersedes a version
+     */
+    record State(
+            IndexSnapshot sealed,
+            IndexSnapshot visible,
+            OpenTail.@Nullable Version tail,
+            long version,
+            long lastSupersedingSeqNo)
+            implements Closeable {
+        /** Releases one reference to each snapshot. */
+        @Override
+        public void close() throws IOException {
+            try (Closeable _ = visible::decRef) {
+                sealed.decRef();
+            }
+        }
+    }
+
     private final IndexDirectory directory;
     private final OperationSource source;
     private final TypeVerifier verifier;
 
-    /** Held while a snapshot is derived from the current one. It is acquired before this object's monitor. */
+    /** Held while a state is derived from the current one. It is acquired before this object's monitor. */
     private final Object updateLock = new Object();
 
     /** The segments of the last commit and of a running one. */
     private final Set<String> retainedFiles;
 
-    private final LongArrayList unsealedDeletions = new LongArrayList();
-    private volatile IndexSnapshot snapshot;
+    private volatile State state;
     private volatile long committedSeqNo;
-    private volatile long sealedSeqNo;
-    private volatile boolean changedSinceCommit;
+    private volatile long committedVersion;
     private boolean closed;
 
     /** Opens the last commit and deletes every other file. */
@@ -36,112 +56,98 @@ final class SnapshotStore {
         this.source = source;
         this.verifier = verifier;
         this.directory = directory;
-        snapshot = CommitFile.readSnapshot(directory, source, verifier);
+        IndexSnapshot snapshot = CommitFile.readSnapshot(directory, source, verifier);
+        snapshot.incRef();
         committedSeqNo = snapshot.maxSeqNo;
-        sealedSeqNo = snapshot.maxSeqNo;
+        committedVersion = ThreadLocalRandom.current().nextLong();
+        state = new State(snapshot, snapshot, null, committedVersion, snapshot.maxSeqNo);
         retainedFiles = new HashSet<>(snapshot.getFileNames());
         try {
             deleteUncommittedFiles(directory.listFiles());
         } catch (IOException e) {
-            snapshot.decRef();
+            state.close();
             throw e;
         }
     }
 
-    /** Returns the current snapshot without a reference, so the contents of its segments must not be read. */
-    IndexSnapshot peekSnapshot() {
-        return snapshot;
+    /** Returns the current state without a reference, so the contents of its segments must not be read. */
+    State peekState() {
+        return state;
     }
 
     long getCommittedSeqNo() {
         return committedSeqNo;
     }
 
-    long getSealedSeqNo() {
-        return sealedSeqNo;
-    }
-
     boolean hasUncommittedChanges() {
-        return changedSinceCommit;
+        return state.version != committedVersion;
     }
 
-    synchronized IndexSnapshot acquireSnapshot() {
+    /** The caller must close the result. */
+    synchronized State acquireState() {
         directory.ensureOpen();
-        snapshot.incRef();
-        return snapshot;
+        state.sealed.incRef();
+        state.visible.incRef();
+        return state;
     }
 
-    /** Publishes the result of {@code change}, in which {@code deletedSeqNos} are newly superseded. */
-    void replaceSnapshot(long[] deletedSeqNos, IOFunction<IndexSnapshot, IndexSnapshot> change) throws IOException {
-        synchronized (updateLock) {
-            IndexSnapshot current = acquireSnapshot();
-            try (Closeable _ = current::decRef) {
-                publishSnapshot(change.apply(current), deletedSeqNos).decRef();
-            }
-        }
-        directory.ensureOpen();
+    /** Publishes a version of the tail, which covers the operations of the previous version in the same order. */
+    void publishTail(OpenTail.Version tail) throws IOException {
+        replaceState(current -> {
+            int appliedCount = current.tail == null ? 0 : current.tail.deletedSeqNos().length;
+            IndexSnapshot visible = createVisibleSnapshot(current.visible.segments, tail, appliedCount);
+            current.sealed.incRef();
+            return new State(current.sealed, visible, tail, current.version, current.lastSupersedingSeqNo);
+        });
     }
 
-    synchronized @Nullable ExportedSegments<IndexedRange> sealRange() {
-        directory.ensureOpen();
-        long firstSeqNo = sealedSeqNo + 1;
-        List<SegmentLeaf> segments = snapshot.getSegmentsAbove(sealedSeqNo);
-        long[] deletedSeqNos = unsealedDeletions.toArray();
-        sealedSeqNo = snapshot.maxSeqNo;
-        unsealedDeletions.release();
-        if (firstSeqNo > sealedSeqNo
-                || segments.stream().anyMatch(segment -> segment.getInfo().firstSeqNo() < firstSeqNo)) {
-            return null;
-        }
-        List<SegmentFile> files = segments.stream().map(SegmentFile::of).toList();
-        return new ExportedSegments<>(
-                new IndexedRange(firstSeqNo, sealedSeqNo, files, deletedSeqNos, List.of()), segments);
+    /** Publishes other segments with the same documents. */
+    void replaceSegments(IOFunction<IndexSnapshot, List<SegmentLeaf>> change) throws IOException {
+        replaceState(current ->
+                createState(current, change.apply(current.sealed), current.sealed.maxSeqNo, -1, current.tail));
+    }
+
+    /** Publishes segments that reach {@code maxSeqNo}, and the tail that follows them. */
+    void extendSegments(
+            IOFunction<IndexSnapshot, List<SegmentLeaf>> change,
+            long maxSeqNo,
+            long lastSupersedingSeqNo,
+            OpenTail.@Nullable Version tail)
+            throws IOException {
+        replaceState(
+                current -> createState(current, change.apply(current.sealed), maxSeqNo, lastSupersedingSeqNo, tail));
+    }
+
+    /** Returns new references to readers in which {@code seqNos} are deleted too. It sorts {@code seqNos}. */
+    static List<SegmentLeaf> deleteDocuments(List<SegmentLeaf> segments, long[] seqNos, SegmentReferences references) {
+        Arrays.sort(seqNos);
+        return segments.stream()
+                .map(segment -> references.addReference(segment.withDeletions(segment.findDocuments(seqNos))))
+                .toList();
     }
 
     void commit() throws IOException {
-        IndexSnapshot acquired;
+        State acquired;
         Set<String> previousFiles;
         synchronized (this) {
-            acquired = acquireSnapshot();
+            acquired = acquireState();
             previousFiles = new HashSet<>(retainedFiles);
-            retainedFiles.addAll(acquired.getFileNames());
-            changedSinceCommit = false;
+            retainedFiles.addAll(acquired.sealed.getFileNames());
         }
-        try (Closeable _ = acquired::decRef) {
-            for (SegmentLeaf segment : acquired.segments) {
+        try (acquired) {
+            for (SegmentLeaf segment : acquired.sealed.segments) {
                 if (!previousFiles.remove(segment.getInfo().fileName())) {
-                    directory.syncSegment(segment);
+                    directory.syncFile(segment.getInfo().fileName());
                 }
             }
-            CommitFile.writeSnapshot(directory, acquired, source.getCatalog(), verifier);
+            CommitFile.writeSnapshot(directory, acquired.sealed, source.getCatalog(), verifier);
         }
         synchronized (this) {
             retainedFiles.removeAll(previousFiles);
         }
         deleteUncommittedFiles(List.copyOf(previousFiles));
-        mapCommittedSegments();
-        committedSeqNo = acquired.maxSeqNo;
-    }
-
-    /** Replaces the committed segments on the heap by their files. The contents of the index do not change. */
-    private void mapCommittedSegments() throws IOException {
-        synchronized (updateLock) {
-            IndexSnapshot current = acquireSnapshot();
-            try (Closeable _ = current::decRef;
-                    SegmentReferences references = new SegmentReferences()) {
-                List<SegmentLeaf> segments = new ArrayList<>();
-                for (SegmentLeaf segment : current.segments) {
-                    segments.add(
-                            segment.isOnHeap() && isRetained(segment.getInfo().fileName())
-                                    ? references.addReference(directory.mapSegment(segment))
-                                    : segment);
-                }
-                if (!segments.equals(current.segments)) {
-                    swapSnapshot(new IndexSnapshot(segments, current.maxSeqNo, source))
-                            .decRef();
-                }
-            }
-        }
+        committedSeqNo = acquired.sealed.maxSeqNo;
+        committedVersion = acquired.version;
     }
 
     /** Deletes those of the obsolete {@code fileNames} that no commit needs. The next commit deletes the others. */
@@ -157,23 +163,59 @@ final class SnapshotStore {
         if (!closed) {
             closed = true;
             directory.close();
-            snapshot.decRef();
+            state.close();
         }
     }
 
-    private synchronized IndexSnapshot publishSnapshot(IndexSnapshot next, long[] deletedSeqNos) {
-        changedSinceCommit = true;
-        unsealedDeletions.add(deletedSeqNos);
-        return swapSnapshot(next);
+    private State createState(
+            State previous,
+            List<SegmentLeaf> segments,
+            long maxSeqNo,
+            long lastSupersedingSeqNo,
+            OpenTail.@Nullable Version tail)
+            throws IOException {
+        IndexSnapshot sealed = new IndexSnapshot(segments, maxSeqNo, source);
+        try (Closeable _ = sealed::decRef) {
+            IndexSnapshot visible = tail == null ? sealed : createVisibleSnapshot(segments, tail, 0);
+            sealed.incRef();
+            if (tail == null) {
+                sealed.incRef();
+            }
+            return new State(
+                    sealed,
+                    visible,
+                    tail,
+                    previous.version + 1,
+                    Math.max(previous.lastSupersedingSeqNo, lastSupersedingSeqNo));
+        }
     }
 
-    /** Returns the snapshot that is no longer current, so that it is released outside the monitor. */
-    private synchronized IndexSnapshot swapSnapshot(IndexSnapshot next) {
+    /** @param appliedCount how many of the tail's deletions {@code segments} already have */
+    private IndexSnapshot createVisibleSnapshot(List<SegmentLeaf> segments, OpenTail.Version tail, int appliedCount)
+            throws IOException {
+        long[] seqNos = Arrays.copyOfRange(tail.deletedSeqNos(), appliedCount, tail.deletedSeqNos().length);
+        try (SegmentReferences references = new SegmentReferences()) {
+            return new IndexSnapshot(
+                    deleteDocuments(segments, seqNos, references), tail.leaf(), tail.lastSeqNo(), source);
+        }
+    }
+
+    private void replaceState(IOFunction<State, State> change) throws IOException {
+        synchronized (updateLock) {
+            try (State current = acquireState()) {
+                swapState(change.apply(current)).close();
+            }
+        }
+        directory.ensureOpen();
+    }
+
+    /** Returns the state that is no longer current, so that it is released outside the monitor. */
+    private synchronized State swapState(State next) {
         if (closed) {
             return next;
         }
-        IndexSnapshot previous = snapshot;
-        snapshot = next;
+        State previous = state;
+        state = next;
         return previous;
     }
 

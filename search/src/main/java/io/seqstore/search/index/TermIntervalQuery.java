@@ -1,5 +1,6 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.TermSetQuery;
 import java.io.IOException;
 import java.util.Objects;
 import org.apache.lucene.index.FilteredTermsEnum;
@@ -27,7 +28,7 @@ public final class TermIntervalQuery extends MultiTermQuery {
             @Nullable BytesRef upper,
             boolean includeLower,
             boolean includeUpper) {
-        super(field, CONSTANT_SCORE_BLENDED_REWRITE);
+        super(field, TermSetQuery.REWRITE);
         first = lower == null ? new BytesRef() : includeLower ? lower : computeSuccessor(lower);
         end = upper != null && includeUpper ? computeSuccessor(upper) : upper;
     }

@@ -1,7 +1,7 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentInfo;
-import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -43,17 +43,17 @@ final class TypeVerifier {
     }
 
     /** Such a segment becomes visible only after the catalog has its fields. */
-    synchronized void recordLocalSegment(SegmentLeaf segment, boolean mayHaveUntypedValues) {
+    synchronized void recordLocalSegment(IndexLeaf segment, boolean mayHaveUntypedValues) {
         states.put(segment.getInfo(), new State(mayHaveUntypedValues, null));
     }
 
     /** A segment that was built for another copy has unconfirmed fields, so it is verified if it returns. */
-    synchronized void forgetSegment(SegmentLeaf segment) {
+    synchronized void forgetSegment(IndexLeaf segment) {
         states.remove(segment.getInfo());
     }
 
     /** Returns whether every value of {@code segment} is known to be in a field of the catalog. */
-    synchronized boolean isTyped(SegmentLeaf segment) {
+    synchronized boolean isTyped(IndexLeaf segment) {
         State state = states.get(segment.getInfo());
         return state != null && !state.hasUntypedValues;
     }
@@ -65,8 +65,8 @@ final class TypeVerifier {
     }
 
     /** Finds the unsettled ones among new local segments, so that they need no search to be indexed again. */
-    synchronized void verifyUntypedValues(List<SegmentLeaf> segments, FieldCatalog catalog) {
-        for (SegmentLeaf segment : segments) {
+    synchronized void verifyUntypedValues(List<? extends IndexLeaf> segments, FieldCatalog catalog) {
+        for (IndexLeaf segment : segments) {
             State state = states.get(segment.getInfo());
             if (state != null && !hasSettledValues(segment, state, catalog)) {
                 foundUnsettledSegment = true;
@@ -84,10 +84,10 @@ final class TypeVerifier {
             committedTypedSegments.forEach(info -> states.put(info, new State(false, null)));
         }
         committedTypedSegments = List.of();
-        List<SegmentLeaf> untypedSegments = new ArrayList<>();
-        List<SegmentLeaf> unsettledSegments = new ArrayList<>();
+        List<IndexLeaf> untypedSegments = new ArrayList<>();
+        List<IndexLeaf> unsettledSegments = new ArrayList<>();
         Set<String> unknownNames = new HashSet<>();
-        for (SegmentLeaf segment : snapshot.segments) {
+        for (IndexLeaf segment : snapshot.readers) {
             State state = states.get(segment.getInfo());
             List<String> names = state == null ? findUnknownNames(segment, catalog) : List.of();
             if (state == null) {
@@ -109,10 +109,10 @@ final class TypeVerifier {
             }
         }
         foundUnsettledSegment = !unsettledSegments.isEmpty();
-        return new ViewFields(catalog, snapshot.segments, untypedSegments, unsettledSegments, unknownNames, null);
+        return new ViewFields(catalog, snapshot.readers, untypedSegments, unsettledSegments, unknownNames, null);
     }
 
-    private boolean hasSettledValues(SegmentLeaf segment, State state, FieldCatalog catalog) {
+    private boolean hasSettledValues(IndexLeaf segment, State state, FieldCatalog catalog) {
         if (!state.hasUntypedValues || (state.settledCatalog != null && state.settledCatalog.refersTo(catalog))) {
             return true;
         }
@@ -139,7 +139,7 @@ final class TypeVerifier {
         return settled;
     }
 
-    private static List<String> findUnknownNames(SegmentLeaf segment, FieldCatalog catalog) {
+    private static List<String> findUnknownNames(IndexLeaf segment, FieldCatalog catalog) {
         List<String> names = new ArrayList<>();
         for (FieldInfo info : segment.getFieldInfos()) {
             String name = info.name.substring(0, info.name.lastIndexOf('#'));

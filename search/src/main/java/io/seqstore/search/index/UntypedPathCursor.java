@@ -1,6 +1,6 @@
 package io.seqstore.search.index;
 
-import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.KeyedFields;
 import java.io.IOException;
@@ -23,7 +23,7 @@ public final class UntypedPathCursor {
         private final TermsEnum values;
         private BytesRef path = new BytesRef();
 
-        SegmentCursor(SegmentLeaf segment) throws IOException {
+        SegmentCursor(IndexLeaf segment) throws IOException {
             paths = Terms.getTerms(segment, KeyedFields.UNTYPED_PATHS.getIndexedName())
                     .iterator();
             tokens = new SeekCachingTermsEnum(
@@ -46,7 +46,7 @@ public final class UntypedPathCursor {
 
     public UntypedPathCursor(ViewFields fields) {
         try {
-            for (SegmentLeaf segment : fields.untypedSegments()) {
+            for (IndexLeaf segment : fields.untypedSegments()) {
                 currentSegments.add(new SegmentCursor(segment));
             }
         } catch (IOException e) {

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
-import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.DynamicRules;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
@@ -34,9 +34,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record ViewFields(
         FieldCatalog catalog,
-        List<SegmentLeaf> segments,
-        List<SegmentLeaf> untypedSegments,
-        List<SegmentLeaf> unsettledSegments,
+        List<IndexLeaf> segments,
+        List<IndexLeaf> untypedSegments,
+        List<IndexLeaf> unsettledSegments,
         Set<String> unknownNames,
         @Nullable RuleRange ruleRange) {
     public static final String UNDECIDED_ERROR_TYPE = "field_type_undecided_exception";
@@ -109,7 +109,7 @@ public record ViewFields(
             variants.add(SearchField.ofFlattenedKey(FieldCatalog.createKeyField(flattened, path)));
         }
         if (!untypedSegments.isEmpty() && catalog.isPastLimit(path)) {
-            List<SegmentLeaf> pathSegments = untypedSegments.stream()
+            List<IndexLeaf> pathSegments = untypedSegments.stream()
                     .filter(segment -> {
                         PathDictionary paths = PathDictionary.ofUntypedPaths(List.of(segment));
                         return paths.hasPath(path) || paths.hasPath(Mapping.getParentPath(path));
@@ -308,7 +308,7 @@ public record ViewFields(
 
     /** Deleted documents do not count, because merges remove them at different times on each copy. */
     private static boolean hasUntypedValues(
-            List<SegmentLeaf> pathSegments, FieldMapping field, @Nullable List<RuleRange> ranges) {
+            List<IndexLeaf> pathSegments, FieldMapping field, @Nullable List<RuleRange> ranges) {
         PathDictionary terms = new PathDictionary(pathSegments, KeyedFields.getSegmentField(field));
         BytesRef prefix = new BytesRef(KeyedFields.computePresencePrefix(field));
         return ranges == null ? terms.hasLiveDocument(prefix) : terms.hasLiveDocument(prefix, ranges);

@@ -130,7 +130,7 @@ public final class Column {
     public boolean hasValues() {
         return isDense()
                 || source.missingValue != null
-                || terms.getValueCount() > 0
+                || terms.cost() > 0
                 || numbers.cost() > 0
                 || Arrays.stream(variantColumns).anyMatch(Column::hasValues);
     }

@@ -331,17 +331,21 @@ class RandomMappingChangeTest {
         }
     }
 
+    private boolean needsReindexing(ShardIndex copy) {
+        return copy.hasUnsettledDocuments() && history.canDecideFields();
+    }
+
     /** A query that is answered while segments await reindexing must not omit a value. */
     private void settleCopy(ShardIndex copy) throws IOException {
         copy.indexOperations(history.getMaxSeqNo());
         copy.acquireView().close();
-        if (!copy.getMerger().needsReindexing()) {
+        if (!needsReindexing(copy)) {
             return;
         }
         Map<String, Long> earlyCounts = runQueries(copy);
-        for (int count = 0; copy.getMerger().needsReindexing(); count++) {
+        for (int count = 0; needsReindexing(copy); count++) {
             assertThat(count).as("reindexing after %s", describeSteps()).isLessThan(MAX_REINDEXING_COUNT);
-            copy.getMerger().reindexSegment();
+            copy.reindexDocuments();
         }
         Map<String, Long> counts = runQueries(copy);
         earlyCounts.keySet().removeIf(query -> earlyCounts.get(query) > counts.get(query));

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
+import io.seqstore.search.index.segment.ExactPhraseQuery;
+import io.seqstore.search.index.tail.TailLeaf;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldKind;
 import java.io.IOException;
@@ -27,8 +29,10 @@ import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.store.ByteBuffersDirectory;
 import org.apache.lucene.util.BytesRef;
@@ -39,7 +43,15 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** The same operations must give the same terms, postings, values, hits and scores as Lucene's own IndexWriter. */
 class LuceneEquivalenceTest {
     @ParameterizedTest
-    @CsvSource({"1, 1, 3000, 0", "2, 30, 100, 0", "3, 3, 1500, 0", "4, 30, 200, 40", "5, 150, 4, 30", "6, 3, 1500, 10"})
+    @CsvSource({
+        "1, 1, 3000, 0",
+        "2, 30, 100, 0",
+        "3, 3, 1500, 0",
+        "4, 30, 200, 40",
+        "5, 150, 4, 30",
+        "6, 3, 1500, 10",
+        "7, 3, 5500, 2"
+    })
     void matchesIndexWriter(
             long seed, int refreshCount, int maxBatchSize, int overwritePercent, @TempDir Path directory)
             throws IOException {
@@ -55,19 +67,62 @@ class LuceneEquivalenceTest {
                             "id" + id, overwrite && random.nextBoolean() ? null : documents.createDocument());
                 }
                 index.indexOperations(history.getMaxSeqNo());
-                index.getMerger().mergeSegments();
+                index.getMerger().mergeSegments(Long.MAX_VALUE);
             }
             if (overwritePercent > 0 || refreshCount < 10) {
                 index.getMerger().forceMerge(); // Scores count deleted documents until a merge removes them.
             }
             try (SearchView view = index.acquireView();
-                    DirectoryReader expected = indexWithLucene(history)) {
+                    DirectoryReader expected = indexWithLucene(history, history.getMaxSeqNo())) {
                 compareIndices(expected, view, random);
             }
         }
     }
 
-    private static DirectoryReader indexWithLucene(MemoryOperationSource history) throws IOException {
+    /** Each version is read only after later ones have been searched, and after the tail has been written as a segment. */
+    @ParameterizedTest
+    @CsvSource({"7, 0, 400", "8, 300, 5"})
+    void everyVersionOfATailMatchesIndexWriter(long seed, int sealedCount, int appendSize, @TempDir Path directory)
+            throws IOException {
+        Random random = new Random(seed);
+        RandomDocuments documents = new RandomDocuments(random);
+        MemoryOperationSource history = new MemoryOperationSource(RandomDocuments.MAPPING);
+        List<SearchView> views = new ArrayList<>();
+        try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(64 << 20, Runnable::run))) {
+            for (int count : new int[] {Math.max(sealedCount, 300), appendSize, appendSize, appendSize}) {
+                for (int remaining = count; remaining > 0; remaining--) {
+                    history.appendOperation("id" + history.getMaxSeqNo(), documents.createDocument());
+                }
+                index.indexOperations(sealedCount - 1L);
+                index.appendOperations(history.getMaxSeqNo());
+                views.add(index.acquireView());
+            }
+            assertThat(index.getSealedSeqNo()).isEqualTo(sealedCount - 1L);
+            index.indexOperations(history.getMaxSeqNo());
+            // The next tail would overwrite the arrays of the open views if they had been released.
+            for (int remaining = 300 + 3 * appendSize; remaining > 0; remaining--) {
+                history.appendOperation("id" + history.getMaxSeqNo(), documents.createDocument());
+            }
+            index.appendOperations(history.getMaxSeqNo());
+            views.add(index.acquireView());
+            // No enumeration has inverted a field yet, so these searches scan, until there have been too many.
+            for (int version : new int[] {0, 1, 3, 2}) {
+                try (DirectoryReader expected =
+                        indexWithLucene(history, views.get(version).getMaxSeqNo())) {
+                    compareSingleTerms(expected, views.get(version), random);
+                }
+            }
+            for (int version : new int[] {1, 3, 2, 4}) {
+                try (DirectoryReader expected =
+                        indexWithLucene(history, views.get(version).getMaxSeqNo())) {
+                    compareIndices(expected, views.get(version), random);
+                }
+            }
+            views.forEach(SearchView::close);
+        }
+    }
+
+    private static DirectoryReader indexWithLucene(MemoryOperationSource history, long maxSeqNo) throws IOException {
         LuceneDocumentSink sink = new LuceneDocumentSink(new ByteBuffersDirectory(), 256 << 20);
         sink.getWriter().getConfig().setMergePolicy(new LogDocMergePolicy());
         OperationParser parser = new OperationParser(
@@ -75,7 +130,7 @@ class LuceneEquivalenceTest {
                 new TypeSelector(new DynamicFieldsBuilder(history.getCatalog()), true),
                 sink,
                 sink::deleteDocument);
-        new OperationCursor(history, 0, history.getMaxSeqNo()).parseRemainingOperations(parser);
+        new OperationCursor(history, 0, maxSeqNo).parseRemainingOperations(parser);
         sink.getWriter().forceMerge(1);
         return DirectoryReader.open(sink.getWriter());
     }
@@ -112,6 +167,28 @@ class LuceneEquivalenceTest {
             assertEquals(expectedSearcher.count(query), view.getSearcher().count(query), query::toString);
             assertEquals(findTopHits(expectedSearcher, query), findTopHits(view.getSearcher(), query), query::toString);
         }
+    }
+
+    private static void compareSingleTerms(IndexReader expected, SearchView view, Random random) throws IOException {
+        List<Query> queries = new ArrayList<>();
+        for (String name : view.getCatalog().listFieldNames()) {
+            SearchField field = view.getField(name);
+            String indexedName = field.getMapping().getIndexedName();
+            if (MultiTerms.getTerms(expected, indexedName) != null) {
+                addTermQueries(field, compareTerms(expected, expected, indexedName), random, queries);
+            }
+        }
+        queries.removeIf(LuceneEquivalenceTest::usesTermOrder);
+        assertThat(queries).hasSizeGreaterThan(100);
+        IndexSearcher expectedSearcher = new IndexSearcher(expected);
+        for (Query query : queries) {
+            assertEquals(expectedSearcher.count(query), view.getSearcher().count(query), query::toString);
+            assertEquals(findTopHits(expectedSearcher, query), findTopHits(view.getSearcher(), query), query::toString);
+        }
+    }
+
+    private static boolean usesTermOrder(Query query) {
+        return !(query instanceof TermQuery || query instanceof PhraseQuery || query instanceof ExactPhraseQuery);
     }
 
     /** The threshold of 1 makes the search skip by impacts. */
@@ -151,6 +228,8 @@ class LuceneEquivalenceTest {
                 queries.add(field.newPhraseQuery(commonTerms, new int[] {0, 1, 2 + random.nextInt(2)}, 0, _ -> {}));
                 queries.add(field.newPhraseQuery(List.of(first, second), new int[] {0, 1}, 0, _ -> {}));
                 queries.add(field.newPhraseQuery(
+                        List.of(first, second, pickElement(terms, random)), new int[] {0, 2, 3}, 0, _ -> {}));
+                queries.add(field.newPhraseQuery(
                         List.of(new BytesRef("common0"), second), new int[] {0, 1}, random.nextInt(3), _ -> {}));
             }
         }
@@ -160,7 +239,11 @@ class LuceneEquivalenceTest {
     private static List<BytesRef> compareTerms(IndexReader expectedReader, IndexReader actualReader, String name)
             throws IOException {
         assertEquals(expectedReader.getDocCount(name), actualReader.getDocCount(name), name);
-        assertEquals(expectedReader.getSumDocFreq(name), actualReader.getSumDocFreq(name), name);
+        if (actualReader.leaves().getLast().reader() instanceof TailLeaf) {
+            assertThat(actualReader.getSumDocFreq(name)).isGreaterThanOrEqualTo(expectedReader.getSumDocFreq(name));
+        } else {
+            assertEquals(expectedReader.getSumDocFreq(name), actualReader.getSumDocFreq(name), name);
+        }
         assertEquals(expectedReader.getSumTotalTermFreq(name), actualReader.getSumTotalTermFreq(name), name);
         Terms expectedTerms = MultiTerms.getTerms(expectedReader, name);
         TermsEnum expected = expectedTerms.iterator();

@@ -37,6 +37,7 @@ public final class MemoryOperationSource implements OperationSource {
     private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
     private int fieldLimit = FIELD_LIMIT;
     private boolean hasQuorum = true;
+    private Runnable decisionListener = () -> {};
     private long maxAvailableMappingVersion = Long.MAX_VALUE;
 
     public MemoryOperationSource(String mappingJson) {
@@ -61,6 +62,11 @@ public final class MemoryOperationSource implements OperationSource {
     /** Without a quorum, no field is decided. */
     public void setQuorum(boolean available) {
         hasQuorum = available;
+    }
+
+    /** {@code listener} runs before each decision. */
+    public void setDecisionListener(Runnable listener) {
+        decisionListener = listener;
     }
 
     /** Makes later versions fail, as on a node whose metadata trails its history. */
@@ -172,6 +178,7 @@ public final class MemoryOperationSource implements OperationSource {
     @Override
     public synchronized void decideFields(List<FieldProposal> proposals) {
         if (hasQuorum) {
+            decisionListener.run();
             DynamicFieldsBuilder fields = new DynamicFieldsBuilder(catalog);
             proposals.forEach(fields::acceptProposal);
             setDynamicFields(fields.build());

@@ -3,6 +3,7 @@ package io.seqstore.search.index;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.search.index.segment.ExactPhraseQuery;
+import io.seqstore.search.index.segment.TextTermQuery;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -12,6 +13,7 @@ import java.util.Random;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
 import org.apache.lucene.search.BooleanClause.Occur;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.BoostQuery;
@@ -19,13 +21,14 @@ import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.PhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.TopScoreDocCollectorManager;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A repeated phrase is answered from the cache, and must give the hits and scores of Lucene's own matcher. */
+/** A repeated term or phrase is answered from the cache, and must give the hits and scores of Lucene's own matcher. */
 class PhraseCacheTest {
     private final Random random = new Random(1);
 
@@ -46,7 +49,11 @@ class PhraseCacheTest {
                 }
                 try (SearchView view = index.acquireView()) {
                     for (String text : List.of("a b", "b a", "a a", "a b c", "d d d d d d d d", "a absent")) {
-                        compareWithLucene(view, createPhrase(view, text), documentCount);
+                        PhraseQuery phrase = createPhrase(view, text);
+                        compareWithLucene(
+                                view, phrase, ExactPhraseQuery.optimizePhrase(phrase, _ -> {}), documentCount);
+                        Term term = phrase.getTerms()[1];
+                        compareWithLucene(view, new TermQuery(term), new TextTermQuery(term), documentCount);
                     }
                 }
             }
@@ -108,11 +115,12 @@ class PhraseCacheTest {
         }
     }
 
-    private void compareWithLucene(SearchView view, PhraseQuery phrase, int documentCount) throws IOException {
+    private void compareWithLucene(SearchView view, Query luceneQuery, Query ownQuery, int documentCount)
+            throws IOException {
         List<UnaryOperator<Query>> shapes = new ArrayList<>(List.of(query -> query, query -> new BoostQuery(query, 3)));
         int start = random.nextInt(documentCount);
         for (Query other : List.of(
-                view.getField("text").newTermQuery(new BytesRef("c")),
+                new TermQuery(createPhrase(view, "c").getTerms()[0]),
                 view.getField("number").newLongRangeQuery(start, Long.MAX_VALUE),
                 view.getField("number").newLongSetQuery(new long[] {start, start + 3, start + 900}))) {
             for (Occur occur : Occur.values()) {
@@ -125,8 +133,8 @@ class PhraseCacheTest {
         }
         IndexSearcher searcher = view.getSearcher();
         for (UnaryOperator<Query> shape : shapes) {
-            Query expected = shape.apply(phrase);
-            Query actual = shape.apply(ExactPhraseQuery.optimizePhrase(phrase, _ -> {}));
+            Query expected = shape.apply(luceneQuery);
+            Query actual = shape.apply(ownQuery);
             assertThat(searcher.count(actual)).as("%s", actual).isEqualTo(searcher.count(expected));
             assertThat(findTopHits(searcher, actual)).as("%s", actual).isEqualTo(findTopHits(searcher, expected));
         }

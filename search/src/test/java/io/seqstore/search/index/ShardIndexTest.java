@@ -2,18 +2,14 @@ package io.seqstore.search.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.StoreException;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -23,14 +19,11 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.LeafReaderContext;
@@ -39,109 +32,87 @@ import org.apache.lucene.index.Term;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IORunnable;
-import org.apache.lucene.util.IOUtils;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class ShardIndexTest {
-    private static final int HEAP_BUDGET_BYTES = 1 << 20;
 
     private final Random random = new Random(1);
     private final MemoryOperationSource history = new MemoryOperationSource("{}");
     private final Map<String, Long> liveSeqNos = new HashMap<>();
-    private final Semaphore heapBudget = new Semaphore(0);
-    private int heapBudgetBytes;
 
     @TempDir
     Path directory;
 
-    @AfterEach
-    void assertHeapBudgetIsReleased() {
-        assertThat(heapBudget.availablePermits()).isEqualTo(heapBudgetBytes);
-    }
-
     @Test
-    void keepsSmallSegmentsOnTheHeapUntilTheCommit() throws IOException {
-        setHeapBudget(HEAP_BUDGET_BYTES);
+    void searchesRecentOperationsWithoutAFileAndWritesThemOnce() throws IOException {
         try (ShardIndex index = openIndex("copy")) {
             for (int round = 0; round < 30; round++) {
-                index.indexOperations(appendOperations(40));
-                index.getMerger().mergeSegments();
+                index.appendOperations(appendOperations(40));
                 assertLiveDocuments(index);
             }
             assertThat(directory.resolve("copy")).doesNotExist();
-            assertThat(index.getCommittedSeqNo()).isEqualTo(-1);
-
-            try (SearchView view = index.acquireView()) {
-                List<Long> expected = readLiveSeqNos(view);
-                index.commit();
-                assertThat(readLiveSeqNos(view)).isEqualTo(expected);
-                assertThat(heapBudget.availablePermits()).isLessThan(HEAP_BUDGET_BYTES);
-            }
-            assertHeapBudgetIsReleased();
             assertThat(index.hasUncommittedChanges()).isFalse();
-            assertLiveDocuments(index);
-        }
-        try (ShardIndex index = openIndex("copy")) {
+            try (SearchView view = index.acquireView()) {
+                assertThat(view.getReader().leaves()).hasSize(1);
+                List<Long> expected = readLiveSeqNos(view);
+                // Sealing could not parse the operations again.
+                history.setMaxAvailableMappingVersion(-1);
+                index.indexOperations(history.getMaxSeqNo());
+                assertThat(readLiveSeqNos(view)).isEqualTo(expected);
+            }
+            assertThat(listFiles("copy")).hasSize(1);
+            assertThat(index.getTailBytes()).isZero();
             assertLiveDocuments(index);
         }
     }
 
     @Test
-    void commitsAndSharesOneFileForTheSmallSegmentsOfARange() throws IOException {
-        setHeapBudget(HEAP_BUDGET_BYTES);
-        try (ShardIndex primary = openIndex("primary");
-                ShardIndex replica = openIndex("replica")) {
-            for (int round = 1; round <= 3; round++) {
-                for (int remaining = 5; remaining > 0; remaining--) {
-                    primary.indexOperations(appendOperations(40));
-                }
-                assertThat(primary.getMerger().hasSmallTail()).isTrue();
-
-                primary.getMerger().mergeSmallTail();
-
-                assertThat(primary.getMerger().hasSmallTail()).isFalse();
-                try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
-                    primary.commit();
-                    assertThat(importRange(sealed, replica)).isTrue();
-                }
-                assertThat(listFiles("replica")).hasSize(round);
-                assertLiveDocuments(primary);
-                assertLiveDocuments(replica);
-            }
-        }
-    }
-
-    @Test
-    void movesASegmentToAFileWhenItOutgrowsTheHeapBudget() throws IOException {
-        setHeapBudget(200_000);
+    void commitsNoDeletionOfTheTail() throws IOException {
+        List<Long> expected;
         try (ShardIndex index = openIndex("copy")) {
-            for (int number = 0; number < 20_000; number++) {
-                String id = "id" + number;
-                liveSeqNos.put(id, history.appendOperation(id, "{\"message\":\"common " + random.nextLong() + "\"}"));
-            }
-            index.indexOperations(history.getMaxSeqNo());
-            assertThat(listFiles("copy")).isNotEmpty();
+            index.indexOperations(appendOperations(500));
+            expected = liveSeqNos.values().stream().sorted().toList();
+            index.appendOperations(appendOperations(500));
+            index.getMerger().forceMerge();
             index.commit();
-            assertHeapBudgetIsReleased();
+            assertLiveDocuments(index);
+        }
+        try (ShardIndex index = openIndex("copy");
+                SearchView view = index.acquireView()) {
+            assertThat(view.getMaxSeqNo()).isEqualTo(499);
+            assertThat(readLiveSeqNos(view)).isEqualTo(expected);
+        }
+    }
 
-            // One merge takes at most 32 segments, so the second pass leaves a single one.
-            index.getMerger().forceMerge();
-            index.getMerger().forceMerge();
-
-            assertThat(index.getSizeBytes()).isGreaterThan(200_000);
-            assertHeapBudgetIsReleased();
+    @Test
+    void sealsATailThatReachesItsMemoryLimit() throws IOException {
+        try (ShardIndex index = openIndex("copy")) {
+            index.appendOperations(appendOperations(40));
+            index.appendOperations(appendOperations(30_000));
+            assertThat(index.getSealedSeqNo()).isEqualTo(history.getMaxSeqNo());
             assertLiveDocuments(index);
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 10_000, HEAP_BUDGET_BYTES})
-    void reopensAtTheLastCommitAndRepeatsLaterDeletions(int budgetBytes) throws IOException {
-        setHeapBudget(budgetBytes);
+    @Test
+    void keepsItsTailWhileAMappingVersionIsMissing() throws IOException {
+        try (ShardIndex index = openIndex("copy")) {
+            index.appendOperations(appendOperations(100));
+            appendOperations(100);
+            history.addMapping(Mapping.EMPTY);
+            long lastSeqNo = appendOperations(100);
+            history.setMaxAvailableMappingVersion(0);
+            assertThatThrownBy(() -> index.appendOperations(lastSeqNo)).hasMessageContaining("mappingVersion=1");
+            assertThat(index.getIndexedSeqNo()).isEqualTo(99);
+            history.setMaxAvailableMappingVersion(1);
+            index.appendOperations(lastSeqNo);
+            assertLiveDocuments(index);
+        }
+    }
+
+    @Test
+    void reopensAtTheLastCommitAndRepeatsLaterDeletions() throws IOException {
         try (ShardIndex index = openIndex("copy")) {
             index.indexOperations(appendOperations(500));
             index.commit();
@@ -156,10 +127,8 @@ class ShardIndexTest {
         }
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {0, 10_000, HEAP_BUDGET_BYTES})
-    void keepsDeletionsThatArriveDuringMergesAndCommits(int budgetBytes) throws Exception {
-        setHeapBudget(budgetBytes);
+    @Test
+    void keepsDeletionsThatArriveDuringMergesAndCommits() throws Exception {
         AtomicBoolean finished = new AtomicBoolean();
         try (ShardIndex index = openIndex("copy");
                 ExecutorService executor = Executors.newCachedThreadPool()) {
@@ -173,7 +142,10 @@ class ShardIndexTest {
                     .toList();
             try {
                 for (int round = 0; round < 300; round++) {
-                    index.indexOperations(appendOperations(30));
+                    index.appendOperations(appendOperations(30));
+                    if (round % 3 == 0) {
+                        index.indexOperations(history.getMaxSeqNo() - random.nextInt(2) * 10L);
+                    }
                     assertLiveDocuments(index);
                 }
             } finally {
@@ -194,7 +166,7 @@ class ShardIndexTest {
         try (ShardIndex index = openIndex("copy")) {
             for (int round = 0; round < 600; round++) {
                 index.indexOperations(history.appendOperation("id" + round, "{}"));
-                index.getMerger().mergeSegments();
+                index.getMerger().mergeSegments(Long.MAX_VALUE);
             }
             assertThat(listFiles("copy")).hasSizeLessThan(13);
         }
@@ -249,7 +221,7 @@ class ShardIndexTest {
         try (ShardIndex index = openIndex("copy")) {
             assertThatThrownBy(() -> index.indexOperations(lastSeqNo)).hasMessageContaining("mappingVersion=1");
             assertThat(listFiles("copy")).isEmpty();
-            assertThatThrownBy(() -> index.buildRange(new RangeRequest(0, lastSeqNo)))
+            assertThatThrownBy(() -> index.getSharing().buildRange(new RangeRequest(0, lastSeqNo)))
                     .hasMessageContaining("mappingVersion=1");
             assertThat(listFiles("copy")).isEmpty();
 
@@ -281,8 +253,8 @@ class ShardIndexTest {
             }
             original.indexOperations(history.getMaxSeqNo());
 
-            while (original.getMerger().needsReindexing() || !isSettled(original)) {
-                original.getMerger().reindexSegment();
+            while (original.hasUnsettledDocuments() || !isSettled(original)) {
+                original.reindexDocuments();
             }
             DynamicFields fields = history.getCatalog().getDynamicFields();
 
@@ -293,138 +265,6 @@ class ShardIndexTest {
             assertThat(countDocumentsByField(rebuilt))
                     .hasSizeGreaterThan(100)
                     .isEqualTo(countDocumentsByField(original));
-        }
-    }
-
-    @ParameterizedTest
-    @ValueSource(ints = {0, 10_000, HEAP_BUDGET_BYTES})
-    void importsSealedRangesAndIndexesTheMissedOnes(int budgetBytes) throws IOException {
-        setHeapBudget(budgetBytes);
-        try (ShardIndex primary = openIndex("primary");
-                ShardIndex replica = openIndex("replica")) {
-            for (int round = 0; round < 20; round++) {
-                for (int remaining = 1 + random.nextInt(20); remaining > 0; remaining--) {
-                    primary.indexOperations(appendOperations(40));
-                    primary.getMerger().mergeSegments();
-                }
-                try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
-                    primary.getMerger().forceMerge();
-                    IndexedRange range = sealed.getDescription();
-                    if (round % 3 != 0) {
-                        replica.indexOperations(random.nextLong(range.firstSeqNo(), range.lastSeqNo()));
-                    }
-                    long resumeSeqNo = range.findResumeSeqNo(replica.getIndexedSeqNo());
-                    if (resumeSeqNo > replica.getIndexedSeqNo()) {
-                        assertThat(importRange(sealed, replica)).isFalse();
-                        replica.indexOperations(resumeSeqNo);
-                    }
-                    assertThat(importRange(sealed, replica)).isEqualTo(resumeSeqNo < range.lastSeqNo());
-                }
-                replica.indexOperations(history.getMaxSeqNo());
-                replica.getMerger().mergeSegments();
-                assertLiveDocuments(replica);
-            }
-        }
-    }
-
-    @Test
-    void usesThePartsThatAReplicaBuildsAndIndexesTheOthers() throws IOException {
-        Map<String, ExportedSegments<IndexedRange>> built = new ConcurrentHashMap<>();
-        AtomicInteger requestCount = new AtomicInteger();
-        try (ShardIndex primary = openIndex("primary");
-                ShardIndex replica = openIndex("replica")) {
-            RemoteBuilder unreliableReplica = new RemoteBuilder() {
-                @Override
-                public IndexedRange buildRange(RangeRequest request) {
-                    if (requestCount.incrementAndGet() % 2 == 0) {
-                        throw StoreException.ofUnavailableShard("busy");
-                    }
-                    ExportedSegments<IndexedRange> part = assertDoesNotThrow(() -> replica.buildRange(request));
-                    part.getDescription()
-                            .files()
-                            .forEach(file -> built.put(file.info().fileName(), part));
-                    return part.getDescription();
-                }
-
-                @Override
-                public void copyFile(SegmentFile file, OutputStream target) throws IOException {
-                    createBytesSource(built.get(file.info().fileName())).copyFile(file, target);
-                }
-            };
-
-            primary.indexOperations(appendOperations(5_000), 2, List.of(unreliableReplica));
-            primary.indexOperations(appendOperations(20_000), 2, List.of(unreliableReplica));
-
-            assertLiveDocuments(primary);
-            assertThat(listFiles("primary"))
-                    .anyMatch(file -> built.containsKey(file.getFileName().toString()));
-            assertThat(listFiles("replica")).isEmpty();
-            try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
-                assertThat(importRange(sealed, replica)).isTrue();
-            }
-            assertLiveDocuments(replica);
-            IOUtils.close(Set.copyOf(built.values()));
-        }
-    }
-
-    @Test
-    void importsAMergeWhoseBoundariesDiffer() throws IOException {
-        try (ShardIndex primary = openIndex("primary");
-                ShardIndex replica = openIndex("replica")) {
-            while (!primary.getMerger().needsMerge()) {
-                primary.indexOperations(appendOperations(40));
-                replica.indexOperations(history.getMaxSeqNo() - 15);
-            }
-            primary.sealRange().close();
-            List<ExportedSegments<MergedSegment>> exports = new ArrayList<>();
-            primary.getMerger().mergeSegments(exports::add);
-
-            try (ExportedSegments<MergedSegment> merged = exports.getFirst()) {
-                assertThat(replica.getMerger().importMerge(merged.getDescription(), createBytesSource(merged)))
-                        .isFalse();
-                replica.indexOperations(appendOperations(40));
-                assertThat(replica.getMerger().importMerge(merged.getDescription(), createBytesSource(merged)))
-                        .isTrue();
-                assertThat(replica.getMerger().importMerge(merged.getDescription(), createBytesSource(merged)))
-                        .isFalse();
-            }
-
-            assertThat(listFiles("replica")).hasSize(2);
-            assertThat(replica.sealRange()).isNull();
-            assertLiveDocuments(replica);
-            replica.indexOperations(appendOperations(400));
-            assertLiveDocuments(replica);
-            replica.getMerger().forceMerge();
-            assertLiveDocuments(replica);
-        }
-    }
-
-    @Test
-    void staysUnchangedWhenAnImportFails() throws IOException {
-        try (ShardIndex primary = openIndex("primary");
-                ShardIndex replica = openIndex("replica")) {
-            primary.indexOperations(appendOperations(40));
-            try (ExportedSegments<IndexedRange> sealed = primary.sealRange()) {
-                assertThatThrownBy(() -> replica.importRange(sealed.getDescription(), (_, target) -> {
-                            target.write(1);
-                            throw StoreException.ofUnavailableShard("disconnected");
-                        }))
-                        .hasMessage("disconnected");
-            }
-            assertThat(replica.getIndexedSeqNo()).isEqualTo(-1);
-            assertThat(listFiles("replica")).isEmpty();
-        }
-    }
-
-    @Test
-    void offersNoRangeThatAForcedMergeMixedWithOlderOperations() throws IOException {
-        try (ShardIndex index = openIndex("copy")) {
-            index.indexOperations(appendOperations(40));
-            index.sealRange().close();
-            index.indexOperations(appendOperations(40));
-            index.getMerger().forceMerge();
-
-            assertThat(index.sealRange()).isNull();
         }
     }
 
@@ -478,14 +318,7 @@ class ShardIndexTest {
     }
 
     private ShardIndex openIndex(String name) throws IOException {
-        return new ShardIndex(
-                directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool(), heapBudget));
-    }
-
-    /** Without a budget, every segment is a file. */
-    private void setHeapBudget(int budgetBytes) {
-        heapBudgetBytes = budgetBytes;
-        heapBudget.release(budgetBytes);
+        return new ShardIndex(directory.resolve(name), history, new IndexResources(1 << 20, ForkJoinPool.commonPool()));
     }
 
     private List<FieldMapping> listTypes() {
@@ -498,21 +331,6 @@ class ShardIndexTest {
         try (SearchView view = index.acquireView()) {
             return view.getFields().unsettledSegments().isEmpty();
         }
-    }
-
-    private static boolean importRange(ExportedSegments<IndexedRange> sealed, ShardIndex replica) throws IOException {
-        WireWriter offer = new WireWriter();
-        sealed.getDescription().writeTo(offer);
-        return replica.importRange(IndexedRange.readFrom(offer.toReader()), createBytesSource(sealed));
-    }
-
-    private static SegmentBytesSource createBytesSource(ExportedSegments<?> exported) {
-        return (file, target) -> {
-            WireWriter bytes = new WireWriter();
-            assertThat(exported.readBytes(file.info().fileName(), 0, file.sizeBytes(), bytes))
-                    .isTrue();
-            target.write(bytes.toByteArray());
-        };
     }
 
     /** Overwrites and deletes random ids, and returns the last sequence number. */
@@ -538,7 +356,7 @@ class ShardIndexTest {
         }
     }
 
-    private static List<Long> readLiveSeqNos(SearchView view) throws IOException {
+    static List<Long> readLiveSeqNos(SearchView view) throws IOException {
         List<Long> seqNos = new ArrayList<>();
         for (LeafReaderContext context : view.getReader().leaves()) {
             LeafReader leaf = context.reader();

@@ -45,6 +45,10 @@ public final class TestIndex implements AutoCloseable {
         }
     }
 
+    public void mergeSegments() throws IOException {
+        index.getMerger().forceMerge();
+    }
+
     @Override
     public void close() throws IOException {
         index.close();

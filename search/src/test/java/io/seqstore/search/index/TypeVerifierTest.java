@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -16,6 +15,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class TypeVerifierTest {
@@ -44,7 +44,8 @@ class TypeVerifierTest {
             assertThat(countSevens(index, "known")).isZero();
             assertUndecided(index, "late");
             assertUndecided(index, "late.keyword");
-            assertThat(index.getMerger().needsReindexing()).isFalse();
+            assertThat(index.hasUnsettledDocuments() && history.canDecideFields())
+                    .isFalse();
 
             decideField("late", "long");
             history.setQuorum(true);
@@ -60,7 +61,7 @@ class TypeVerifierTest {
         history.setFieldLimit(0);
         try (ShardIndex index = openIndex()) {
             index.indexOperations(history.appendOperation("first", "{\"mapped\":\"7\",\"raised\":7}"));
-            assertThat(index.getMerger().needsReindexing()).isFalse();
+            assertThat(index.hasUnsettledDocuments()).isFalse();
 
             history.addMapping(Mapping.parse("{\"properties\":{\"mapped\":{\"type\":\"integer\"}}}"));
             assertUndecided(index, "mapped");
@@ -92,6 +93,37 @@ class TypeVerifierTest {
             reindexSegments(index);
 
             assertThat(countSevens(index, "value")).isOne();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            value = {"{\"enabled\":false}|0", "{\"dynamic\":false}|0", "{\"type\":\"nested\"}|0", "{\"dynamic\":true}|2"
+            })
+    void indexesUntypedValuesAgainWhenATemplateDefinesTheirParent(String definition, int expectedCount)
+            throws IOException {
+        Mapping mapping = Mapping.parse("""
+                {"dynamic_templates":[{"t":{"path_match":"labels","match_mapping_type":"object","mapping":%s}}]}""".formatted(definition));
+        String source = "{\"labels\":{\"inner\":{\"key\":7}}}";
+        history.addMapping(mapping);
+        history.setFieldLimit(0);
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("first", source));
+            history.setFieldLimit(1);
+            index.indexOperations(history.appendOperation("second", source));
+            index.getMerger().forceMerge();
+
+            assertUndecided(index, "labels.inner.key");
+            reindexSegments(index);
+
+            try (SearchView view = index.acquireView()) {
+                int count = 0;
+                for (SearchField variant : view.getFieldVariants("labels.inner.key")) {
+                    count += view.getSearcher().count(variant.newLongRangeQuery(7, 7));
+                }
+                assertThat(count).isEqualTo(expectedCount);
+            }
         }
     }
 
@@ -146,6 +178,50 @@ class TypeVerifierTest {
     }
 
     @Test
+    void refusesAnUndecidedFieldOfTheTailUntilItIsIndexedAgain() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.appendOperations(history.appendOperation("first", "{\"known\":7}"));
+            history.setQuorum(false);
+            index.appendOperations(history.appendOperation("second", "{\"late\":\"7\"}"));
+            index.appendOperations(history.appendOperation("third", "{\"known\":7}"));
+            assertThat(countSevens(index, "known")).isEqualTo(2);
+            assertUndecided(index, "late");
+
+            decideField("late", "long");
+            history.setQuorum(true);
+            assertUndecided(index, "late");
+            reindexSegments(index);
+
+            assertThat(countSevens(index, "late")).isOne();
+            assertThat(index.getSealedSeqNo()).isEqualTo(-1);
+        }
+    }
+
+    @Test
+    void indexesTheTailAgainWhenAnotherShardDecidesItsNewFieldFirst() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.appendOperations(history.appendOperation("first", "{\"known\":7}"));
+            history.setDecisionListener(() -> decideField("value", "long"));
+            index.appendOperations(history.appendOperation("second", "{\"value\":\"7\"}"));
+
+            assertThat(countSevens(index, "known")).isOne();
+            assertThat(countSevens(index, "value")).isOne();
+            assertThat(index.hasUnsettledDocuments()).isFalse();
+        }
+    }
+
+    @Test
+    void decidesTheFieldsOfTheTailAgainAfterTheMetadataLostThem() throws IOException {
+        try (ShardIndex index = openIndex()) {
+            index.appendOperations(history.appendOperation("first", "{\"value\":7}"));
+            history.setDynamicFields(DynamicFields.EMPTY);
+            index.appendOperations(history.appendOperation("second", "{\"other\":1}"));
+
+            assertThat(countSevens(index, "value")).isOne();
+        }
+    }
+
+    @Test
     void refusesAProposalThatALaterMappingContradicts() {
         DynamicFieldsBuilder shard = new DynamicFieldsBuilder(history.getCatalog());
         shard.proposeField(FieldCatalog.createField("value", "text"), 0);
@@ -180,14 +256,17 @@ class TypeVerifierTest {
     @Test
     void verifiesASegmentThatItBuiltForAnotherCopy() throws IOException {
         history.appendOperation("first", "{\"value\":7}");
-        try (ShardIndex index = openIndex();
-                ExportedSegments<IndexedRange> built = index.buildRange(new RangeRequest(0, 0))) {
-            assertThat(index.importRange(built.getDescription(), (file, target) -> {
-                        WireWriter bytes = new WireWriter();
-                        built.readBytes(file.info().fileName(), 0, file.sizeBytes(), bytes);
-                        target.write(bytes.toByteArray());
-                    }))
-                    .isTrue();
+        try (ShardIndex index = openIndex()) {
+            SegmentFile built = index.getSharing()
+                    .buildRange(new RangeRequest(0, 0))
+                    .files()
+                    .getFirst();
+            SegmentListing listing =
+                    new SegmentListing(0, 0, -1, false, 1000, List.of(new SegmentListing.Entry(built, null)));
+            var _ = index.getSharing().importSegments(listing, -1, (file, _) -> {
+                throw new AssertionError("fetched " + file + ", which this copy has built");
+            });
+            assertThat(index.getSealedSeqNo()).isZero();
             assertUndecided(index, "value");
         }
     }
@@ -202,7 +281,7 @@ class TypeVerifierTest {
             index.indexOperations(history.appendOperation("second", "{\"new\":7}"));
             index.getMerger().forceMerge();
             index.acquireView().close();
-            assertThat(index.getMerger().needsReindexing()).isFalse();
+            assertThat(index.hasUnsettledDocuments()).isFalse();
         }
     }
 
@@ -224,9 +303,9 @@ class TypeVerifierTest {
     }
 
     private static void reindexSegments(ShardIndex index) throws IOException {
-        assertThat(index.getMerger().needsReindexing()).isTrue();
-        while (index.getMerger().needsReindexing()) {
-            index.getMerger().reindexSegment();
+        assertThat(index.hasUnsettledDocuments()).isTrue();
+        while (index.hasUnsettledDocuments()) {
+            index.reindexDocuments();
         }
     }
 

@@ -147,13 +147,50 @@ class SearchIndexIT {
     @Tag(LARGE_BATCHES)
     void refreshSharesAnUnfinishedBatch() {
         // A replica stops waiting for a slow primary, so a busy machine can need several rounds. All fit in one batch.
-        for (int round = 0; round < 8 && !replicasImportedTheSameSegment(); round++) {
+        for (int round = 0; round < 8 && !replicasShareASegment(); round++) {
             writeDocuments(2);
             cluster.getClient().post("/logs/_refresh").requireSuccess();
         }
 
-        assertThat(replicasImportedTheSameSegment()).isTrue();
+        assertThat(replicasShareASegment()).isTrue();
         replicas.forEach(this::assertSearchResult);
+    }
+
+    @Test
+    @Tag(LARGE_BATCHES)
+    void aNewCopyReceivesTheFinishedSegments() throws Exception {
+        writeDocuments(10);
+        waitForCompaction(List.of(primary));
+        List<String> expectedNames = listSegmentNames(primary);
+        cluster.killNodes(replicas.getFirst());
+        IOUtils.rm(cluster.getNode(replicas.getFirst()).getDataDirectory());
+        writeDocuments(2);
+        cluster.startNodes(replicas.getFirst());
+        cluster.waitForGreen();
+
+        // No search or delay makes the copy index, and a segment that it built would have another name.
+        Polling.waitUntil(
+                "the new copy has the segments",
+                () -> listSegmentNames(replicas.getFirst()).containsAll(expectedNames));
+        assertThat(expectedNames).isNotEmpty();
+        assertSearchResult(replicas.getFirst());
+    }
+
+    @Test
+    @Tag(LARGE_BATCHES)
+    void searchesOfRecentWritesCreateNoFile() {
+        for (int round = 0; round < 5; round++) {
+            writeDocuments(1);
+            cluster.getClient().put("/logs/_doc/marker?refresh=true", "{}").requireSuccess();
+            for (String nodeName : cluster.getDataNodeNames()) {
+                JsonNode response = cluster.getClient()
+                        .get("/logs/_count?preference=_only_nodes:" + nodeName)
+                        .requireSuccess();
+                assertThat(response.get("count").asInt()).isEqualTo(valuesById.size() + 1);
+            }
+        }
+        assertThat(cluster.getDataNodeNames())
+                .allMatch(nodeName -> listSegments(nodeName).isEmpty());
     }
 
     @Test
@@ -209,11 +246,6 @@ class SearchIndexIT {
     private boolean replicasShareASegment() {
         return replicas.stream()
                 .allMatch(replica -> listSegmentNames(replica).stream().anyMatch(listSegmentNames(primary)::contains));
-    }
-
-    /** Replicas import only from the primary, which has no file of a small segment before its commit. */
-    private boolean replicasImportedTheSameSegment() {
-        return listSegmentNames(replicas.getFirst()).stream().anyMatch(listSegmentNames(replicas.getLast())::contains);
     }
 
     private List<String> listSegmentNames(String nodeName) {

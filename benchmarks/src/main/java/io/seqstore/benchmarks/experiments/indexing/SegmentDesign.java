@@ -17,14 +17,20 @@ final class SegmentDesign implements IndexDesign {
 
     @Override
     public void indexRange(long firstSeqNo, long lastSeqNo) throws IOException {
-        index.indexOperations(lastSeqNo);
-        while (index.getMerger().needsMerge()) {
-            index.getMerger().mergeSegments();
+        // As on a searched primary whose delay ends after an eighth of a batch.
+        if (lastSeqNo - index.getSealedSeqNo() < index.getBatchOperationCount() / 8) {
+            index.appendOperations(lastSeqNo);
+        } else {
+            index.indexOperations(lastSeqNo);
+        }
+        while (index.getMerger().needsMerge(Long.MAX_VALUE)) {
+            index.getMerger().mergeSegments(Long.MAX_VALUE);
         }
     }
 
     @Override
     public IndexReader commitIndex() throws IOException {
+        index.indexOperations(index.getIndexedSeqNo());
         index.commit();
         try (SearchView view = index.acquireView()) {
             return view.getReader();

@@ -6,6 +6,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
@@ -18,6 +19,7 @@ final class ArrayPool<A> {
     private final List<ArrayDeque<A>> freeArrays =
             Stream.generate(() -> new ArrayDeque<A>()).limit(Integer.SIZE).toList();
     private final Set<A> usedArrays = Collections.newSetFromMap(new IdentityHashMap<>());
+    private final Set<A> pinnedArrays = Collections.newSetFromMap(new IdentityHashMap<>());
     private long usedBytes;
     private long freeBytes;
 
@@ -50,10 +52,33 @@ final class ArrayPool<A> {
 
     void releaseArray(A array) {
         int exponent = getExponent(Array.getLength(array));
-        usedArrays.remove(array);
-        freeArrays.get(exponent).addLast(array);
         usedBytes -= (long) elementBytes << exponent;
-        freeBytes += (long) elementBytes << exponent;
+        if (usedArrays.remove(array)) {
+            freeArrays.get(exponent).addLast(array);
+            freeBytes += (long) elementBytes << exponent;
+        } else {
+            pinnedArrays.remove(array);
+        }
+    }
+
+    /**
+     * Passes on the free arrays. Other threads may be reading those in use, so one that is released later is left to the
+     * garbage collector.
+     */
+    void pinArrays(Consumer<A> receiver) {
+        pinnedArrays.addAll(usedArrays);
+        usedArrays.clear();
+        for (ArrayDeque<A> arrays : freeArrays) {
+            arrays.forEach(receiver);
+            arrays.clear();
+        }
+        freeBytes = 0;
+    }
+
+    /** Passes on every array that this pool still has. The pool cannot be used afterwards. */
+    void drainArrays(Consumer<A> receiver) {
+        pinArrays(receiver);
+        pinnedArrays.forEach(receiver);
     }
 
     /** Releases every array, then drops the longest ones until at most {@code maxFreeBytes} remain. */

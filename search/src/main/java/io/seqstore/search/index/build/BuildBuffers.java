@@ -1,31 +1,78 @@
 package io.seqstore.search.index.build;
 
 import java.lang.ref.SoftReference;
+import java.util.Arrays;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntFunction;
 
 /** The memory of one builder, which is reused from segment to segment. The garbage collector may reclaim it between uses. */
 final class BuildBuffers {
     /** A stack, so the process allocates only as many as it has concurrent builders. */
     private static final Deque<SoftReference<BuildBuffers>> UNUSED = new ConcurrentLinkedDeque<>();
 
-    final ArrayPool<byte[]> bytes = new ArrayPool<>(byte[]::new, Byte.BYTES);
-    final ArrayPool<int[]> ints = new ArrayPool<>(int[]::new, Integer.BYTES);
-    final ArrayPool<long[]> longs = new ArrayPool<>(long[]::new, Long.BYTES);
-    final WordTokenizer tokenizer = new WordTokenizer();
-    final long[] lookupKeys = new long[tokenizer.boundaries.length];
+    private static final ThreadLocal<WordTokenizer> TOKENIZERS = ThreadLocal.withInitial(WordTokenizer::new);
+    private static final ThreadLocal<long[]> LOOKUP_KEYS =
+            ThreadLocal.withInitial(() -> new long[TOKENIZERS.get().boundaries.length]);
+
+    final ArrayPool<byte[]> bytes;
+    final ArrayPool<int[]> ints;
+    final ArrayPool<long[]> longs;
+
+    // These hold nothing between values, so the builders of one thread share them.
+    WordTokenizer tokenizer = TOKENIZERS.get();
+    long[] lookupKeys = LOOKUP_KEYS.get();
 
     /** Java has no prefetch instruction. A load does the job, if its result is stored so that it is not optimized away. */
     long prefetchSink;
+
+    private BuildBuffers(
+            IntFunction<byte[]> byteAllocator, IntFunction<int[]> intAllocator, IntFunction<long[]> longAllocator) {
+        bytes = new ArrayPool<>(byteAllocator, Byte.BYTES);
+        ints = new ArrayPool<>(intAllocator, Integer.BYTES);
+        longs = new ArrayPool<>(longAllocator, Long.BYTES);
+    }
+
+    /** Creates buffers that hold only the arrays that they use, until {@link #releaseSharedArrays}. */
+    static BuildBuffers createShared() {
+        return new BuildBuffers(
+                SharedArrays.BYTES::acquireArray, SharedArrays.INTS::acquireArray, SharedArrays.LONGS::acquireArray);
+    }
 
     static BuildBuffers acquireBuffers() {
         for (SoftReference<BuildBuffers> reference; (reference = UNUSED.poll()) != null; ) {
             BuildBuffers buffers = reference.get();
             if (buffers != null) {
+                buffers.bindToCurrentThread();
                 return buffers;
             }
         }
-        return new BuildBuffers();
+        return new BuildBuffers(byte[]::new, int[]::new, long[]::new);
+    }
+
+    void bindToCurrentThread() {
+        tokenizer = TOKENIZERS.get();
+        lookupKeys = LOOKUP_KEYS.get();
+    }
+
+    /** See {@link ArrayPool#pinArrays}. */
+    void pinArrays() {
+        bytes.pinArrays(SharedArrays.BYTES::releaseArray);
+        ints.pinArrays(SharedArrays.INTS::releaseArray);
+        longs.pinArrays(SharedArrays.LONGS::releaseArray);
+    }
+
+    void releaseSharedArrays() {
+        bytes.drainArrays(SharedArrays.BYTES::releaseArray);
+        ints.drainArrays(SharedArrays.INTS::releaseArray);
+        longs.drainArrays(SharedArrays.LONGS::releaseArray);
+    }
+
+    /** Returns an array from {@link #ints} that starts with {@code count} zeros. */
+    int[] acquireZeros(int count) {
+        int[] zeros = ints.acquireArray(count);
+        Arrays.fill(zeros, 0, count, 0);
+        return zeros;
     }
 
     long getUsedBytes() {

@@ -3,6 +3,7 @@ package io.seqstore.search.index.build;
 import io.seqstore.search.index.format.ColumnWriter;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -25,7 +26,21 @@ abstract class FieldBuilder {
     abstract FieldLayout getLayout();
 
     /** Writes the terms, if the layout has any, then adds the values to the column writer. */
-    abstract FieldEntry.Terms writeValues(SegmentWriter writer) throws IOException;
+    abstract FieldValues writeValues(SegmentWriter writer) throws IOException;
+
+    /** See {@link FieldEntry#sourcePathLength}. */
+    int getSourcePathLength() {
+        return 0;
+    }
+
+    abstract CollectedField captureValues();
+
+    final CollectedField.Documents captureDocuments() {
+        return new CollectedField.Documents(valueCount, documents);
+    }
+
+    /** Replaces the collected arrays that {@link #writeValues} changes in place by copies. */
+    abstract void copyValues();
 
     /** Assigns the next value to the current document and returns the value's index. */
     final int appendValue() {
@@ -67,7 +82,11 @@ abstract class FieldBuilder {
         if (valueCount == 0) {
             return;
         }
-        FieldEntry.Terms terms = writeValues(writer);
+        if (segment.readable) {
+            documents = documents == null ? null : documents.clone();
+            copyValues();
+        }
+        FieldValues written = writeValues(writer);
         ColumnWriter column = writer.getColumnWriter();
         FieldEntry.Column values = column.finishColumn();
         int documentCount = countDocuments();
@@ -76,7 +95,8 @@ abstract class FieldBuilder {
                 column.addValue(getDocument(index));
             }
         }
-        writer.addField(new FieldEntry(name, getLayout(), terms, values, column.finishColumn(), documentCount));
+        writer.addField(written.createEntry(
+                name, getLayout(), values, column.finishColumn(), documentCount, getSourcePathLength()));
     }
 
     private void recordDocument() {

@@ -1,8 +1,7 @@
 package io.seqstore.search.index.build;
 
-import io.seqstore.search.index.format.ColumnWriter;
-import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -27,21 +26,28 @@ final class NumericFieldBuilder extends FieldBuilder implements LongConsumer {
     }
 
     @Override
+    CollectedField captureValues() {
+        return new CollectedField.Numeric(captureDocuments(), values);
+    }
+
+    @Override
+    void copyValues() {
+        values = values.clone();
+    }
+
+    @Override
     FieldLayout getLayout() {
         return FieldLayout.NUMERIC;
     }
 
     @Override
-    FieldEntry.Terms writeValues(SegmentWriter writer) throws IOException {
+    FieldValues writeValues(SegmentWriter writer) throws IOException {
         if (countDocuments() < valueCount) {
             for (int start = 0; start < valueCount; start = findDocumentEnd(start)) {
                 Arrays.sort(values, start, findDocumentEnd(start));
             }
         }
-        ColumnWriter column = writer.getColumnWriter();
-        for (int index = 0; index < valueCount; index++) {
-            column.addValue(values[index]);
-        }
-        return FieldEntry.Terms.EMPTY;
+        writer.getColumnWriter().addValues(values, valueCount);
+        return FieldValues.NUMBERS;
     }
 }

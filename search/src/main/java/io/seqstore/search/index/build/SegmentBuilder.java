@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects the documents of one segment. It is confined to its thread, which must close it exactly once. */
 public final class SegmentBuilder implements DocumentSink, AutoCloseable {
@@ -21,7 +22,10 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     /** A document cannot be split, so only one builder in the process at a time takes those that may exceed its limit. */
     private static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(true);
 
-    final BuildBuffers buffers = BuildBuffers.acquireBuffers();
+    final BuildBuffers buffers;
+
+    /** Whether other threads may be reading the collected arrays, so that writing must not change them. */
+    final boolean readable;
 
     private final Map<String, FieldBuilder> fields = new LinkedHashMap<>();
     private final long memoryLimitBytes;
@@ -29,7 +33,48 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     private long totalSourceBytes;
 
     public SegmentBuilder(long memoryLimitBytes) {
+        this(memoryLimitBytes, false);
+    }
+
+    private SegmentBuilder(long memoryLimitBytes, boolean readable) {
         this.memoryLimitBytes = memoryLimitBytes;
+        this.readable = readable;
+        buffers = readable ? BuildBuffers.createShared() : BuildBuffers.acquireBuffers();
+    }
+
+    /**
+     * Creates a builder that supports {@link #captureFields}. One thread at a time uses it, from {@link #reopen} to
+     * {@link #close}, and it keeps its documents in between.
+     */
+    public static SegmentBuilder createReadable(long memoryLimitBytes) {
+        return new SegmentBuilder(memoryLimitBytes, true);
+    }
+
+    /** Confines a readable builder to the calling thread, which must close it. */
+    public SegmentBuilder reopen() {
+        buffers.bindToCurrentThread();
+        return this;
+    }
+
+    /** Returns the fields of a readable builder that have values, by name. It takes no time per document. */
+    public Map<String, CollectedField> captureFields() {
+        Map<String, CollectedField> captured = LinkedHashMap.newLinkedHashMap(fields.size());
+        fields.forEach((name, field) -> {
+            if (field.valueCount > 0) {
+                captured.put(name, field.captureValues());
+            }
+        });
+        buffers.pinArrays();
+        return captured;
+    }
+
+    /** Lets other builders reuse the arrays of a readable one. Call it at most once, when no captured field is read any more. */
+    public void releaseArrays() {
+        buffers.releaseSharedArrays();
+    }
+
+    public long getUsedBytes() {
+        return buffers.getUsedBytes();
     }
 
     @Override
@@ -44,6 +89,13 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
                 ? ((TextFieldBuilder) fields.computeIfAbsent(name, _ -> new TextFieldBuilder(this)))
                         .createConsumer(field)
                 : (BytesConsumer) fields.computeIfAbsent(name, _ -> new KeywordFieldBuilder(this));
+    }
+
+    @Override
+    public void declareSourcePath(FieldMapping field, @Nullable String path) {
+        if (fields.get(field.getIndexedName()) instanceof KeywordFieldBuilder keyword) {
+            keyword.declareSourcePath(path != null && field.getIndexedName().startsWith(path) ? path.length() : 0);
+        }
     }
 
     @Override
@@ -82,7 +134,9 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     @Override
     public void close() {
-        buffers.releaseAll(memoryLimitBytes);
+        if (!readable) {
+            buffers.releaseAll(memoryLimitBytes);
+        }
         if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.unlock();
         }

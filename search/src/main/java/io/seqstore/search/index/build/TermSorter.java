@@ -1,6 +1,7 @@
 package io.seqstore.search.index.build;
 
 import com.carrotsearch.hppc.IntStack;
+import io.seqstore.search.index.format.RadixSort;
 import io.seqstore.search.index.format.TermBytes;
 import java.util.Arrays;
 
@@ -10,9 +11,6 @@ import java.util.Arrays;
  */
 final class TermSorter {
     private static final int LENGTH_BITS = 3;
-    private static final int DIGIT_BITS = 11;
-    private static final int BUCKET_COUNT = 1 << DIGIT_BITS;
-    private static final int DIGIT_COUNT = 4;
     private static final int MIN_RADIX_SORT_LENGTH = 2048;
 
     /** Replaces the key of a term that equals its predecessor. No real key has this length. */
@@ -99,28 +97,7 @@ final class TermSorter {
             return;
         }
         long[] scratch = buffers.longs.acquireArray(end - start);
-        int[] buckets = buffers.ints.acquireArray(BUCKET_COUNT);
-        for (int shift = Long.SIZE - DIGIT_COUNT * DIGIT_BITS; shift < Long.SIZE; shift += 2 * DIGIT_BITS) {
-            sortByDigit(entries, start, scratch, 0, end - start, shift, buckets);
-            sortByDigit(scratch, 0, entries, start, end - start, shift + DIGIT_BITS, buckets);
-        }
+        RadixSort.sortEntries(entries, start, end, scratch);
         buffers.longs.releaseArray(scratch);
-        buffers.ints.releaseArray(buckets);
-    }
-
-    private static void sortByDigit(
-            long[] source, int sourceStart, long[] target, int targetStart, int count, int shift, int[] buckets) {
-        Arrays.fill(buckets, 0);
-        for (int index = sourceStart; index < sourceStart + count; index++) {
-            buckets[getDigit(source[index], shift)]++;
-        }
-        Inverter.convertCountsToOffsets(buckets, BUCKET_COUNT, targetStart);
-        for (int index = sourceStart; index < sourceStart + count; index++) {
-            target[buckets[getDigit(source[index], shift)]++] = source[index];
-        }
-    }
-
-    private static int getDigit(long entry, int shift) {
-        return (int) ((entry ^ Long.MIN_VALUE) >>> shift) & (BUCKET_COUNT - 1);
     }
 }

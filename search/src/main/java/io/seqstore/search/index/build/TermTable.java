@@ -74,6 +74,10 @@ final class TermTable {
         }
     }
 
+    CollectedField.TermIds captureTerms() {
+        return new CollectedField.TermIds(termCount, bytes, offsets);
+    }
+
     int getTermCount() {
         return termCount;
     }

@@ -4,15 +4,14 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
-import io.seqstore.search.index.format.ColumnWriter;
-import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.SegmentWriter;
-import io.seqstore.search.index.format.TermsWriter;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import org.apache.lucene.analysis.Analyzer;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
@@ -20,11 +19,12 @@ import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.SmallFloat;
+import org.apache.lucene.util.BytesRefBuilder;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a text field, with the positions and norms that Lucene would give it. It has one column value per document. */
 final class TextFieldBuilder extends FieldBuilder {
-    private static final int MAX_POSITION_AFTER_GAP = 1 << 30;
+    private static final int MAX_REMEMBERED_BYTES = 256;
     private static final Analyzer STANDARD_ANALYZER = Analyzers.getAnalyzer(Analyzers.STANDARD);
 
     private final TermTable table;
@@ -39,6 +39,12 @@ final class TextFieldBuilder extends FieldBuilder {
 
     /** A field without norms scores as if every text had one token. */
     private int maxNormLength = Integer.MAX_VALUE;
+
+    // The last text that was analyzed. Metadata such as a pod name repeats it.
+    private final BytesRefBuilder lastText = new BytesRefBuilder();
+    private @Nullable Analyzer lastAnalyzer;
+    private int lastTokensStart;
+    private int lastTokenCount;
 
     private int lastDocument = -1;
     private byte[] paddedTerm = new byte[0];
@@ -68,12 +74,28 @@ final class TextFieldBuilder extends FieldBuilder {
                 documentEnds = buffers.ints.growArray(documentEnds, valueCount);
             }
         }
+        int tokensStart = tokenCount;
+        if (analyzer.equals(lastAnalyzer)
+                && Arrays.equals(lastText.bytes(), 0, lastText.length(), bytes, offset, offset + length)) {
+            reserveTokens(lastTokenCount);
+            System.arraycopy(tokens, lastTokensStart, tokens, tokenCount, lastTokenCount);
+            tokenCount += lastTokenCount;
+        } else {
+            addText(analyzer, bytes, offset, length);
+            lastAnalyzer = length <= MAX_REMEMBERED_BYTES ? analyzer : null;
+            lastText.copyBytes(bytes, offset, Math.min(length, MAX_REMEMBERED_BYTES));
+            lastTokensStart = tokensStart;
+            lastTokenCount = tokenCount - tokensStart;
+        }
+        documentEnds[valueCount - 1] = tokenCount;
+    }
+
+    private void addText(Analyzer analyzer, byte[] bytes, int offset, int length) {
         if (analyzer.equals(STANDARD_ANALYZER)) {
             addStandardText(bytes, offset, offset + length);
         } else {
             addAnalyzedText(analyzer, bytes, offset, length);
         }
-        documentEnds[valueCount - 1] = tokenCount;
     }
 
     /** No token spans a space, so long text is processed in parts that end at one. */
@@ -135,60 +157,24 @@ final class TextFieldBuilder extends FieldBuilder {
     }
 
     @Override
+    CollectedField.Text captureValues() {
+        return new CollectedField.Text(captureDocuments(), table.captureTerms(), tokens, documentEnds, maxNormLength);
+    }
+
+    @Override
+    void copyValues() {
+        tokens = buffers.ints.growArray(tokens, tokens.length);
+    }
+
+    @Override
     FieldLayout getLayout() {
         return FieldLayout.TEXT;
     }
 
     @Override
-    FieldEntry.Terms writeValues(SegmentWriter writer) throws IOException {
-        Inverter inverter = new Inverter(table, tokenCount, buffers);
-        countOccurrences(inverter);
-        inverter.allocatePostings();
-        byte[] norms = buffers.bytes.acquireArray(segment.getDocumentCount());
-        int nonEmptyCount = 0;
-        for (int index = 0; index < valueCount; index++) {
-            int length = invertDocument(inverter, index);
-            norms[getDocument(index)] = SmallFloat.intToByte4(Math.min(length, maxNormLength));
-            nonEmptyCount += Integer.signum(length);
+    FieldValues writeValues(SegmentWriter writer) throws IOException {
+        try (SortedTerms terms = new SortedTerms(table, buffers)) {
+            return new TextInverter(captureValues(), terms, buffers, segment.getDocumentCount()).writeField(writer);
         }
-        TermsWriter termsWriter = writer.createTermsWriter(norms);
-        inverter.writeTerms(termsWriter);
-        FieldEntry.Terms terms = termsWriter.finishTerms(nonEmptyCount);
-        ColumnWriter column = writer.getColumnWriter();
-        for (int index = 0; index < valueCount; index++) {
-            column.addValue(Byte.toUnsignedLong(norms[getDocument(index)]));
-        }
-        buffers.bytes.releaseArray(norms);
-        return terms;
-    }
-
-    /** Also replaces each term id by its ordinal. */
-    private void countOccurrences(Inverter inverter) {
-        for (int index = 0; index < tokenCount; index++) {
-            if (tokens[index] >= 0) {
-                int ordinal = inverter.getOrdinal(tokens[index]);
-                tokens[index] = ordinal;
-                inverter.countOccurrence(ordinal);
-            }
-        }
-    }
-
-    /** Returns the number of tokens in the document. */
-    private int invertDocument(Inverter inverter, int valueIndex) {
-        int document = getDocument(valueIndex);
-        int start = valueIndex == 0 ? 0 : documentEnds[valueIndex - 1];
-        int end = documentEnds[valueIndex];
-        int length = end - start;
-        int position = 0;
-        for (int index = start; index < end; index++) {
-            int ordinal = tokens[index];
-            if (ordinal >= 0) {
-                inverter.addOccurrence(ordinal, document, position++);
-            } else {
-                position = position < MAX_POSITION_AFTER_GAP ? position - ordinal : position;
-                length--;
-            }
-        }
-        return length;
     }
 }

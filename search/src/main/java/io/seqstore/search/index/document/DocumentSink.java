@@ -2,6 +2,7 @@ package io.seqstore.search.index.document;
 
 import io.seqstore.search.mapping.FieldMapping;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Receives the values of consecutive documents. Values belong to the current document until {@link #finishDocument}. */
 public interface DocumentSink {
@@ -18,6 +19,13 @@ public interface DocumentSink {
     LongConsumer getLongConsumer(FieldMapping field);
 
     BytesConsumer getBytesConsumer(FieldMapping field);
+
+    /**
+     * Declares where the values that a consumer of {@code field} receives come from.
+     *
+     * @param path the JSON path of which each value is a scalar, unchanged; null if that is not certain
+     */
+    default void declareSourcePath(FieldMapping field, @Nullable String path) {}
 
     /** Announces the length of the source whose values follow. */
     default void startSource(int sourceBytes) {}

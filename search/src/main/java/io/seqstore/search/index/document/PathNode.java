@@ -30,6 +30,10 @@ final class PathNode {
 
     final String path;
     final boolean hasBlankName;
+
+    /** Whether the node's values are those that any JSON reader finds at {@link #path}. */
+    final boolean hasPlainPath;
+
     final Map<BytesRef, PathNode> children = new HashMap<>();
 
     final Map<ValueType, ValueIndexer.Fallback> fallbacks = new HashMap<>();
@@ -69,8 +73,9 @@ final class PathNode {
 
     private @Nullable JsonScalar pathValue;
 
-    PathNode(String path, String name) {
+    PathNode(String path, String name, boolean hasPlainPath) {
         this.path = path;
+        this.hasPlainPath = hasPlainPath;
         hasBlankName = name.isBlank();
         byte[] escapedName = JsonStringEncoder.getInstance().quoteAsUTF8(name);
         key = ByteBuffer.allocate(escapedName.length + 3)

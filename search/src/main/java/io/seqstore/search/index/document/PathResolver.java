@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.regex.Pattern;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -25,7 +26,13 @@ final class PathResolver {
     /** The definition, fields and encoders that a path without a type has for each type of value. */
     private static final int FALLBACK_BYTES = 1600;
 
-    final PathNode root = new PathNode("", "");
+    /** Readers may differ on an empty name, and on the replacement of a lone surrogate. */
+    private static final Pattern PLAIN_NAME = Pattern.compile("[^?\\uFFFD]+");
+
+    final PathNode root = new PathNode("", "", true);
+
+    /** The parent of copy_to targets, whose values are not at their paths. */
+    private final PathNode copyRoot = new PathNode("", "", false);
 
     private final TypeSelector types;
     private final ValueIndexer values;
@@ -69,7 +76,8 @@ final class PathResolver {
                     mapping.isDefined(path) && mapping.findEnclosingField(path) == null
                             ? path
                             : truncatePath(path, MAX_PATH_LENGTH + 1),
-                    text);
+                    text,
+                    parent.hasPlainPath && PLAIN_NAME.matcher(text).matches());
             if (isCaching()) {
                 parent.children.put(BytesRef.deepCopyOf(lookupKey), child);
                 cachedBytes += NODE_OVERHEAD_BYTES + 2 * name.length + child.path.length();
@@ -206,7 +214,7 @@ final class PathResolver {
         for (String target : node.copyTargets) {
             PathNode targetNode = copyTargets.get(target);
             if (targetNode == null) {
-                targetNode = resolveChild(root, JsonScalar.ofString(target));
+                targetNode = resolveChild(copyRoot, JsonScalar.ofString(target));
                 if (isCaching()) {
                     copyTargets.put(target, targetNode);
                 }

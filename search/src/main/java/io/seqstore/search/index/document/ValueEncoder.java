@@ -106,6 +106,15 @@ public final class ValueEncoder {
                 .toArray(ValueEncoder[]::new);
     }
 
+    /** Tells {@code sink} that this encoder and its multi-fields receive the scalars at {@code path}, or others if it is null. */
+    void declareSourcePath(DocumentSink sink, @Nullable String path) {
+        boolean verbatim = kind == FieldKind.KEYWORD && !normalized && nullValue == null && constantValue == null;
+        sink.declareSourcePath(field, verbatim ? path : null);
+        for (ValueEncoder multiField : multiFields) {
+            multiField.declareSourcePath(sink, path);
+        }
+    }
+
     /** Returns a test of whether {@code field} can hold a scalar. It is not thread-safe. */
     public static Predicate<JsonNode> createValidator(FieldMapping field, Coercion coercion) {
         ValueEncoder encoder = new ValueEncoder(field, null, coercion);

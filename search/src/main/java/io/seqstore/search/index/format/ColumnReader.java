@@ -1,17 +1,26 @@
 package io.seqstore.search.index.format;
 
 import java.util.Arrays;
+import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.LongsRef;
 
 /** Random access to a column. It caches one block header, so it is not thread-safe. */
 public final class ColumnReader {
     public static final int BLOCK_SHIFT = 10;
     public static final int BLOCK_SIZE = 1 << BLOCK_SHIFT;
 
+    /** A group is the 64 values whose matches fit one word. */
+    public static final int GROUP_SHIFT = 6;
+
     // The encodings of a block, which share a header byte with the shift.
     static final int PLAIN_ENCODING = 0;
     static final int RUNS_ENCODING = 0x40;
     static final int LINEAR_ENCODING = 0x80;
+    static final int RANKS_ENCODING = 0xC0;
+
+    /** The most distinct values of a block that stores their ranks. */
+    static final int MAX_PALETTE_SIZE = 16;
 
     /** The run starts among 64 values, as a bit set, and the number of earlier ones. */
     static final int RUN_GROUP_BYTES = Long.BYTES + Short.BYTES;
@@ -20,6 +29,17 @@ public final class ColumnReader {
     static final int LINE_BYTES = 2 * Long.BYTES;
 
     private static final int HEADER_BYTES = 22;
+
+    /** For each bit width: the lowest bit of every lane that one unaligned load can fill. */
+    private static final long[] LANE_BITS = new long[Long.SIZE + 1];
+
+    static {
+        for (int width = 1; width <= Long.SIZE; width++) {
+            for (int lane = 0; lane < Math.max(1, SegmentInput.MAX_UNALIGNED_BITS / width); lane++) {
+                LANE_BITS[width] |= 1L << (lane * width);
+            }
+        }
+    }
 
     private final SegmentData segment;
     private final MappedBytes data;
@@ -35,6 +55,8 @@ public final class ColumnReader {
     private int runGroupsOffset;
     private long slope;
     private long intercept;
+    private long[] palette = LongsRef.EMPTY_LONGS;
+    private int paletteSize;
 
     public ColumnReader(SegmentData segment, FieldEntry.Column column) {
         data = segment.data;
@@ -70,15 +92,46 @@ public final class ColumnReader {
             int indexToTarget = targetOffset - start;
             if (encoding == RUNS_ENCODING) {
                 readRuns(blockStart, blockEnd, target, indexToTarget);
-            } else if (encoding == LINEAR_ENCODING) {
-                for (int index = blockStart; index < blockEnd; index++) {
-                    target[indexToTarget + index] = getLinearValue(index & (BLOCK_SIZE - 1));
-                }
             } else {
-                for (int index = blockStart; index < blockEnd; index++) {
-                    target[indexToTarget + index] = getPackedValue(index & (BLOCK_SIZE - 1));
-                }
+                int firstInBlock = blockStart & (BLOCK_SIZE - 1);
+                unpackValues(firstInBlock, target, indexToTarget + blockStart, indexToTarget + blockEnd);
+                decodeValues(firstInBlock, target, indexToTarget + blockStart, indexToTarget + blockEnd);
             }
+        }
+    }
+
+    /** Each load is checked against the bounds of the file, so it serves as many values as it holds. */
+    private void unpackValues(int firstInBlock, long[] target, int start, int end) {
+        int width = bitWidth;
+        long valueMask = mask;
+        int index = start;
+        if (4 * width <= SegmentInput.MAX_UNALIGNED_BITS) {
+            for (; index + 4 <= end; index += 4) {
+                long lanes = SegmentInput.readPacked(data, dataOffset, firstInBlock + index - start, width);
+                target[index] = lanes & valueMask;
+                target[index + 1] = (lanes >>> width) & valueMask;
+                target[index + 2] = (lanes >>> (2 * width)) & valueMask;
+                target[index + 3] = (lanes >>> (3 * width)) & valueMask;
+            }
+        }
+        for (; index < end; index++) {
+            target[index] = SegmentInput.readPacked(data, dataOffset, firstInBlock + index - start, width) & valueMask;
+        }
+    }
+
+    /** Turns unpacked ranks or deltas into values. */
+    private void decodeValues(int firstInBlock, long[] target, int start, int end) {
+        if (encoding == RANKS_ENCODING) {
+            for (int index = start; index < end; index++) {
+                target[index] = palette[(int) target[index]];
+            }
+            return;
+        }
+        for (int index = start; encoding == LINEAR_ENCODING && index < end; index++) {
+            target[index] += intercept + evaluateSlope(slope, firstInBlock + index - start);
+        }
+        for (int index = start; index < end; index++) {
+            target[index] = minimum + (target[index] << shift);
         }
     }
 
@@ -102,12 +155,14 @@ public final class ColumnReader {
             long blockUpper = Math.min(upper, maximum);
             if (lower <= minimum && maximum <= upper) {
                 matches.set(blockStart - bitOffset, blockEnd - bitOffset);
+            } else if (blockLower <= blockUpper && encoding == RANKS_ENCODING) {
+                matchPackedRange(
+                        blockStart, blockEnd, findLowerRank(blockLower), findUpperRank(blockUpper), matches, bitOffset);
             } else if (blockLower <= blockUpper && encoding != PLAIN_ENCODING) {
                 matchDecodedRange(blockStart, blockEnd, lower, upper, matches, bitOffset);
             } else if (blockLower <= blockUpper) {
-                long packedLower = blockLower == minimum ? 0 : ((blockLower - minimum - 1) >>> shift) + 1;
                 matchPackedRange(
-                        blockStart, blockEnd, packedLower, (blockUpper - minimum) >>> shift, matches, bitOffset);
+                        blockStart, blockEnd, packLower(blockLower), packUpper(blockUpper), matches, bitOffset);
             }
         }
     }
@@ -125,31 +180,119 @@ public final class ColumnReader {
         }
     }
 
-    /** Compares all packed values of one word at once, each in a lane of {@link #bitWidth} bits. */
-    private void matchPackedRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
-        int laneCount = Math.max(1, SegmentInput.MAX_UNALIGNED_BITS / bitWidth);
-        long lowBits = 0;
-        for (int lane = 0; lane < laneCount; lane++) {
-            lowBits |= 1L << (lane * bitWidth);
+    /** Returns a bit for each value of {@code group} that is in {@code ordinals}. */
+    long matchGroup(int group, OrdinalSet ordinals) {
+        int start = group << GROUP_SHIFT;
+        int count = Math.min(Long.SIZE, valueCount - start);
+        if (start >>> BLOCK_SHIFT != blockIndex) {
+            loadBlock(start >>> BLOCK_SHIFT);
         }
+        long lower = Math.max(ordinals.minimum(), minimum);
+        long upper = Math.min(ordinals.maximum(), getBlockMaximum(blockIndex));
+        int startInBlock = start & (BLOCK_SIZE - 1);
+        long matches = 0;
+        if (lower > upper) {
+            return 0;
+        } else if (bitWidth == 0 && encoding == PLAIN_ENCODING) {
+            matches = ordinals.contains((int) minimum) ? -1 : 0;
+        } else if (encoding == RUNS_ENCODING) {
+            matches = matchRuns(startInBlock, ordinals);
+        } else if (encoding == RANKS_ENCODING && ordinals.members() == null) {
+            matches = matchPackedWord(startInBlock, count, findLowerRank(lower), findUpperRank(upper));
+        } else if (encoding != PLAIN_ENCODING) {
+            for (int index = 0; index < count; index++) {
+                matches |= (ordinals.contains((int) getValueInBlock(startInBlock + index)) ? 1L : 0L) << index;
+            }
+        } else if (ordinals.members() != null) {
+            matches = matchMembers(startInBlock, count, ordinals.members().getBits());
+        } else {
+            matches = matchPackedWord(startInBlock, count, packLower(lower), packUpper(upper));
+        }
+        return matches & SegmentInput.getMask(count);
+    }
+
+    private long matchRuns(int startInBlock, OrdinalSet ordinals) {
+        int run = findRun(startInBlock);
+        long matches = 0;
+        long runStarts = data.getLong(runGroupsOffset + (startInBlock >>> GROUP_SHIFT) * RUN_GROUP_BYTES) | 1;
+        for (; runStarts != 0; runStarts &= runStarts - 1) {
+            long laterBits = -Long.lowestOneBit(runStarts);
+            matches = (matches & ~laterBits) | (ordinals.contains((int) getPackedValue(run++)) ? laterBits : 0);
+        }
+        return matches;
+    }
+
+    private long matchMembers(int startInBlock, int count, long[] members) {
+        int width = bitWidth;
+        int laneCount = Long.bitCount(LANE_BITS[width]);
+        int lowest = (int) minimum;
+        int valueMask = (int) mask;
+        long matches = 0;
+        int index = 0;
+        if (shift == 0 && laneCount >= 3) {
+            for (; index + 3 <= count; index += 3) {
+                long lanes = SegmentInput.readPacked(data, dataOffset, startInBlock + index, width);
+                long first = getBit(members, lowest + ((int) lanes & valueMask));
+                long second = getBit(members, lowest + ((int) (lanes >>> width) & valueMask));
+                long third = getBit(members, lowest + ((int) (lanes >>> (2 * width)) & valueMask));
+                matches |= (first + 2 * second + 4 * third) << index;
+            }
+        }
+        for (; index < count; index++) {
+            matches |= getBit(members, (int) getPackedValue(startInBlock + index)) << index;
+        }
+        return matches;
+    }
+
+    private static long getBit(long[] words, int bit) {
+        return (words[bit >>> 6] >>> bit) & 1;
+    }
+
+    /** {@code lower} is at most the block's maximum. */
+    private int findLowerRank(long lower) {
+        int rank = Arrays.binarySearch(palette, 0, paletteSize, lower);
+        return rank >= 0 ? rank : ~rank;
+    }
+
+    /** {@code upper} is at least the block's minimum. */
+    private int findUpperRank(long upper) {
+        int rank = Arrays.binarySearch(palette, 0, paletteSize, upper);
+        return rank >= 0 ? rank : ~rank - 1;
+    }
+
+    private long packLower(long lower) {
+        return lower == minimum ? 0 : ((lower - minimum - 1) >>> shift) + 1;
+    }
+
+    private long packUpper(long upper) {
+        return (upper - minimum) >>> shift;
+    }
+
+    private void matchPackedRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
+        int wordSize = Long.SIZE - Long.SIZE % Long.bitCount(LANE_BITS[bitWidth]);
+        for (int wordStart = start; wordStart < end; wordStart += wordSize) {
+            int count = Math.min(wordSize, end - wordStart);
+            long word = matchPackedWord(wordStart & (BLOCK_SIZE - 1), count, lower, upper);
+            if (word != 0) {
+                matches.orMask(wordStart - bitOffset, word, count);
+            }
+        }
+    }
+
+    /** Matches up to 64 values. It compares all packed values of one load at once, each in a lane of {@link #bitWidth} bits. */
+    private long matchPackedWord(int startInBlock, int count, long lower, long upper) {
+        long lowBits = LANE_BITS[bitWidth];
+        int laneCount = Long.bitCount(lowBits);
         long highBits = lowBits << (bitWidth - 1);
         long lowerLanes = lower * lowBits;
         long upperLanes = upper * lowBits;
-        int groupSize = Long.SIZE - Long.SIZE % laneCount;
-        for (int groupStart = start; groupStart < end; groupStart += groupSize) {
-            int count = Math.min(groupSize, end - groupStart);
-            long groupMatches = 0;
-            for (int index = 0; index < count; index += laneCount) {
-                long lanes =
-                        SegmentInput.readPacked(data, dataOffset, (groupStart & (BLOCK_SIZE - 1)) + index, bitWidth);
-                long inRange = compareLanes(lanes, lowerLanes, highBits) & compareLanes(upperLanes, lanes, highBits);
-                groupMatches |= Long.compress(inRange, highBits) << index;
-            }
-            groupMatches &= SegmentInput.getMask(count);
-            if (groupMatches != 0) {
-                matches.orMask(groupStart - bitOffset, groupMatches, count);
-            }
+        long matches = 0;
+        for (int index = 0; index < count; index += laneCount) {
+            long lanes = SegmentInput.readPacked(data, dataOffset, startInBlock + index, bitWidth);
+            long inRange = compareLanes(lanes, lowerLanes, highBits) & compareLanes(upperLanes, lanes, highBits);
+            matches |= Long.compress(inRange, highBits) << index;
         }
+        return matches & SegmentInput.getMask(count);
     }
 
     /** Sets the high bit of each lane in which {@code left >= right}, unsigned. No borrow crosses a lane. */
@@ -181,7 +324,14 @@ public final class ColumnReader {
         if (encoding == PLAIN_ENCODING) {
             return getPackedValue(indexInBlock);
         }
+        if (encoding == RANKS_ENCODING) {
+            return getRankedValue(indexInBlock);
+        }
         return encoding == RUNS_ENCODING ? getPackedValue(findRun(indexInBlock)) : getLinearValue(indexInBlock);
+    }
+
+    private long getRankedValue(int indexInBlock) {
+        return palette[(int) (SegmentInput.readPacked(data, dataOffset, indexInBlock, bitWidth) & mask)];
     }
 
     private long getPackedValue(int packedIndex) {
@@ -230,13 +380,29 @@ public final class ColumnReader {
                 : headersOffset;
         segment.verifyRange(dataOffset, endOffset - dataOffset);
         if (encoding == RUNS_ENCODING) {
-            runGroupsOffset = dataOffset;
-            dataOffset += getRunGroupsBytes(Math.min(BLOCK_SIZE, valueCount - (block << BLOCK_SHIFT)));
+            int runGroupsBytes = getRunGroupsBytes(Math.min(BLOCK_SIZE, valueCount - (block << BLOCK_SHIFT)));
+            runGroupsOffset = data.getInt(dataOffset);
+            segment.verifyRange(runGroupsOffset, runGroupsBytes);
+            dataOffset += Integer.BYTES;
+            dataOffset += runGroupsOffset == dataOffset ? runGroupsBytes : 0;
         } else if (encoding == LINEAR_ENCODING) {
             slope = data.getLong(dataOffset);
             intercept = data.getLong(dataOffset + Long.BYTES);
             dataOffset += LINE_BYTES;
+        } else if (encoding == RANKS_ENCODING) {
+            loadPalette();
         }
+    }
+
+    private void loadPalette() {
+        paletteSize = data.getByte(dataOffset++);
+        int valueBits = data.getByte(dataOffset++);
+        palette = ArrayUtil.growNoCopy(palette, paletteSize);
+        for (int rank = 0; rank < paletteSize; rank++) {
+            long delta = SegmentInput.readPacked(data, dataOffset, rank, valueBits) & SegmentInput.getMask(valueBits);
+            palette[rank] = minimum + (delta << shift);
+        }
+        dataOffset += SegmentInput.getPackedBytes(paletteSize, valueBits);
     }
 
     static int getRunGroupsBytes(int blockLength) {

@@ -4,7 +4,9 @@ import static io.seqstore.search.index.format.ColumnReader.BLOCK_SHIFT;
 import static io.seqstore.search.index.format.ColumnReader.BLOCK_SIZE;
 import static io.seqstore.search.index.format.ColumnReader.LINEAR_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.LINE_BYTES;
+import static io.seqstore.search.index.format.ColumnReader.MAX_PALETTE_SIZE;
 import static io.seqstore.search.index.format.ColumnReader.PLAIN_ENCODING;
+import static io.seqstore.search.index.format.ColumnReader.RANKS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.RUNS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.evaluateSlope;
 
@@ -16,8 +18,8 @@ public final class ColumnWriter {
     /** A filter on shorter runs would be slower than one on plain values. */
     private static final int MIN_MEAN_RUN_LENGTH = 6;
 
-    /** A filter on a linear block is slower, so a line must save this many bits per value. */
-    private static final int MIN_LINEAR_SAVED_BITS = 3;
+    /** A line or a palette is slower to read, so it must save this many bits per value. */
+    private static final int MIN_SAVED_BITS = 3;
 
     /** Keeps the product of a slope and an index within a long. */
     private static final int MAX_LINEAR_BIT_WIDTH = 42;
@@ -25,6 +27,9 @@ public final class ColumnWriter {
     private final SegmentOutput output;
     private final WireWriter headers = new WireWriter();
     private final long[] block = new long[BLOCK_SIZE];
+    private final RunStarts runStarts = new RunStarts();
+    private final long[] palette = new long[MAX_PALETTE_SIZE];
+    private final byte[] palettePositions = new byte[BLOCK_SIZE];
     private int blockLength;
     private int valueCount;
     private long columnMinimum;
@@ -35,7 +40,34 @@ public final class ColumnWriter {
     }
 
     public void addValue(long value) throws IOException {
-        block[blockLength++] = value;
+        block[blockLength] = value;
+        extendBlock(1);
+    }
+
+    public void addValues(long[] values, int count) throws IOException {
+        int start = 0;
+        while (start < count) {
+            int length = Math.min(count - start, BLOCK_SIZE - blockLength);
+            System.arraycopy(values, start, block, blockLength, length);
+            start += length;
+            extendBlock(length);
+        }
+    }
+
+    void addOrdinals(int[] ordinals, int count) throws IOException {
+        int start = 0;
+        while (start < count) {
+            int length = Math.min(count - start, BLOCK_SIZE - blockLength);
+            for (int index = 0; index < length; index++) {
+                block[blockLength + index] = ordinals[start + index];
+            }
+            start += length;
+            extendBlock(length);
+        }
+    }
+
+    private void extendBlock(int length) throws IOException {
+        blockLength += length;
         if (blockLength == BLOCK_SIZE) {
             writeBlock();
         }
@@ -77,9 +109,8 @@ public final class ColumnWriter {
         headers.writeLong(minimum).writeLong(maximum).writeInt(output.getOffset());
         if (runCount * MIN_MEAN_RUN_LENGTH <= length
                 && SegmentInput.getPackedBytes(length - runCount, bitWidth) > ColumnReader.getRunGroupsBytes(length)) {
-            writeRunGroups();
-            writeValues(runCount, bitWidth, RUNS_ENCODING | shift);
-        } else if (!tryWriteLinearValues(bitWidth, shift)) {
+            writeRuns(runCount, bitWidth, shift);
+        } else if (!tryWriteRanks(bitWidth, shift) && !tryWriteLinearValues(bitWidth, shift)) {
             writeValues(length, bitWidth, PLAIN_ENCODING | shift);
         }
         output.flushIfFull();
@@ -94,31 +125,88 @@ public final class ColumnWriter {
         output.writePacked(block, 0, count, bitWidth);
     }
 
-    /** Also moves the value of each run to the start of {@link #block}. */
-    private void writeRunGroups() {
-        int run = 0;
-        long previous = block[0];
-        for (int groupStart = 0; groupStart < blockLength; groupStart += Long.SIZE) {
-            int earlierRun = run;
-            long runStarts = 0;
-            int groupEnd = Math.min(blockLength, groupStart + Long.SIZE);
-            for (int index = groupStart; index < groupEnd; index++) {
-                long change = block[index] ^ previous;
-                long startBit = (change | -change) >>> 63;
-                runStarts |= startBit << index;
-                run += (int) startBit;
-                previous = block[index];
-                block[run] = previous;
+    private void writeRuns(int runCount, int bitWidth, int shift) {
+        long[] words = new long[Math.ceilDiv(blockLength, Long.SIZE)];
+        for (int word = 0; word < words.length; word++) {
+            long starts = 0;
+            int end = Math.min(blockLength, (word + 1) * Long.SIZE);
+            for (int index = Math.max(1, word * Long.SIZE); index < end; index++) {
+                long change = block[index] ^ block[index - 1];
+                starts |= ((change | -change) >>> 63) << index;
             }
-            output.buffer.writeLong(runStarts).writeByte((byte) earlierRun).writeByte(earlierRun >>> Byte.SIZE);
+            words[word] = starts;
         }
+        int blockNumber = valueCount >>> BLOCK_SHIFT;
+        int maxRunCount = runCount + ColumnReader.getRunGroupsBytes(blockLength) * Byte.SIZE / bitWidth;
+        RunStarts.Bitmap bitmap = runStarts.findSuperset(blockNumber, words, maxRunCount);
+        if (bitmap == null) {
+            bitmap = new RunStarts.Bitmap(words, runCount, output.getOffset() + Integer.BYTES);
+            runStarts.addBitmap(blockNumber, bitmap);
+        }
+        output.buffer.writeInt(bitmap.offset);
+        boolean inline = bitmap.offset == output.getOffset();
+        int run = 0;
+        for (int word = 0; word < words.length; word++) {
+            if (inline) {
+                output.buffer.writeLong(words[word]).writeByte((byte) run).writeByte(run >>> Byte.SIZE);
+            }
+            for (long starts = bitmap.words[word]; starts != 0; starts &= starts - 1) {
+                block[++run] = block[word * Long.SIZE + Long.numberOfTrailingZeros(starts)];
+            }
+        }
+        writeValues(bitmap.runCount, bitWidth, RUNS_ENCODING | shift);
+    }
+
+    /** Writes the sorted distinct values and the rank of each value, if there are few, as with status codes. */
+    private boolean tryWriteRanks(int bitWidth, int shift) {
+        if (bitWidth <= MIN_SAVED_BITS) {
+            return false;
+        }
+        int maxSize = Math.min(
+                blockLength / Long.SIZE,
+                Math.min(MAX_PALETTE_SIZE, 1 << Math.min(Byte.SIZE, bitWidth - MIN_SAVED_BITS)));
+        int size = 0;
+        for (int index = 0; index < blockLength; index++) {
+            int position = findPosition(palette, size, block[index]);
+            if (position == size) {
+                if (size == maxSize) {
+                    return false;
+                }
+                palette[size++] = block[index];
+            }
+            palettePositions[index] = (byte) position;
+        }
+        long[] ranks = new long[size];
+        long[] sorted = new long[size];
+        for (int position = 0; position < size; position++) {
+            for (int other = 0; other < size; other++) {
+                ranks[position] += Long.compareUnsigned(palette[other], palette[position]) < 0 ? 1 : 0;
+            }
+            sorted[(int) ranks[position]] = palette[position];
+        }
+        for (int index = 0; index < blockLength; index++) {
+            block[index] = ranks[palettePositions[index]];
+        }
+        output.buffer.writeByte(size).writeByte(bitWidth);
+        output.writePacked(sorted, 0, size, bitWidth);
+        writeValues(blockLength, SegmentInput.getBitWidth(size - 1L), RANKS_ENCODING | shift);
+        return true;
+    }
+
+    /** Returns {@code size} if the first {@code size} of {@code values} lack {@code value}. */
+    private static int findPosition(long[] values, int size, long value) {
+        int position = 0;
+        while (position < size && values[position] != value) {
+            position++;
+        }
+        return position;
     }
 
     /** Writes the residuals from the line through the first and the last value, if they are narrow enough. */
     private boolean tryWriteLinearValues(int bitWidth, int shift) {
         long increase = block[blockLength - 1] - block[0];
         if (bitWidth > MAX_LINEAR_BIT_WIDTH
-                || blockLength * MIN_LINEAR_SAVED_BITS <= LINE_BYTES * Byte.SIZE
+                || blockLength * MIN_SAVED_BITS <= LINE_BYTES * Byte.SIZE
                 || increase <= (1L << bitWidth) / 4) {
             return false;
         }
@@ -131,7 +219,7 @@ public final class ColumnWriter {
             maximumResidual = Math.max(maximumResidual, residual);
         }
         int residualBits = SegmentInput.getBitWidth(maximumResidual - minimumResidual);
-        if (residualBits > bitWidth - MIN_LINEAR_SAVED_BITS) {
+        if (residualBits > bitWidth - MIN_SAVED_BITS) {
             return false;
         }
         for (int index = 0; index < blockLength; index++) {

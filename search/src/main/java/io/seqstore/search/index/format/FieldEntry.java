@@ -2,15 +2,28 @@ package io.seqstore.search.index.format;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The location and statistics of one field in a segment.
  *
  * @param documents the document of each value, or {@link Column#EMPTY} if value and document numbers are equal
  * @param documentCount the number of documents with a value
+ * @param sourcePathLength for a keyword whose values are all verbatim from one JSON path, the length of that prefix of
+ *     {@code name}; otherwise 0
+ * @param hashes null unless the field is a keyword without terms and ordinals
  */
 public record FieldEntry(
-        String name, FieldLayout layout, Terms terms, Column values, Column documents, int documentCount) {
+        String name,
+        FieldLayout layout,
+        Terms terms,
+        Column values,
+        Column documents,
+        int documentCount,
+        GroupIndex groupIndex,
+        Templates templates,
+        int sourcePathLength,
+        @Nullable Hashes hashes) {
 
     public record Column(int headersOffset, int valueCount, long minimum, long maximum) {
         public static final Column EMPTY = new Column(0, 0, 0, 0);
@@ -28,9 +41,40 @@ public record FieldEntry(
         }
     }
 
+    public record SortedList(int headersOffset, int valueCount) {
+        static final SortedList EMPTY = new SortedList(0, 0);
+
+        static SortedList readFrom(WireReader reader) {
+            return new SortedList(reader.readVarInt(), reader.readVarInt());
+        }
+
+        void writeTo(WireWriter writer) {
+            writer.writeVarInt(headersOffset).writeVarInt(valueCount);
+        }
+    }
+
+    /** Has {@code ordinal * groupCount + group} for each group of {@code 1 << groupShift} values that has the ordinal. */
+    public record GroupIndex(SortedList list, int groupShift) {
+        public static final GroupIndex NONE = new GroupIndex(SortedList.EMPTY, 0);
+    }
+
+    /** @param hasConstants false if the templates differ only in their norms */
+    public record Templates(int normsOffset, int count, boolean hasConstants, InlineFormat inlineFormat) {
+        static final Templates NONE = new Templates(0, 0, false, InlineFormat.NONE);
+    }
+
+    /** See {@link KeywordHashes}. */
+    public record Hashes(SortedList list, int byteSetsOffset, int segmentDocumentCount) {}
+
     /** A posting is a pair of term and document. {@code documentCount} excludes text without tokens. */
-    public record Terms(int indexOffset, int termCount, int documentCount, long postingCount, long occurrenceCount) {
-        public static final Terms EMPTY = new Terms(0, 0, 0, 0, 0);
+    public record Terms(
+            int indexOffset,
+            int termCount,
+            int documentCount,
+            long postingCount,
+            long occurrenceCount,
+            long termBytes) {
+        public static final Terms EMPTY = new Terms(0, 0, 0, 0, 0, 0);
     }
 
     /** Returns whether every document of the segment has exactly one value. */
@@ -42,6 +86,10 @@ public record FieldEntry(
         return documentCount == values.valueCount;
     }
 
+    public String getSourcePath() {
+        return name.substring(0, sourcePathLength);
+    }
+
     static FieldEntry readFrom(WireReader reader) {
         return new FieldEntry(
                 reader.readString(),
@@ -51,19 +99,41 @@ public record FieldEntry(
                         reader.readVarInt(),
                         reader.readVarInt(),
                         reader.readVarLong(),
+                        reader.readVarLong(),
                         reader.readVarLong()),
                 Column.readFrom(reader),
                 Column.readFrom(reader),
-                reader.readVarInt());
+                reader.readVarInt(),
+                new GroupIndex(SortedList.readFrom(reader), reader.readVarInt()),
+                new Templates(
+                        reader.readVarInt(),
+                        reader.readVarInt(),
+                        reader.readBoolean(),
+                        new InlineFormat(reader.readVarInt(), reader.readVarInt())),
+                reader.readVarInt(),
+                reader.readBoolean()
+                        ? new Hashes(SortedList.readFrom(reader), reader.readVarInt(), reader.readVarInt())
+                        : null);
     }
 
     void writeTo(WireWriter writer) {
         writer.writeString(name).writeEnum(layout);
 
         writer.writeVarInt(terms.indexOffset).writeVarInt(terms.termCount).writeVarInt(terms.documentCount);
-        writer.writeVarLong(terms.postingCount).writeVarLong(terms.occurrenceCount);
+        writer.writeVarLong(terms.postingCount)
+                .writeVarLong(terms.occurrenceCount)
+                .writeVarLong(terms.termBytes);
         values.writeTo(writer);
         documents.writeTo(writer);
         writer.writeVarInt(documentCount);
+        groupIndex.list.writeTo(writer);
+        writer.writeVarInt(groupIndex.groupShift);
+        writer.writeVarInt(templates.normsOffset).writeVarInt(templates.count).writeBoolean(templates.hasConstants);
+        writer.writeVarInt(templates.inlineFormat.byteCount()).writeVarInt(templates.inlineFormat.positionBits());
+        writer.writeVarInt(sourcePathLength).writeBoolean(hashes != null);
+        if (hashes != null) {
+            hashes.list.writeTo(writer);
+            writer.writeVarInt(hashes.byteSetsOffset).writeVarInt(hashes.segmentDocumentCount);
+        }
     }
 }

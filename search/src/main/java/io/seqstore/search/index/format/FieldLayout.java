@@ -4,8 +4,8 @@ package io.seqstore.search.index.format;
 public enum FieldLayout {
     /** A column of values. */
     NUMERIC,
-    /** Terms with their documents, and a column of term ordinals. */
+    /** Terms, a column of term ordinals, and its group index. */
     KEYWORD,
-    /** Terms with their documents and positions, and a column of length norms. */
+    /** Terms with their positions in documents and templates, a column of templates, and its group index. */
     TEXT
 }

@@ -37,7 +37,7 @@ final class FragmentDictionary {
     private int[] fragments = new int[0];
 
     /** Negative while terms are skipped. The first ones are, so that a field with few terms needs no dictionary. */
-    private int trialTermCount = -2 * TermCursor.BLOCK_SIZE;
+    private int trialTermCount = -64;
 
     private int trialSavedBytes;
 

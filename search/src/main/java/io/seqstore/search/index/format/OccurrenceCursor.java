@@ -15,12 +15,21 @@ final class OccurrenceCursor {
     private final LongConsumer allocationListener;
     private int index;
 
-    OccurrenceCursor(TermCursor term, int phrasePosition, LongConsumer allocationListener) {
+    OccurrenceCursor(SegmentData segment, PostingsEntry postings, int phrasePosition, LongConsumer allocationListener) {
         this.allocationListener = allocationListener;
         this.phrasePosition = phrasePosition;
-        documentCount = term.docFreq();
-        block = term.createPostingsBlock();
-        block.reset(term.entry);
+        documentCount = postings.documentCount;
+        block = new PostingsBlock(segment);
+        block.reset(postings);
+    }
+
+    static long[] readAllOccurrences(SegmentData segment, PostingsEntry postings) {
+        OccurrenceCursor cursor = new OccurrenceCursor(segment, postings, 0, _ -> {});
+        long[] all = new long[postings.occurrenceCount];
+        for (int length = 0; cursor.loadBlock(0); length += cursor.count) {
+            System.arraycopy(cursor.occurrences, 0, all, length, cursor.count);
+        }
+        return all;
     }
 
     /** Decodes the next block that ends at or after {@code document}, and returns whether there is one. */

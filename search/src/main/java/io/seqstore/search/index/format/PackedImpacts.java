@@ -22,6 +22,10 @@ final class PackedImpacts {
         return packImpact(minimumNorm, MAX_BYTE, MAX_BYTE, 1);
     }
 
+    static int packPosting(int frequency, int norm) {
+        return packImpact(norm, frequency >= 2 ? norm : MAX_BYTE, frequency >= 3 ? norm : MAX_BYTE, frequency);
+    }
+
     static int combineImpacts(int left, int right) {
         return packImpact(
                 Math.min(getNorm(left, 0), getNorm(right, 0)),

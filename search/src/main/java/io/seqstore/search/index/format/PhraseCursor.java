@@ -3,11 +3,10 @@ package io.seqstore.search.index.format;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.function.LongConsumer;
-import org.apache.lucene.search.AbstractDocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
 
-/** Iterates the documents that contain an exact phrase, by intersecting whole blocks of its terms' occurrences. */
-public final class PhraseCursor extends AbstractDocIdSetIterator {
+/** Matches a phrase whose terms have only direct postings, by intersecting whole blocks of its terms' occurrences. */
+final class PhraseCursor extends PhraseIterator {
     /** The rarest term is first. */
     private final OccurrenceCursor[] terms;
 
@@ -17,19 +16,19 @@ public final class PhraseCursor extends AbstractDocIdSetIterator {
     private int matchCount;
     private int index;
 
-    /**
-     * Each of {@code termCursors} is on the term that the phrase has at the corresponding one of {@code positions}.
-     *
-     * @param allocationListener receives the byte count by which a buffer is about to grow
-     */
-    public PhraseCursor(TermCursor[] termCursors, int[] positions, LongConsumer allocationListener) {
+    PhraseCursor(TermCursor[] termCursors, int[] positions, LongConsumer allocationListener) {
         terms = new OccurrenceCursor[positions.length];
         Arrays.setAll(
-                terms, number -> new OccurrenceCursor(termCursors[number], positions[number], allocationListener));
+                terms,
+                number -> new OccurrenceCursor(
+                        termCursors[number].segment,
+                        termCursors[number].entry.direct,
+                        positions[number],
+                        allocationListener));
         Arrays.sort(terms, Comparator.comparingInt(term -> term.documentCount));
     }
 
-    /** Returns how often the current document contains the phrase. */
+    @Override
     public int getFrequency() {
         int end = index + 1;
         while (end < matchCount && Occurrences.getDocument(matches[end]) == doc) {

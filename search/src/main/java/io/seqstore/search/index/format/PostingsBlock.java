@@ -35,7 +35,6 @@ final class PostingsBlock {
     private final SegmentData segment;
     private final MappedBytes data;
     private final SegmentInput input;
-    private final boolean text;
     private int[] unpacked = IntsRef.EMPTY_INTS;
     private int endOffset;
     private int verifiedOffset;
@@ -54,18 +53,17 @@ final class PostingsBlock {
     /** If not 0, it has a bit for each position in the block, and the packed positions are ranks in it. */
     private long positionSet;
 
-    PostingsBlock(SegmentData segment, boolean text) {
+    PostingsBlock(SegmentData segment) {
         this.segment = segment;
         data = segment.data;
-        this.text = text;
         input = new SegmentInput(data);
     }
 
     /** Moves to the first block of a term. */
-    void reset(TermEntry term) {
-        input.offset = term.postingsOffset;
-        endOffset = term.postingsOffset + term.postingsLength;
-        verifiedOffset = term.postingsOffset;
+    void reset(PostingsEntry term) {
+        input.offset = term.offset;
+        endOffset = term.offset + term.length;
+        verifiedOffset = term.offset;
         termImpact = term.impact;
         lastDocument = 0;
         if (!readNextBlock()) {
@@ -81,7 +79,7 @@ final class PostingsBlock {
         verifyUpTo(Math.min(endOffset, input.offset + MAX_HEADER_BYTES));
         int code = input.readVarInt();
         if ((code & 1) != 0) {
-            setSingleOccurrence(lastDocument + (code >>> 1), text ? input.readVarInt() : 0);
+            setSingleOccurrence(lastDocument + (code >>> 1), input.readVarInt());
             return true;
         }
         bodyOffset = input.offset;
@@ -93,16 +91,13 @@ final class PostingsBlock {
         gapBits = flags & (RUNS_FLAG - 1);
         storedGapCount = (flags & RUNS_FLAG) == 0 ? -1 : input.readByte();
         singlePosition = 0;
-        impact = termImpact;
-        if (text) {
-            readPositionCode();
-            frequencyBits = (flags & REPEATS_FLAG) == 0 ? 0 : input.readByte();
-            if (frequencyBits == 0) {
-                impact = PackedImpacts.packImpact(input.readByte());
-            } else {
-                occurrenceCount += input.readVarInt();
-                impact = input.readInt();
-            }
+        readPositionCode();
+        frequencyBits = (flags & REPEATS_FLAG) == 0 ? 0 : input.readByte();
+        if (frequencyBits == 0) {
+            impact = PackedImpacts.packImpact(input.readByte());
+        } else {
+            occurrenceCount += input.readVarInt();
+            impact = input.readInt();
         }
         gapsOffset = input.offset;
         frequenciesOffset =
@@ -165,8 +160,12 @@ final class PostingsBlock {
         }
     }
 
-    /** Decodes the block as {@link Occurrences}, and as {@code documents}. */
+    /** Decodes the block as {@link Occurrences}. {@code documents} is a buffer. */
     void decodeOccurrences(int[] documents, long[] occurrences) {
+        if (occurrenceCount == 1) {
+            occurrences[0] = Occurrences.packOccurrence(firstDocument, singlePosition);
+            return;
+        }
         decodeDocuments(documents);
         unpacked = ArrayUtil.growNoCopy(unpacked, occurrenceCount + Byte.SIZE);
         int[] values = unpacked;

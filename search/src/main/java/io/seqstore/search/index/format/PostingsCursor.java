@@ -3,14 +3,11 @@ package io.seqstore.search.index.format;
 import java.util.Arrays;
 import org.apache.lucene.index.FreqAndNormBuffer;
 import org.apache.lucene.index.Impacts;
-import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.search.DocAndFloatFeatureBuffer;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
-/** Iterates the postings of one term. It skips blocks by their headers, and reads frequencies and positions in place. */
-final class PostingsCursor extends ImpactsEnum {
+/** Iterates the direct postings of one term. It skips blocks by their headers, and reads frequencies and positions in place. */
+final class PostingsCursor extends PositionPostings {
     final TermCursor terms;
 
     private final PostingsBlock block;
@@ -33,14 +30,14 @@ final class PostingsCursor extends ImpactsEnum {
 
     PostingsCursor(TermCursor terms) {
         this.terms = terms;
-        block = terms.createPostingsBlock();
-        impactBlock = terms.createPostingsBlock();
+        block = new PostingsBlock(terms.segment);
+        impactBlock = new PostingsBlock(terms.segment);
     }
 
     PostingsCursor reset() {
-        block.reset(terms.entry);
-        impactBlock.reset(terms.entry);
-        totalDocumentCount = terms.entry.documentCount;
+        block.reset(terms.entry.direct);
+        impactBlock.reset(terms.entry.direct);
+        totalDocumentCount = terms.entry.direct.documentCount;
         document = -1;
         decodedCount = 0;
         index = 0;
@@ -138,21 +135,6 @@ final class PostingsCursor extends ImpactsEnum {
             nextOccurrence = firstOccurrence;
         }
         return block.getPosition(nextOccurrence++);
-    }
-
-    @Override
-    public int startOffset() {
-        return -1;
-    }
-
-    @Override
-    public int endOffset() {
-        return -1;
-    }
-
-    @Override
-    public @Nullable BytesRef getPayload() {
-        return null;
     }
 
     @Override

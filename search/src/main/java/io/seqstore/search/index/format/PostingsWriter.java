@@ -12,7 +12,6 @@ import static io.seqstore.search.index.format.PostingsBlock.RUNS_FLAG;
 
 import java.io.IOException;
 import org.apache.lucene.util.ArrayUtil;
-import org.jspecify.annotations.Nullable;
 
 /** Encodes the postings blocks of one term at a time, and accumulates the term's statistics. */
 final class PostingsWriter {
@@ -28,19 +27,16 @@ final class PostingsWriter {
     private final long[] repeatCounts = new long[MAX_DOCUMENTS];
     private final int[] documentEnds = new int[MAX_DOCUMENTS];
     private long[] ranks = new long[MAX_DOCUMENTS];
-    private byte @Nullable [] norms;
+    private byte[] norms = new byte[0];
     private int lastDocument;
 
     PostingsWriter(SegmentOutput output) {
         this.output = output;
     }
 
-    void startField(byte @Nullable [] norms) {
-        this.norms = norms;
-        startTerm();
-    }
-
-    void startTerm() {
+    /** Starts the postings of a term in documents or templates, which have {@code postingsNorms}. */
+    void startPostings(byte[] postingsNorms) {
+        norms = postingsNorms;
         documentCount = 0;
         occurrenceCount = 0;
         lastDocument = 0;
@@ -80,10 +76,8 @@ final class PostingsWriter {
     private void writeSingleOccurrence(long occurrence) {
         int document = getDocument(occurrence);
         output.buffer.writeVarInt(((document - lastDocument) << 1) | 1);
-        if (norms != null) {
-            output.buffer.writeVarInt(getPosition(occurrence));
-            impact = PackedImpacts.combineImpacts(impact, PackedImpacts.packImpact(norms[document] & MAX_BYTE));
-        }
+        output.buffer.writeVarInt(getPosition(occurrence));
+        impact = PackedImpacts.combineImpacts(impact, PackedImpacts.packImpact(norms[document] & MAX_BYTE));
         recordBlock(document, 1, 1);
     }
 
@@ -125,15 +119,12 @@ final class PostingsWriter {
         } else {
             output.buffer.writeByte(flags | gapBits);
         }
-        int positionBits = 0;
+        int positionBits = writePositionCode(positionUnion, positionSet, end - start);
         int frequencyBits = 0;
-        if (norms != null) {
-            positionBits = writePositionCode(positionUnion, positionSet, end - start);
-            if (hasRepeats) {
-                frequencyBits = writeHeaderWithRepeats(norms, occurrences, start, gapCount + 1);
-            } else {
-                writeHeaderWithoutRepeats(norms, occurrences, start, end);
-            }
+        if (hasRepeats) {
+            frequencyBits = writeHeaderWithRepeats(occurrences, start, gapCount + 1);
+        } else {
+            writeHeaderWithoutRepeats(occurrences, start, end);
         }
         output.writePacked(gaps, 0, storedGapCount, gapBits);
         output.writePacked(repeatCounts, 0, gapCount + 1, frequencyBits);
@@ -185,24 +176,24 @@ final class PostingsWriter {
         output.writePacked(ranks, 0, end - start, rankBits);
     }
 
-    private void writeHeaderWithoutRepeats(byte[] documentNorms, long[] occurrences, int start, int end) {
+    private void writeHeaderWithoutRepeats(long[] occurrences, int start, int end) {
         int minimumNorm = MAX_BYTE;
         for (int index = start; index < end; index++) {
-            minimumNorm = Math.min(minimumNorm, documentNorms[getDocument(occurrences[index])] & MAX_BYTE);
+            minimumNorm = Math.min(minimumNorm, norms[getDocument(occurrences[index])] & MAX_BYTE);
         }
         output.buffer.writeByte(minimumNorm);
         impact = PackedImpacts.combineImpacts(impact, PackedImpacts.packImpact(minimumNorm));
     }
 
     /** Also fills {@link #repeatCounts}, and returns their bit width. */
-    private int writeHeaderWithRepeats(byte[] documentNorms, long[] occurrences, int start, int blockDocumentCount) {
+    private int writeHeaderWithRepeats(long[] occurrences, int start, int blockDocumentCount) {
         int firstNorm = MAX_BYTE;
         int secondNorm = MAX_BYTE;
         int thirdNorm = MAX_BYTE;
         int maxRepeatCount = 0;
         int documentStart = start;
         for (int index = 0; index < blockDocumentCount; index++) {
-            int norm = documentNorms[getDocument(occurrences[documentStart])] & MAX_BYTE;
+            int norm = norms[getDocument(occurrences[documentStart])] & MAX_BYTE;
             int repeatCount = documentEnds[index] - documentStart - 1;
             documentStart = documentEnds[index];
             repeatCounts[index] = repeatCount;

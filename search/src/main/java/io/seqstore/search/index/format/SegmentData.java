@@ -15,13 +15,14 @@ import java.util.function.LongConsumer;
  * served, and opening a segment does not read all of it.
  */
 public final class SegmentData {
-    public static final int FORMAT_VERSION = 8;
+    public static final int FORMAT_VERSION = 10;
 
     static final int MAGIC = 0x47455351;
     static final int PAGE_SHIFT = 14;
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
     private static final int TRAILER_BYTES = 12;
+    private static final int MAX_SCAN_RUN_PAGES = 64;
     private static final ThreadLocal<byte[]> PAGE_BUFFERS = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
 
     final MappedBytes data;
@@ -31,6 +32,9 @@ public final class SegmentData {
 
     /** Shared without synchronization: a lost update only repeats a verification. */
     private final boolean[] verifiedPages;
+
+    /** The pages that have been requested from the disk once. Every search verifies a page, but only the first prefetches it. */
+    private final boolean[] prefetchedPages;
 
     /** {@code corruptionReporter} receives the description of a defect, and returns the exception to throw. */
     public SegmentData(MemorySegment memory, Function<String, CorruptDataException> corruptionReporter) {
@@ -46,6 +50,7 @@ public final class SegmentData {
             throw corruptionReporter.apply("no trailer of formatVersion=" + FORMAT_VERSION);
         }
         verifiedPages = new boolean[pageCount];
+        prefetchedPages = new boolean[pageCount];
     }
 
     public int getSizeBytes() {
@@ -107,9 +112,23 @@ public final class SegmentData {
         } while (page++ < lastPage);
     }
 
+    /** Reads the page at once, and after a run of prefetched pages, which suggests a scan, as many further ones. */
+    private void prefetchPages(int page) {
+        int runLength = 0;
+        while (runLength < Math.min(page, MAX_SCAN_RUN_PAGES) && prefetchedPages[page - runLength - 1]) {
+            runLength++;
+        }
+        int endPage = Math.min(prefetchedPages.length, page + Math.max(1, runLength));
+        Arrays.fill(prefetchedPages, page, endPage, true);
+        data.prefetchRange(page << PAGE_SHIFT, (endPage - page) << PAGE_SHIFT);
+    }
+
     private void verifyPage(int page) {
         int offset = page << PAGE_SHIFT;
         int length = Math.min(PAGE_BYTES, contentBytes - offset);
+        if (!prefetchedPages[page]) {
+            prefetchPages(page);
+        }
         byte[] bytes = PAGE_BUFFERS.get();
         data.copyBytes(offset, bytes, 0, length);
         int actual = Checksums.computeCrc32c(bytes, 0, length);

@@ -4,13 +4,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /** Writes a segment field by field. Each terms or column writer must finish before the next one receives input. */
 public final class SegmentWriter {
-    private final SegmentOutput output;
+    final SegmentOutput output;
+    final PostingsWriter postingsWriter;
+
     private final ColumnWriter columnWriter;
-    private final PostingsWriter postingsWriter;
     private final List<FieldEntry> fields = new ArrayList<>();
 
     public SegmentWriter(OutputStream stream) {
@@ -23,10 +23,17 @@ public final class SegmentWriter {
         return columnWriter;
     }
 
-    /** Starts the terms of a text field, given its {@code norms} by document, or else of a keyword field. */
-    public TermsWriter createTermsWriter(byte @Nullable [] norms) {
-        postingsWriter.startField(norms);
-        return new TermsWriter(output, postingsWriter, norms != null);
+    /**
+     * Writes the group index of a column with {@code valueCount} values, and then passes them to the column writer.
+     * {@code valueCounts} has the number of values of each of {@code ordinalCount} ordinals, or 0 to omit it from the index.
+     */
+    public FieldEntry.GroupIndex writeOrdinals(
+            OrdinalSource source, int[] valueCounts, int ordinalCount, int valueCount, int groupShift)
+            throws IOException {
+        FieldEntry.GroupIndex index =
+                GroupIndexWriter.writeIndex(output, source, valueCounts, ordinalCount, valueCount, groupShift);
+        source.forEachBlock(columnWriter::addOrdinals);
+        return index;
     }
 
     /** Adds a field whose terms and columns are written. */

@@ -26,7 +26,7 @@ final class TermBlockEncoder {
     static final int HEX_LITERAL_FLAG = 1 << 30;
     static final int LAST_REFERENCE_FLAG = 1 << 31;
 
-    private static final int MAX_ENTRY_OVERHEAD_BYTES = 64;
+    private static final int MAX_ENTRY_OVERHEAD_BYTES = 96;
 
     private final FragmentDictionary dictionary;
     private final BytesRef previousTerm = new BytesRef(TermBytes.PADDING_BYTES);
@@ -130,8 +130,12 @@ final class TermBlockEncoder {
     }
 
     void writeInt(int value) {
+        writeLowBytes(value, Integer.BYTES);
+    }
+
+    void writeLowBytes(int value, int byteCount) {
         LittleEndian.putInt(block, blockLength, value);
-        blockLength += Integer.BYTES;
+        blockLength += byteCount;
     }
 
     /** Appends the block to {@code target} and starts a new one. */

@@ -29,7 +29,7 @@ public final class TermBytes {
     }
 
     /** Replaces the contents of {@code target}, which is then padded. */
-    static void copyTerm(byte[] bytes, int offset, int length, BytesRef target) {
+    public static void copyTerm(byte[] bytes, int offset, int length, BytesRef target) {
         if (target.bytes.length < length + PADDING_BYTES) {
             target.bytes = ArrayUtil.growNoCopy(target.bytes, length + PADDING_BYTES);
         }

@@ -24,19 +24,20 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates and seeks the terms of one field, by bytes or by ordinal. */
 public final class TermCursor extends BaseTermsEnum {
-    static final int BLOCK_SIZE = 32;
-
     private static final int INDEX_ENTRY_BYTES = 16;
     private static final int COPY_BYTES = 2 * Long.BYTES;
 
     final TermEntry entry = new TermEntry();
+    final SegmentData segment;
+    final FieldEntry field;
 
-    private final SegmentData segment;
     private final MappedBytes data;
     private final SegmentInput input;
     private final boolean text;
     private final int indexOffset;
     private final int termCount;
+    private final int blockShift;
+    private final InlineFormat inlineFormat;
     private final BytesRef term = new BytesRef(64);
 
     /** False after a seek by term state, which leaves {@link #input} where it was. */
@@ -48,11 +49,19 @@ public final class TermCursor extends BaseTermsEnum {
 
     public TermCursor(SegmentData segment, FieldEntry field) {
         this.segment = segment;
+        this.field = field;
         data = segment.data;
         input = new SegmentInput(data);
         text = field.layout() == FieldLayout.TEXT;
         indexOffset = field.terms().indexOffset();
         termCount = field.terms().termCount();
+        inlineFormat = field.templates().inlineFormat();
+        blockShift = getBlockShift(field.layout());
+    }
+
+    /** Keywords have smaller blocks, since sorts and aggregations read many of their terms by ordinal. */
+    static int getBlockShift(FieldLayout layout) {
+        return layout == FieldLayout.TEXT ? 6 : 5;
     }
 
     /** Returns the term with {@code ordinal}, which is valid until the cursor moves. */
@@ -88,12 +97,12 @@ public final class TermCursor extends BaseTermsEnum {
         byte[] firstBytes = Arrays.copyOfRange(target.bytes, target.offset, target.offset + Long.BYTES);
         long targetKey = TermBytes.getSortKey(firstBytes, 0, target.length);
         int low = 0;
-        int high = (termCount - 1) / BLOCK_SIZE;
+        int high = (termCount - 1) >> blockShift;
         while (low < high) {
             int middle = (low + high + 1) >>> 1;
             int order = Long.compare(data.getLong(getIndexEntryOffset(middle)), targetKey);
             if (order == 0) {
-                seekExact((long) middle * BLOCK_SIZE);
+                seekExact((long) middle << blockShift);
                 order = term.compareTo(target);
             }
             if (order <= 0) {
@@ -114,8 +123,8 @@ public final class TermCursor extends BaseTermsEnum {
 
     @Override
     public void seekExact(long ordinal) {
-        int block = (int) ordinal / BLOCK_SIZE;
-        if (!positioned || entry.ordinal > ordinal || entry.ordinal < block * BLOCK_SIZE) {
+        int block = (int) ordinal >> blockShift;
+        if (!positioned || entry.ordinal > ordinal || entry.ordinal < (block << blockShift)) {
             moveBeforeBlock(block);
         }
         while (entry.ordinal < ordinal) {
@@ -134,6 +143,9 @@ public final class TermCursor extends BaseTermsEnum {
 
     @Override
     public TermState termState() {
+        if (entry.hasTemplates) {
+            getTemplateOccurrences();
+        }
         return entry.clone();
     }
 
@@ -159,6 +171,9 @@ public final class TermCursor extends BaseTermsEnum {
 
     @Override
     public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
+        if (!text || entry.hasTemplates) {
+            return impacts(flags);
+        }
         PostingsCursor cursor =
                 reuse instanceof PostingsCursor reused && equals(reused.terms) ? reused : new PostingsCursor(this);
         return cursor.reset();
@@ -166,11 +181,32 @@ public final class TermCursor extends BaseTermsEnum {
 
     @Override
     public ImpactsEnum impacts(int flags) {
-        return new PostingsCursor(this).reset();
+        if (entry.hasTemplates) {
+            return TemplatePostings.create(this);
+        }
+        return text
+                ? new PostingsCursor(this).reset()
+                : new IteratorPostings(
+                        new OrdinalMatches(segment, field, OrdinalSet.ofOrdinal(entry.ordinal), entry.documentCount));
     }
 
-    PostingsBlock createPostingsBlock() {
-        return new PostingsBlock(segment, text);
+    /** Returns whether templates have the current term. */
+    public boolean hasTemplates() {
+        return entry.hasTemplates;
+    }
+
+    /** Requires {@link #hasTemplates}. */
+    OrdinalMatches createTemplateMatches() {
+        return new OrdinalMatches(
+                segment,
+                field,
+                getTemplateOccurrences().decode().ordinals,
+                entry.documentCount - entry.direct.documentCount);
+    }
+
+    /** Requires {@link #hasTemplates}. */
+    TemplateOccurrences getTemplateOccurrences() {
+        return entry.getTemplateOccurrences(segment, field);
     }
 
     long getSortKey() {
@@ -178,7 +214,7 @@ public final class TermCursor extends BaseTermsEnum {
     }
 
     private void moveBeforeBlock(int block) {
-        entry.ordinal = block * BLOCK_SIZE - 1;
+        entry.ordinal = (block << blockShift) - 1;
         positioned = true;
     }
 
@@ -193,15 +229,14 @@ public final class TermCursor extends BaseTermsEnum {
         int blockOffset = data.getInt(entryOffset + Long.BYTES);
         segment.verifyRange(blockOffset, data.getInt(entryOffset + Long.BYTES + Integer.BYTES));
         input.offset = blockOffset;
-        entry.postingsOffset = blockOffset - input.readVarInt();
-        entry.postingsLength = 0;
+        entry.nextPostingsOffset = blockOffset - input.readVarInt();
         dictionaryNumber = input.readVarInt();
         dictionaryOffset = -1;
     }
 
     private void readNextTerm() {
-        if ((entry.ordinal + 1) % BLOCK_SIZE == 0) {
-            loadBlock((entry.ordinal + 1) / BLOCK_SIZE);
+        if (((entry.ordinal + 1) & ((1 << blockShift) - 1)) == 0) {
+            loadBlock((entry.ordinal + 1) >> blockShift);
         }
         int lengths = input.readByte();
         int prefixCode = lengths >>> 4;
@@ -214,13 +249,13 @@ public final class TermCursor extends BaseTermsEnum {
         if (prefixCode == REFERENCES_CODE) {
             appendReferences();
         }
-        entry.readNextEntry(input, text);
+        entry.readNextEntry(input, text, inlineFormat);
     }
 
     private void appendReferences() {
         if (dictionaryOffset < 0) {
             int tableOffset = indexOffset
-                    + Math.ceilDiv(termCount, BLOCK_SIZE) * INDEX_ENTRY_BYTES
+                    + Math.ceilDiv(termCount, 1 << blockShift) * INDEX_ENTRY_BYTES
                     + dictionaryNumber * Integer.BYTES;
             segment.verifyRange(tableOffset, Integer.BYTES);
             dictionaryOffset = data.getInt(tableOffset);

@@ -42,6 +42,12 @@ final class TermTournament {
         return (int) lowKeys[0] & INPUT_MASK;
     }
 
+    /** Replaces the contents of {@code term}, which is then padded. */
+    void copySmallestTerm(BytesRef term) {
+        BytesRef smallest = cursors[getSmallestInput()].term();
+        TermBytes.copyTerm(smallest.bytes, 0, smallest.length, term);
+    }
+
     /** Moves past the smallest term, of which {@code term} is a copy, and returns whether the next one equals it. */
     boolean advanceToEqualTerm(BytesRef term) {
         long high = highKeys[0];

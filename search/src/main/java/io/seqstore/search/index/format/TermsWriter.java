@@ -1,64 +1,53 @@
 package io.seqstore.search.index.format;
 
-import static io.seqstore.search.index.format.TermCursor.BLOCK_SIZE;
-
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 
-/** Writes the terms of one field, in ascending order, with their postings. */
+/** Writes the term dictionary of one field, in ascending order. */
 public final class TermsWriter {
-    final PostingsWriter postings;
+    private final FragmentDictionary dictionary = new FragmentDictionary();
+
+    /** Receives the rest of an entry between {@link #startTerm} and {@link #finishTerm}. */
+    final TermBlockEncoder block = new TermBlockEncoder(dictionary);
 
     private final SegmentOutput output;
-    private final boolean text;
-    private final FragmentDictionary dictionary = new FragmentDictionary();
-    private final TermBlockEncoder block = new TermBlockEncoder(dictionary);
+    private final int blockMask;
     private final WireWriter dictionaryOffsets = new WireWriter();
     private final WireWriter blockIndex = new WireWriter();
 
     private int termCount;
     private long postingCount;
     private long occurrenceCount;
+    private long termBytes;
     private int blockPostingsOffset;
-    private int termPostingsOffset;
 
-    TermsWriter(SegmentOutput output, PostingsWriter postings, boolean text) {
-        this.output = output;
-        this.postings = postings;
-        this.text = text;
+    public TermsWriter(SegmentWriter writer, FieldLayout layout) {
+        blockMask = (1 << TermCursor.getBlockShift(layout)) - 1;
+        output = writer.output;
         blockPostingsOffset = output.getOffset();
-        termPostingsOffset = blockPostingsOffset;
     }
 
-    /**
-     * Adds a term with its ascending {@link Occurrences} in {@code [start, end)}, and returns its ordinal. {@code bytes}
-     * must have 16 readable bytes after the term.
-     */
-    public int addTerm(byte[] bytes, int offset, int length, long[] occurrences, int start, int end)
-            throws IOException {
-        if (termCount % BLOCK_SIZE == 0) {
+    /** Adds a term of a keyword field. {@code bytes} must have 16 readable bytes after the term. */
+    public void addKeyword(byte[] bytes, int offset, int length, int documentCount) throws IOException {
+        startTerm(bytes, offset, length);
+        block.writeVarInt(documentCount);
+        finishTerm(documentCount, documentCount);
+    }
+
+    void startTerm(byte[] bytes, int offset, int length) {
+        if ((termCount & blockMask) == 0) {
             blockIndex.writeLong(TermBytes.getSortKey(bytes, offset, length));
         }
+        termBytes += length;
         block.writeTerm(bytes, offset, length);
-        if (end - start == 1 && postings.documentCount == 0) {
-            block.writeVarInt((Occurrences.getDocument(occurrences[start]) << 1) | 1);
-            if (text) {
-                block.writeVarInt(Occurrences.getPosition(occurrences[start]));
-            }
-            postingCount++;
-            occurrenceCount++;
-        } else {
-            postings.writeOccurrences(occurrences, start, end);
-            writeStatistics();
-        }
-        if (++termCount % BLOCK_SIZE == 0) {
-            writeBlock();
-        }
-        return termCount - 1;
     }
 
-    int getTermCount() {
-        return termCount;
+    void finishTerm(int termDocumentCount, int termOccurrenceCount) throws IOException {
+        postingCount += termDocumentCount;
+        occurrenceCount += termOccurrenceCount;
+        if ((++termCount & blockMask) == 0) {
+            writeBlock();
+        }
     }
 
     /** Ends the field's terms, which occur in {@code documentCount} documents. */
@@ -72,22 +61,7 @@ public final class TermsWriter {
         int indexOffset = output.getOffset();
         output.buffer.writeRawBytes(blockIndex.getBuffer(), 0, blockIndex.getLength());
         output.buffer.writeRawBytes(dictionaryOffsets.getBuffer(), 0, dictionaryOffsets.getLength());
-        return new FieldEntry.Terms(indexOffset, termCount, documentCount, postingCount, occurrenceCount);
-    }
-
-    private void writeStatistics() {
-        block.writeVarInt(postings.documentCount << 1);
-        block.writeVarInt(output.getOffset() - termPostingsOffset);
-        if (text) {
-            block.writeVarInt(postings.occurrenceCount - postings.documentCount);
-            if (postings.documentCount > PostingsBlock.MAX_DOCUMENTS) {
-                block.writeInt(postings.impact);
-            }
-        }
-        postingCount += postings.documentCount;
-        occurrenceCount += postings.occurrenceCount;
-        termPostingsOffset = output.getOffset();
-        postings.startTerm();
+        return new FieldEntry.Terms(indexOffset, termCount, documentCount, postingCount, occurrenceCount, termBytes);
     }
 
     private void writeDictionary() {
@@ -106,6 +80,5 @@ public final class TermsWriter {
         }
         output.flushIfFull();
         blockPostingsOffset = output.getOffset();
-        termPostingsOffset = blockPostingsOffset;
     }
 }

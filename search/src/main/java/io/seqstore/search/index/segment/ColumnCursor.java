@@ -143,8 +143,13 @@ final class ColumnCursor extends NumericDocValues {
             bitSet.set(document - offset, Math.min(upTo, valueCount) - offset);
         } else {
             int limit = documents.findCeilingIndex(start, upTo);
-            for (int index = start; index < limit; index++) {
-                bitSet.set((int) documents.getValue(index) - offset);
+            long[] buffer = new long[Math.min(limit - start, ColumnReader.BLOCK_SIZE)];
+            for (int first = start; first < limit; first += buffer.length) {
+                int count = Math.min(buffer.length, limit - first);
+                documents.readValues(first, count, buffer, 0);
+                for (int index = 0; index < count; index++) {
+                    bitSet.set((int) buffer[index] - offset);
+                }
             }
             end = limit;
         }

@@ -2,10 +2,13 @@ package io.seqstore.search.index.segment;
 
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.index.format.TemplateNorms;
 import io.seqstore.search.index.format.TermCursor;
 import java.io.IOException;
 import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.FilterNumericDocValues;
 import org.apache.lucene.index.FilterSortedNumericDocValues;
+import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.apache.lucene.index.TermsEnum;
@@ -41,6 +44,37 @@ final class DocValuesAdapters {
             @Override
             public long nextValue() {
                 return cursor.readNextValue();
+            }
+        };
+    }
+
+    static NumericDocValues createNorms(SegmentData data, FieldEntry field) {
+        ColumnCursor templates = new ColumnCursor(data, field);
+        TemplateNorms norms = new TemplateNorms(data, field);
+        return new FilterNumericDocValues(templates) {
+            @Override
+            public long longValue() {
+                return norms.getNorm((int) templates.longValue());
+            }
+
+            @Override
+            public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
+                templates.intoBitSet(upTo, bitSet, offset);
+            }
+
+            @Override
+            public int docIDRunEnd() {
+                return templates.docIDRunEnd();
+            }
+
+            @Override
+            public void longValues(
+                    int size, int[] docs, int docsOffset, long[] target, int targetOffset, long defaultValue)
+                    throws IOException {
+                templates.longValues(size, docs, docsOffset, target, targetOffset, -1);
+                for (int index = targetOffset; index < targetOffset + size; index++) {
+                    target[index] = target[index] < 0 ? defaultValue : norms.getNorm((int) target[index]);
+                }
             }
         };
     }

@@ -27,13 +27,6 @@ public final class ExactPhraseQuery extends Query {
     }
 
     @Override
-    public Query rewrite(IndexSearcher searcher) {
-        return searcher.getLeafContexts().stream().allMatch(leaf -> leaf.reader() instanceof SegmentLeaf)
-                ? this
-                : phrase;
-    }
-
-    @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
         return new ExactPhraseWeight(this, phrase, searcher, scoreMode, boost, budget);
     }

@@ -15,8 +15,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.concurrent.Semaphore;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.apache.lucene.util.FixedBitSet;
@@ -30,42 +31,31 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexDirectory {
     private final Path path;
-    private final Semaphore heapBudget;
+    private final @Nullable SourceFieldReader sources;
     private volatile @Nullable CorruptDataException corruption;
     private boolean created;
     private volatile boolean closed;
 
-    /** Creates a directory in which every segment is a file. */
+    /** For a caller that neither searches nor merges hashed keywords. */
     public IndexDirectory(Path path) {
-        this(path, new Semaphore(0));
+        this(path, null);
     }
 
-    /** @param heapBudget has one permit for each byte that small segments may take on the heap */
-    public IndexDirectory(Path path, Semaphore heapBudget) {
+    public IndexDirectory(Path path, @Nullable SourceFieldReader sources) {
+        this.sources = sources;
         this.path = path;
-        this.heapBudget = heapBudget;
     }
 
-    /** Writes a new segment, to the heap if it fits or else to a file that is not synced, and opens it. */
+    /** Writes a new segment, without syncing it, and opens it. */
     public SegmentLeaf writeSegment(
             int documentCount, long firstSeqNo, long lastSeqNo, IOConsumer<SegmentWriter> fields) throws IOException {
         String fileName =
                 firstSeqNo + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".search";
-        SegmentInfo info = new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo);
-        try (SpillingOutputStream stream = new SpillingOutputStream(heapBudget, () -> createFile(fileName))) {
+        return addSegment(new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo), stream -> {
             SegmentWriter writer = new SegmentWriter(stream);
             fields.accept(writer);
             writer.finishSegment();
-            if (!stream.hasSpilled()) {
-                byte[] bytes = stream.takeBytes();
-                SegmentData data = createData(info, MemorySegment.ofArray(bytes));
-                return new SegmentLeaf(new Segment(info, data, bytes, () -> heapBudget.release(bytes.length)), null);
-            }
-        } catch (IOException | RuntimeException e) {
-            deleteFile(fileName);
-            throw e;
-        }
-        return openSegment(info, null);
+        });
     }
 
     /** Stores the bytes of a segment, without syncing them, and opens it. */
@@ -83,7 +73,7 @@ public final class IndexDirectory {
         Arena arena = Arena.ofShared();
         try (FileChannel channel = FileChannel.open(path.resolve(info.fileName()))) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            return new SegmentLeaf(new Segment(info, createData(info, bytes), null, arena::close), liveDocuments);
+            return new SegmentLeaf(new Segment(this, info, createData(info, bytes), arena::close), liveDocuments);
         } catch (NoSuchFileException _) {
             throw reportCorruption(info.fileName(), "it is missing");
         } catch (IOException | CorruptDataException | InternalError e) {
@@ -92,23 +82,24 @@ public final class IndexDirectory {
         }
     }
 
-    /** Makes the file of {@code leaf} durable. It is written first if the segment is on the heap. */
-    public void syncSegment(SegmentLeaf leaf) throws IOException {
-        if (leaf.segment.heapBytes != null) {
-            try (OutputStream stream = createFile(leaf.getInfo().fileName())) {
-                stream.write(leaf.segment.heapBytes);
-            }
-        }
-        syncFile(leaf.getInfo().fileName());
-    }
-
-    /** Returns a reader with the contents of {@code leaf} that maps its file. Requires {@link #syncSegment}. */
-    public SegmentLeaf mapSegment(SegmentLeaf leaf) throws IOException {
-        return openSegment(leaf.getInfo(), leaf.liveDocuments);
-    }
-
-    public boolean hasFile(String fileName) throws IOException {
+    private boolean hasFile(String fileName) throws IOException {
         return FileLookups.exists(path.resolve(fileName));
+    }
+
+    SourceFieldReader getSources() {
+        return Objects.requireNonNull(sources, "sources");
+    }
+
+    /** The file loses its name at once, and its space when it is closed and no longer mapped. */
+    synchronized FileChannel createTemporaryFile() throws IOException {
+        ensureOpen();
+        return FileChannel.open(
+                path.resolve("temporary"),
+                StandardOpenOption.CREATE,
+                StandardOpenOption.TRUNCATE_EXISTING,
+                StandardOpenOption.READ,
+                StandardOpenOption.WRITE,
+                StandardOpenOption.DELETE_ON_CLOSE);
     }
 
     /** Returns null if the file does not exist. */
@@ -177,7 +168,7 @@ public final class IndexDirectory {
         return new SegmentData(bytes, defect -> reportCorruption(info.fileName(), defect));
     }
 
-    private void syncFile(String fileName) throws IOException {
+    public void syncFile(String fileName) throws IOException {
         IOUtils.fsync(path.resolve(fileName), false);
     }
 

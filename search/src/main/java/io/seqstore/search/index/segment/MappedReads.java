@@ -15,9 +15,7 @@ public final class MappedReads {
     public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException {
         for (SegmentLeaf leaf : segments) {
             // A mapped page can be damaged at any time, so each action verifies the pages that it reads.
-            if (!leaf.isOnHeap()) {
-                leaf.segment.data.expireVerification();
-            }
+            leaf.segment.data.expireVerification();
         }
         try {
             verifyLengths(segments);

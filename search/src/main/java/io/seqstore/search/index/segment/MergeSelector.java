@@ -18,25 +18,11 @@ public record MergeSelector(long maxSegmentBytes) {
     /** Smaller segments count as this size, because the fixed costs of a merge dominate. */
     private static final long FLOOR_BYTES = 32 << 10;
 
-    /** Bounds the documents of a segment, and with them the heap that its merge needs. */
+    /** Documents count as at least this size, because a merge takes time for each. */
     private static final long MIN_BYTES_PER_DOCUMENT = 32;
 
-    /** Writing, syncing and sending a smaller segment on three copies costs more than merging it. */
-    private static final long SMALL_SEGMENT_BYTES = 1 << 20;
-
-    /** Returns the last of {@code leaves} that are too small to be committed one by one, or an empty list. */
-    public List<SegmentLeaf> selectSmallTail(List<SegmentLeaf> leaves) {
-        int count = 0;
-        long totalBytes = 0;
-        for (SegmentLeaf leaf : leaves.reversed()) {
-            totalBytes += getLiveBytes(leaf);
-            if (count == MAX_INPUT_COUNT || getLiveBytes(leaf) > SMALL_SEGMENT_BYTES || totalBytes > maxSegmentBytes) {
-                break;
-            }
-            count++;
-        }
-        return count < 2 ? List.of() : leaves.subList(leaves.size() - count, leaves.size());
-    }
+    /** A merge needs about 32 bytes of heap per document. This limits it to a quarter of {@code maxSegmentBytes}. */
+    private static final long LIMIT_BYTES_PER_DOCUMENT = 128;
 
     /** Returns the inputs of the cheapest worthwhile merge, or an empty list. */
     public List<SegmentLeaf> selectMerge(List<SegmentLeaf> leaves) {
@@ -46,7 +32,7 @@ public record MergeSelector(long maxSegmentBytes) {
         for (int start = 0; start < sizes.length; start++) {
             long totalBytes = 0;
             long largestBytes = 0;
-            int limit = findWindowEnd(sizes, start);
+            int limit = findWindowEnd(leaves, sizes, start);
             for (int end = start + 1; end <= limit; end++) {
                 totalBytes += sizes[end - 1];
                 largestBytes = Math.max(largestBytes, sizes[end - 1]);
@@ -68,7 +54,7 @@ public record MergeSelector(long maxSegmentBytes) {
     public List<SegmentLeaf> selectForcedMerge(List<SegmentLeaf> leaves) {
         long[] sizes = leaves.stream().mapToLong(MergeSelector::getLiveBytes).toArray();
         for (int start = 0; start < sizes.length; start++) {
-            int end = findWindowEnd(sizes, start);
+            int end = findWindowEnd(leaves, sizes, start);
             if (end - start > 1 || leaves.get(start).hasDeletions()) {
                 return leaves.subList(start, end);
             }
@@ -83,11 +69,16 @@ public record MergeSelector(long maxSegmentBytes) {
         return inputCount >= MIN_INPUT_COUNT && totalBytes >= MIN_GROWTH_FACTOR * largestBytes && !canBecomeFinal;
     }
 
-    private int findWindowEnd(long[] sizes, int start) {
+    private int findWindowEnd(List<SegmentLeaf> leaves, long[] sizes, int start) {
         int end = start + 1;
         long totalBytes = sizes[start];
-        while (end < sizes.length && end - start < MAX_INPUT_COUNT && totalBytes + sizes[end] <= maxSegmentBytes) {
-            totalBytes += sizes[end++];
+        long documentCount = leaves.get(start).numDocs();
+        for (; end < sizes.length && end - start < MAX_INPUT_COUNT; end++) {
+            totalBytes += sizes[end];
+            documentCount += leaves.get(end).numDocs();
+            if (Math.max(totalBytes, documentCount * LIMIT_BYTES_PER_DOCUMENT) > maxSegmentBytes) {
+                break;
+            }
         }
         return end;
     }

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.common.Cancellation;
 import java.util.Arrays;
 import org.apache.lucene.index.AutomatonTermsEnum;
 import org.apache.lucene.index.TermsEnum;
@@ -13,7 +14,7 @@ import org.apache.lucene.util.automaton.RunAutomaton;
  * per byte. Most terms never leave its first few states, whose transitions fit one word per byte, so that a step is one shift.
  * Lucene decides the other terms, and all seeks.
  */
-final class PatternTermsEnum extends AutomatonTermsEnum {
+public final class PatternTermsEnum extends AutomatonTermsEnum {
     /** A state is encoded as the offset of its successor's bits in a transition word. */
     private static final int STATE_BITS = 6;
 
@@ -27,20 +28,25 @@ final class PatternTermsEnum extends AutomatonTermsEnum {
     /** Building the table costs about as much as this many terms. */
     private static final int MIN_TERM_COUNT = 256;
 
+    private static final int TERMS_PER_CHECK = 256;
+
     private final RunAutomaton automaton;
     private long[] transitionsByByte = new long[0];
     private long acceptingStates;
-    private int termCount;
+    private long termCount;
 
-    PatternTermsEnum(TermsEnum terms, CompiledAutomaton compiled) {
+    public PatternTermsEnum(TermsEnum terms, CompiledAutomaton compiled) {
         super(terms, compiled);
         automaton = compiled.runAutomaton;
     }
 
     @Override
     protected AcceptStatus accept(BytesRef term) {
-        if (termCount < MIN_TERM_COUNT) {
-            if (++termCount == MIN_TERM_COUNT) {
+        if (++termCount % TERMS_PER_CHECK == 0) {
+            Cancellation.recordWork((long) TERMS_PER_CHECK * term.length);
+        }
+        if (termCount <= MIN_TERM_COUNT) {
+            if (termCount == MIN_TERM_COUNT) {
                 buildTransitions();
             }
             return super.accept(term);

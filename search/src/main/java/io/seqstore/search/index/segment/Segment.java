@@ -13,18 +13,17 @@ final class Segment extends RefCount<Runnable> {
 
     final SegmentInfo info;
     final SegmentData data;
-
-    /** Null if the segment is a mapped file. */
-    final byte @Nullable [] heapBytes;
+    final IndexDirectory directory;
+    final RestoredKeywords restoredKeywords = new RestoredKeywords();
 
     /** Soft, so that idle segments with many fields need no heap. */
     private volatile SoftReference<@Nullable SegmentFields> fields = new SoftReference<>(null);
 
-    Segment(SegmentInfo info, SegmentData data, byte @Nullable [] heapBytes, Runnable releaser) {
+    Segment(IndexDirectory directory, SegmentInfo info, SegmentData data, Runnable releaser) {
         super(releaser);
-        this.heapBytes = heapBytes;
         this.info = info;
         this.data = data;
+        this.directory = directory;
     }
 
     SegmentFields getFields() {
@@ -38,6 +37,7 @@ final class Segment extends RefCount<Runnable> {
 
     @Override
     protected void release() {
+        restoredKeywords.close();
         get().run();
     }
 }

@@ -57,14 +57,17 @@ public final class SegmentCache {
      */
     public static <V extends Accountable> @Nullable V loadIfRepeated(SegmentLeaf leaf, Key<V> key, IOSupplier<V> loader)
             throws IOException {
-        EntryKey entry = new EntryKey(leaf.segment.cacheKey, key);
-        if (ENTRIES.asMap().putIfAbsent(entry, FIRST_REQUEST) == null) {
-            return null;
-        }
+        return ENTRIES.asMap().putIfAbsent(new EntryKey(leaf.segment.cacheKey, key), FIRST_REQUEST) == null
+                ? null
+                : loadValue(leaf, key, loader);
+    }
+
+    /** Computes and caches the value of a key that is known to be repeated. */
+    static <V extends Accountable> V loadValue(SegmentLeaf leaf, Key<V> key, IOSupplier<V> loader) throws IOException {
         // Other searches must not see a value that was computed from an unreadable page.
         AtomicReference<V> value = new AtomicReference<>();
         MappedReads.runGuarded(List.of(leaf), () -> value.set(loader.get()));
-        ENTRIES.put(entry, Objects.requireNonNull(value.get()));
+        ENTRIES.put(new EntryKey(leaf.segment.cacheKey, key), Objects.requireNonNull(value.get()));
         return value.get();
     }
 }

@@ -24,7 +24,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** A segment with one immutable set of deletions, as a Lucene reader. Thread-safe and reference-counted. */
-public final class SegmentLeaf extends PlainLeafReader {
+public final class SegmentLeaf extends IndexLeaf {
     private static final String SEQ_NO_FIELD = FieldCatalog.SEQ_NO.getIndexedName();
 
     final Segment segment;
@@ -39,13 +39,9 @@ public final class SegmentLeaf extends PlainLeafReader {
         liveCount = liveDocuments == null ? segment.info.documentCount() : liveDocuments.cardinality();
     }
 
+    @Override
     public SegmentInfo getInfo() {
         return segment.info;
-    }
-
-    /** Returns whether the bytes are on the heap. Such a segment has no file until it is committed. */
-    public boolean isOnHeap() {
-        return segment.heapBytes != null;
     }
 
     public long getSizeBytes() {
@@ -138,16 +134,18 @@ public final class SegmentLeaf extends PlainLeafReader {
         return all;
     }
 
-    /** Returns the ordinals of a keyword field, or null unless every document has exactly one. */
+    @Override
     public @Nullable NumericDocValues getDenseOrdinals(String name) {
-        FieldEntry field = findField(name);
-        return field != null && field.isDense() ? openField(name, FieldLayout.KEYWORD, ColumnCursor::new) : null;
+        return openValues(
+                name,
+                (data, field) -> field.layout() == FieldLayout.KEYWORD && field.isDense()
+                        ? new ColumnCursor(data, field)
+                        : null);
     }
 
-    /** Returns null if the field is absent or dense. */
+    /** Returns null if the field is absent, dense, or hashed and not restored. */
     public @Nullable SparseBatchReader getSparseReader(String name) {
-        FieldEntry field = findField(name);
-        return field == null || field.isDense() ? null : new SparseBatchReader(segment.data, field);
+        return openValues(name, (data, field) -> field.isDense() ? null : new SparseBatchReader(data, field));
     }
 
     /** Returns the ordinal ranges of a keyword field. */
@@ -158,7 +156,12 @@ public final class SegmentLeaf extends PlainLeafReader {
     @Override
     public @Nullable Terms terms(String name) {
         FieldEntry field = findField(name);
-        return field == null || field.terms().termCount() == 0 ? null : new SegmentTerms(segment.data, field);
+        if (field == null || field.terms().termCount() == 0) {
+            return null;
+        }
+        return field.hashes() == null
+                ? new SegmentTerms(segment.data, field)
+                : new SegmentTerms(field, () -> new HashedTermsEnum(new HashedKeyword(this, field)));
     }
 
     @Override
@@ -173,12 +176,16 @@ public final class SegmentLeaf extends PlainLeafReader {
 
     @Override
     public @Nullable SortedSetDocValues getSortedSetDocValues(String name) {
-        return openField(name, FieldLayout.KEYWORD, DocValuesAdapters::createTermValues);
+        FieldEntry field = findField(name);
+        SortedSetDocValues values = openField(name, FieldLayout.KEYWORD, DocValuesAdapters::createTermValues);
+        return values == null && field != null && field.hashes() != null
+                ? new HashedTermValues(new HashedKeyword(this, field))
+                : values;
     }
 
     @Override
     public @Nullable NumericDocValues getNormValues(String name) {
-        return openField(name, FieldLayout.TEXT, ColumnCursor::new);
+        return openField(name, FieldLayout.TEXT, DocValuesAdapters::createNorms);
     }
 
     @Override
@@ -221,13 +228,27 @@ public final class SegmentLeaf extends PlainLeafReader {
         return segment.getFields().entries().get(name);
     }
 
+    long[] readSeqNos(int[] documents) {
+        ColumnReader seqNos = new ColumnReader(segment.data, getSeqNoColumn());
+        return Arrays.stream(documents).mapToLong(seqNos::getValue).toArray();
+    }
+
     private FieldEntry.Column getSeqNoColumn() {
         return Objects.requireNonNull(findField(SEQ_NO_FIELD)).values();
     }
 
     private <T> @Nullable T openField(String name, FieldLayout layout, BiFunction<SegmentData, FieldEntry, T> factory) {
+        return openValues(name, (data, field) -> field.layout() == layout ? factory.apply(data, field) : null);
+    }
+
+    /** Returns null if the field is absent, or hashed and not restored. */
+    private <T> @Nullable T openValues(String name, BiFunction<SegmentData, FieldEntry, @Nullable T> factory) {
         FieldEntry field = findField(name);
-        return field == null || field.layout() != layout ? null : factory.apply(segment.data, field);
+        if (field == null || field.hashes() == null) {
+            return field == null ? null : factory.apply(segment.data, field);
+        }
+        RestoredKeyword restored = segment.restoredKeywords.findKeyword(field);
+        return restored == null || restored.field() == null ? null : factory.apply(restored.data(), restored.field());
     }
 
     private static int findCeilingIndex(long[] values, long value) {

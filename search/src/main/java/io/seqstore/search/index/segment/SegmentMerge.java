@@ -3,6 +3,7 @@ package io.seqstore.search.index.segment;
 import io.seqstore.search.index.format.DocumentMap;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldMerger;
+import io.seqstore.search.index.format.MergeInput;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -38,19 +39,46 @@ public final class SegmentMerge {
     }
 
     private void writeFields(SegmentWriter writer) throws IOException {
-        Map<String, List<FieldMerger.Input>> inputsByField = new TreeMap<>();
+        Map<String, List<MergeInput>> inputsByField = new TreeMap<>();
         for (int index = 0; index < inputs.size(); index++) {
             Segment segment = inputs.get(index).segment;
             segment.data.expireVerification();
             for (FieldEntry field : segment.getFields().entries().values()) {
                 inputsByField
                         .computeIfAbsent(field.name(), _ -> new ArrayList<>())
-                        .add(new FieldMerger.Input(segment.data, field, documentMaps.get(index)));
+                        .add(new MergeInput(segment.data, field, documentMaps.get(index)));
             }
         }
         FieldMerger merger = new FieldMerger(writer, documentCount);
-        for (List<FieldMerger.Input> fieldInputs : inputsByField.values()) {
-            merger.mergeField(fieldInputs);
+        for (List<MergeInput> fieldInputs : inputsByField.values()) {
+            List<RestoredKeyword> restored = new ArrayList<>();
+            try {
+                merger.mergeField(fieldInputs, hashed -> restoreKeywords(hashed, restored));
+            } finally {
+                restored.forEach(RestoredKeyword::close);
+            }
         }
+    }
+
+    /** It restores fields anew, since those of searches can lack documents that were live at the start of the merge. */
+    private List<MergeInput> restoreKeywords(List<MergeInput> fieldInputs, List<RestoredKeyword> restored)
+            throws IOException {
+        List<MergeInput> result = new ArrayList<>();
+        for (MergeInput input : fieldInputs) {
+            if (input.field().hashes() == null) {
+                result.add(input);
+                continue;
+            }
+            SegmentLeaf leaf = inputs.stream()
+                    .filter(candidate -> candidate.segment.data.equals(input.segment()))
+                    .findFirst()
+                    .orElseThrow();
+            RestoredKeyword keyword = RestoredKeyword.restoreField(new HashedKeyword(leaf, input.field()));
+            restored.add(keyword);
+            if (keyword.field() != null) {
+                result.add(new MergeInput(keyword.data(), keyword.field(), input.documentMap()));
+            }
+        }
+        return result;
     }
 }

@@ -5,6 +5,7 @@ import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.TermCursor;
 import java.io.IOException;
+import java.util.function.Supplier;
 import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.util.BytesRef;
@@ -13,17 +14,21 @@ import org.jspecify.annotations.Nullable;
 
 /** The terms of a text or keyword field in one segment. */
 final class SegmentTerms extends Terms {
-    private final SegmentData data;
     private final FieldEntry field;
+    private final Supplier<TermsEnum> iterators;
 
     SegmentTerms(SegmentData data, FieldEntry field) {
-        this.data = data;
+        this(field, () -> new TermCursor(data, field));
+    }
+
+    SegmentTerms(FieldEntry field, Supplier<TermsEnum> iterators) {
         this.field = field;
+        this.iterators = iterators;
     }
 
     @Override
     public TermsEnum iterator() {
-        return new TermCursor(data, field);
+        return iterators.get();
     }
 
     @Override
@@ -35,7 +40,7 @@ final class SegmentTerms extends Terms {
 
     @Override
     public long size() {
-        return field.terms().termCount();
+        return field.hashes() == null ? field.terms().termCount() : -1;
     }
 
     @Override

@@ -12,9 +12,11 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -24,6 +26,7 @@ import java.util.stream.Stream;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.LongsRef;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -73,9 +76,36 @@ class SegmentRoundTripTest {
     }
 
     @Test
+    void sharesTheRunStartsOfColumnsThatChangeTogether() throws IOException {
+        int count = 50_000;
+        Random random = new Random(1);
+        long[] pods = new long[count];
+        Arrays.setAll(pods, index -> index > 0 && random.nextInt(8) > 0 ? pods[index - 1] : random.nextInt(64));
+        List<Column> columns = new ArrayList<>();
+        WrittenField written = writeSegment(writer -> {
+            for (int divisor = 1; divisor <= 16; divisor++) {
+                for (int index = 0; index < count - divisor % 2 * 100; index++) {
+                    writer.getColumnWriter().addValue(pods[index] / divisor);
+                }
+                columns.add(writer.getColumnWriter().finishColumn());
+            }
+            return FieldValues.NUMBERS.createEntry(
+                    "field", FieldLayout.NUMERIC, columns.getFirst(), Column.EMPTY, count, 0);
+        });
+        assertThat(written.segment.getSizeBytes()).isLessThan(2 * count);
+        for (int divisor = 1; divisor <= 16; divisor++) {
+            ColumnReader reader = new ColumnReader(written.segment, columns.get(divisor - 1));
+            for (int index = 0; index < columns.get(divisor - 1).valueCount(); index++) {
+                assertEquals(pods[index] / divisor, reader.getValue(index));
+            }
+        }
+    }
+
+    @Test
     void storesRunsAndLinesInFewBits() throws IOException {
         int count = 100_000;
-        List<IntToLongFunction> columns = List.of(index -> index / 16 * 7919L % 1000, index -> index * 10L / 3);
+        List<IntToLongFunction> columns =
+                List.of(index -> index / 16 * 7919L % 1000, index -> index * 10L / 3, index -> index % 3 * 1001L);
         for (IntToLongFunction column : columns) {
             long[] values = IntStream.range(0, count).mapToLong(column).toArray();
             assertThat(writeColumn(values).segment.getSizeBytes()).isLessThan(count / 3);
@@ -102,7 +132,7 @@ class SegmentRoundTripTest {
             assertArrayEquals(occurrences, iterated.build().toArray());
 
             LongStream.Builder decoded = LongStream.builder();
-            OccurrenceCursor cursor = new OccurrenceCursor(terms, 0, _ -> {});
+            OccurrenceCursor cursor = new OccurrenceCursor(written.segment, terms.entry.direct, 0, _ -> {});
             while (cursor.loadBlock(0)) {
                 Arrays.stream(cursor.occurrences, 0, cursor.count).forEach(decoded);
             }
@@ -176,7 +206,7 @@ class SegmentRoundTripTest {
         }
     }
 
-    /** Returns runs of one value, or a line with noise, of any magnitude. The arithmetic may overflow. */
+    /** Returns runs of one value, a few distinct values, or a line with noise, of any magnitude. The arithmetic may overflow. */
     private static long[] createColumnValues(Random random) {
         long[] values = new long[1 + random.nextInt(random.nextBoolean() ? 200 : 4000)];
         long base = random.nextLong() >> random.nextInt(64);
@@ -184,7 +214,12 @@ class SegmentRoundTripTest {
         double slope = random.nextBoolean() ? 0 : Math.scalb(random.nextDouble(-0.2, 1), random.nextInt(-3, 40));
         int noiseShift = random.nextInt(64);
         int meanRunLength = random.nextBoolean() ? 1 : 1 + random.nextInt(1 << random.nextInt(10));
+        int distinctCount = random.nextInt(4) == 0 ? 2 + random.nextInt(17) : Integer.MAX_VALUE;
         for (int index = 0; index < values.length; index++) {
+            if (index >= distinctCount) {
+                values[index] = values[random.nextInt(distinctCount)];
+                continue;
+            }
             values[index] = index > 0 && random.nextInt(meanRunLength) > 0
                     ? values[index - 1]
                     : base + (((long) (slope * index) + (random.nextLong() >> noiseShift)) << shift);
@@ -246,31 +281,40 @@ class SegmentRoundTripTest {
                 writer.getColumnWriter().addValue(value);
             }
             Column column = writer.getColumnWriter().finishColumn();
-            return new FieldEntry(
-                    "field", FieldLayout.NUMERIC, FieldEntry.Terms.EMPTY, column, Column.EMPTY, values.length);
+            return FieldValues.NUMBERS.createEntry(
+                    "field", FieldLayout.NUMERIC, column, Column.EMPTY, values.length, 0);
         });
     }
 
     private static WrittenField writePostings(long[] occurrences) throws IOException {
-        return writeSegment(writer -> {
-            byte[] norms = new byte[Occurrences.getDocument(occurrences[occurrences.length - 1]) + 1];
-            TermsWriter terms = writer.createTermsWriter(norms);
-            terms.addTerm(new byte[1 + TermBytes.PADDING_BYTES], 0, 1, occurrences, 0, occurrences.length);
-            return new FieldEntry("field", FieldLayout.TEXT, terms.finishTerms(1), Column.EMPTY, Column.EMPTY, 1);
-        });
+        return writeText(
+                List.of(new BytesRef("a")),
+                _ -> occurrences,
+                Occurrences.getDocument(occurrences[occurrences.length - 1]) + 1);
     }
 
     private static WrittenField writeTerms(List<BytesRef> terms) throws IOException {
+        return writeText(terms, SegmentRoundTripTest::createTermOccurrences, terms.size() + 6);
+    }
+
+    /** Writes only direct postings. */
+    private static WrittenField writeText(
+            List<BytesRef> terms, IntFunction<long[]> occurrencesByOrdinal, int documentCount) throws IOException {
         return writeSegment(writer -> {
-            TermsWriter termsWriter = writer.createTermsWriter(null);
+            TemplateAssigner assigner = new TemplateAssigner(1, 1);
+            assigner.assignTemplates();
+            TextWriter textWriter = new TextWriter(writer, assigner, new byte[documentCount], documentCount);
             for (int ordinal = 0; ordinal < terms.size(); ordinal++) {
                 BytesRef term = terms.get(ordinal);
-                long[] occurrences = createTermOccurrences(ordinal);
+                long[] occurrences = occurrencesByOrdinal.apply(ordinal);
                 byte[] padded = Arrays.copyOf(term.bytes, term.length + TermBytes.PADDING_BYTES);
-                termsWriter.addTerm(padded, 0, term.length, occurrences, 0, occurrences.length);
+                textWriter.addTerm(
+                        padded, 0, term.length, new LongsRef(occurrences, 0, occurrences.length), new LongsRef(), 0);
             }
-            return new FieldEntry(
-                    "field", FieldLayout.KEYWORD, termsWriter.finishTerms(1), Column.EMPTY, Column.EMPTY, 1);
+            return textWriter
+                    .finishField()
+                    .createEntry(
+                            "field", FieldLayout.TEXT, writer.getColumnWriter().finishColumn(), Column.EMPTY, 1, 0);
         });
     }
 

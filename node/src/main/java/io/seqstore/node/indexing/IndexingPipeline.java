@@ -1,0 +1,186 @@
+package io.seqstore.node.indexing;
+
+import io.seqstore.common.FatalErrors;
+import io.seqstore.common.ShardId;
+import io.seqstore.node.indexing.plan.ThreadSlots;
+import io.seqstore.node.shard.Peers;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The thread that plans the indexing of a node's copies, and what the copies share. Other threads only post events and
+ * read the backlog. The thread never blocks, and sleeps unless a copy has an event or a deadline.
+ */
+final class IndexingPipeline implements AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(IndexingPipeline.class);
+    private static final long MAX_RECOVERY_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(20);
+    private static final long BACKLOG_SAMPLE_MILLIS = 200;
+
+    /** @param degraded whether the shard lacks a copy, or this copy is not search-ready */
+    record CopyLoad(long overdueNanos, boolean searched, boolean inSync, boolean degraded, long tailBytes) {
+        static final CopyLoad NONE = new CopyLoad(0, false, true, false, 0);
+    }
+
+    final IndexingSettings settings;
+    final IndexingPool pool;
+    final SegmentExchange exchange;
+    final ThreadSlots<CopyPipeline> slots;
+
+    private final Peers peers;
+    private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
+            1, Thread.ofPlatform().daemon().name("indexing-planner").factory(), new ThreadPoolExecutor.DiscardPolicy());
+    private final CatchUpDetector catchUpDetector;
+    private final Map<CopyPipeline, CopyLoad> overdueCopies = new HashMap<>();
+    private final Set<CopyPipeline> outOfSyncCopies = new HashSet<>();
+    private final Set<CopyPipeline> degradedCopies = new HashSet<>();
+    private final Map<CopyPipeline, Long> tailBytesByCopy = new HashMap<>();
+    private final BacklogController backlogController = new BacklogController();
+    private long totalTailBytes;
+    private boolean catchingUp;
+    private long catchUpStartNanos;
+    private boolean samplingBacklog;
+
+    /** {@code copies} throws a status 503 error for a shard without an open copy. */
+    IndexingPipeline(IndexingSettings settings, Peers peers, Function<ShardId, CopyPipeline> copies) {
+        this.settings = settings;
+        this.peers = peers;
+        pool = new IndexingPool(settings.threadCount());
+        exchange = new SegmentExchange(peers, pool, settings.threadCount(), copies);
+        slots = new ThreadSlots<>(settings.threadCount());
+        catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
+        thread.setRemoveOnCancelPolicy(true);
+        thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
+    }
+
+    double getBacklogRatio() {
+        return backlogController.getPressure();
+    }
+
+    /** Runs {@code event} on the pipeline's thread, and then plans {@code copy}. */
+    void postEvent(CopyPipeline copy, Runnable event) {
+        thread.execute(() -> handleEvent(copy, event));
+    }
+
+    Future<?> scheduleEvent(CopyPipeline copy, Runnable event, long nanos) {
+        return thread.schedule(() -> handleEvent(copy, event), nanos - System.nanoTime(), TimeUnit.NANOSECONDS);
+    }
+
+    /** The catch-up of another node on this host may have ended. */
+    void observeMetadata() {
+        thread.execute(this::updateRecoveryPause);
+    }
+
+    CopyRole findRole(ShardId shardId) {
+        return CopyRole.find(peers.getMetadata(), shardId, peers.getLocalNodeName(), settings.shareSegments());
+    }
+
+    /** While the tails exceed their budget, those of at least average size are sealed. */
+    boolean isTailTooLarge(CopyPipeline copy, long tailBytes) {
+        recordTailBytes(copy, tailBytes);
+        return tailBytes > 0
+                && totalTailBytes > settings.tailBytes()
+                && tailBytes * tailBytesByCopy.size() >= totalTailBytes;
+    }
+
+    void recordLoad(CopyPipeline copy, CopyLoad load) {
+        recordTailBytes(copy, load.tailBytes);
+        setMembership(degradedCopies, copy, load.degraded);
+        if (setMembership(outOfSyncCopies, copy, !load.inSync) && outOfSyncCopies.size() <= 1) {
+            thread.execute(this::updateRecoveryPause);
+        }
+        overdueCopies.compute(copy, (_, _) -> load.overdueNanos > 0 ? load : null);
+        scheduleBacklogSample();
+    }
+
+    /** The controller is sampled only while a backlog slows writes, or may soon. */
+    private void scheduleBacklogSample() {
+        if (!samplingBacklog && (!overdueCopies.isEmpty() || getBacklogRatio() > 0)) {
+            samplingBacklog = true;
+            var _ = thread.schedule(this::sampleBacklog, BACKLOG_SAMPLE_MILLIS, TimeUnit.MILLISECONDS);
+        }
+    }
+
+    private void sampleBacklog() {
+        long maxNanos = 0;
+        long totalNanos = 0;
+        boolean searched = false;
+        for (CopyLoad overdue : overdueCopies.values()) {
+            maxNanos = Math.max(maxNanos, overdue.overdueNanos);
+            totalNanos += overdue.overdueNanos;
+            searched |= overdue.searched;
+        }
+        double drainNanos = (double) Math.max(maxNanos, totalNanos / settings.threadCount());
+        backlogController.recordEstimate(
+                drainNanos / (double) Math.max(1, settings.backlogLimit().toNanos()),
+                searched && degradedCopies.isEmpty());
+        samplingBacklog = false;
+        scheduleBacklogSample();
+    }
+
+    void removeCopy(CopyPipeline copy) {
+        slots.setBlockedPriorities(copy, Set.of());
+        recordLoad(copy, CopyLoad.NONE);
+    }
+
+    /** Runs the events that are already posted, which fail the callers of closed copies. */
+    @Override
+    public void close() {
+        thread.close();
+        pool.close();
+    }
+
+    /** Copies that wait for a thread go before the copy whose task has released it. */
+    private void handleEvent(CopyPipeline copy, Runnable event) {
+        try {
+            event.run();
+            planUnblockedCopies();
+            copy.runPlan();
+        } catch (RuntimeException | Error e) {
+            FatalErrors.reportIfFatal(e);
+            LOGGER.error("planning the search index of a copy failed", e);
+        }
+    }
+
+    private void planUnblockedCopies() {
+        for (CopyPipeline copy = slots.pollUnblockedCopy(); copy != null; copy = slots.pollUnblockedCopy()) {
+            copy.runPlan();
+        }
+    }
+
+    private void updateRecoveryPause() {
+        boolean wasCatchingUp = catchingUp;
+        catchingUp = catchUpDetector.updateState(peers.getMetadata(), outOfSyncCopies.isEmpty());
+        if (catchingUp && !wasCatchingUp) {
+            catchUpStartNanos = System.nanoTime();
+            var _ = thread.schedule(this::updateRecoveryPause, MAX_RECOVERY_PAUSE_NANOS, TimeUnit.NANOSECONDS);
+        }
+        slots.setRecoveryPaused(catchingUp && System.nanoTime() - catchUpStartNanos < MAX_RECOVERY_PAUSE_NANOS);
+        planUnblockedCopies();
+    }
+
+    private void recordTailBytes(CopyPipeline copy, long tailBytes) {
+        Long previousBytes = tailBytes > 0 ? tailBytesByCopy.put(copy, tailBytes) : tailBytesByCopy.remove(copy);
+        long growthBytes = tailBytes - (previousBytes == null ? 0 : previousBytes);
+        totalTailBytes += growthBytes;
+        // The largest tail may have no event of its own.
+        if (growthBytes != 0 && totalTailBytes > settings.tailBytes()) {
+            Collections.max(tailBytesByCopy.entrySet(), Map.Entry.comparingByValue())
+                    .getKey()
+                    .requestPlan();
+        }
+    }
+
+    private static boolean setMembership(Set<CopyPipeline> copies, CopyPipeline copy, boolean member) {
+        return member ? copies.add(copy) : copies.remove(copy);
+    }
+}

@@ -1,0 +1,434 @@
+package io.seqstore.node.indexing.plan;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import io.seqstore.node.indexing.plan.Observation.Demand;
+import io.seqstore.node.indexing.plan.Observation.FieldTypes;
+import io.seqstore.node.indexing.plan.Observation.Index;
+import io.seqstore.node.indexing.plan.Observation.Role;
+import io.seqstore.node.indexing.plan.Task.Slot;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.OptionalLong;
+
+/**
+ * Decides the work on one copy's search index. Searches extend the open tail. A copy without a source seals its
+ * operations into segments when they fill a batch, when a caller needs that, or after the maximum delay. A replica keeps
+ * a request for those segments pending while it has unsealed operations, and builds its own only for the operations that
+ * it missed, and for a while after a pull has failed. Every change of the segments is committed.
+ */
+public final class IndexingPlanner {
+    /** How long a replica waits for segments that a search needs, and for any others that are due. */
+    static final long SEARCH_PULL_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    static final long PULL_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+    /** For a refresh, a replica indexes fewer operations sooner than it can pull them. */
+    private static final int MIN_PULLED_OPERATIONS = 1000;
+
+    /** This fraction of a batch is worth a segment. It is also the step in which a backlog is watched. */
+    static final int SMALL_BATCH_DIVISOR = 8;
+
+    /**
+     * Generated ids reach a shard in bursts. A tail that is worth a segment is sealed once it has not grown for this long,
+     * because a segment is searched faster and takes no heap.
+     */
+    private static final long FINISHED_TAIL_NANOS = SECONDS.toNanos(3);
+
+    /** A tail of this fraction of a batch is sealed. Larger ones make the pauses of the collector longer. */
+    private static final int MAX_TAIL_DIVISOR = 4;
+
+    private static final long UNDECIDED_RETRY_NANOS = MILLISECONDS.toNanos(500);
+    private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
+    private static final int MAX_UNAVAILABLE_EXPONENT = 6;
+    private static final int MIN_FAILURE_EXPONENT = 3;
+    private static final int MAX_FAILURE_EXPONENT = 10;
+
+    /** Nothing that waits for the copy to be search-ready should wait for ever. */
+    private static final int MAX_UNREADY_FAILURE_COUNT = 5;
+
+    private final long maxDelayNanos;
+    private final Map<Slot, Task> runningTasks = new EnumMap<>(Slot.class);
+    private Role role = Role.OUT_OF_SYNC;
+    private PullState pull = new PullState();
+    private long lastRequestId;
+
+    /** Whether the copy has had no index yet, or has lost it. Otherwise it is returning, and is sent only operations. */
+    private boolean receivesWholeIndex;
+
+    /** The stable checkpoint when the copy was last admitted or lost its index. */
+    private long admissionSeqNo = -1;
+
+    /** The copy imports no file that begins at or below this number. */
+    private long ownSeqNo = -1;
+
+    /** No unsealed operation was stable before this time. */
+    private OptionalLong unsealedSinceNanos = OptionalLong.empty();
+
+    private long delayNanos;
+    private long lastSealedSeqNo = -1;
+    private long lastStableSeqNo = -1;
+    private long lastGrowthNanos;
+    private VoidRange voids = VoidRange.NONE;
+    private OptionalLong retryNanos = OptionalLong.empty();
+    private int unavailableCount;
+    private int failureCount;
+
+    /**
+     * @param firstDelayNanos replaces the maximum delay for the first segment, so that copies which open together need not
+     *     seal together
+     * @param newCopy whether the copy began empty or from a file copy
+     */
+    public IndexingPlanner(long maxDelayNanos, long firstDelayNanos, boolean newCopy) {
+        delayNanos = firstDelayNanos;
+        this.maxDelayNanos = maxDelayNanos;
+        receivesWholeIndex = newCopy;
+    }
+
+    /** The caller starts the tasks and the pull of the result, and reports the end of each. */
+    public Plan createPlan(Observation observed) {
+        observeRole(observed);
+        Plan plan = new Plan();
+        Index index = observed.index();
+        if (isPending(retryNanos, observed, plan)) {
+            return plan;
+        }
+        retryNanos = OptionalLong.empty();
+        if (index == null) {
+            planOpening(observed, plan);
+            return plan;
+        }
+        observeIndex(observed, index);
+        if (!isPending(pull.retryNanos, observed, plan)) {
+            pull.retryNanos = OptionalLong.empty();
+            pull.sourceFailed = false;
+        }
+        planReplacement(observed, index, plan);
+        planExtension(observed, index, plan);
+        if (index.uncommitted()) {
+            addTask(new Task.Commit(), observed, plan);
+        }
+        watchCheckpoint(observed, index, plan);
+        return plan;
+    }
+
+    public void recordCompletion(Task task) {
+        runningTasks.remove(task.getSlot());
+        unavailableCount = 0;
+        // The primary may have merged what this copy has just built.
+        pull.knownVersion = task instanceof Task.Seal ? OptionalLong.empty() : pull.knownVersion;
+        delayNanos = task instanceof Task.Seal seal && !seal.priority().isRecovery() ? maxDelayNanos : delayNanos;
+        failureCount = task instanceof Task.Commit ? 0 : failureCount;
+    }
+
+    /** The index that was opened is empty although the copy had one. */
+    public void recordLostIndex(long stableSeqNo) {
+        receivesWholeIndex = true;
+        admissionSeqNo = stableSeqNo;
+        ownSeqNo = -1;
+    }
+
+    /** If the task did not just lack metadata or an open history, {@link #recordIndexFailure} follows. */
+    public void recordFailure(Task task, long nowNanos) {
+        runningTasks.remove(task.getSlot());
+        delayTasks(nowNanos, Math.min(unavailableCount++, MAX_UNAVAILABLE_EXPONENT));
+    }
+
+    /** The index has been closed because of a failure. Each running task must still be reported. */
+    public void recordIndexFailure(long nowNanos) {
+        pull = new PullState();
+        delayTasks(nowNanos, Math.min(MIN_FAILURE_EXPONENT + failureCount++, MAX_FAILURE_EXPONENT));
+    }
+
+    /** Returns false if the request has been replaced. Otherwise this is the listing of the next {@link Task.Import}. */
+    public boolean recordListing(long requestId, long maxSeqNo, long version, boolean mergePending) {
+        if (requestId != pull.requestId) {
+            return false;
+        }
+        pull.requestId = 0;
+        pull.listedSeqNo = maxSeqNo;
+        pull.knownVersion = OptionalLong.of(version);
+        pull.sourceMerging = mergePending;
+        return true;
+    }
+
+    public void recordListingFailure(long requestId, long nowNanos) {
+        if (requestId == pull.requestId) {
+            // A primary that is too late for a search may just be busy, and will still deliver its segments and merges.
+            pull.recordFailure(
+                    nowNanos + (pull.forSearch ? SEARCH_PULL_TIMEOUT_NANOS : PULL_TIMEOUT_NANOS), !pull.forSearch);
+        }
+    }
+
+    /** Precedes the completion of an import; see {@code ImportPlan}. It is ignored if the source has changed since. */
+    public void recordImport(long resumeSeqNo, long privateSeqNo) {
+        if (pull.hasListing()) {
+            pull.listedSeqNo = PullState.NO_LISTING;
+            pull.failureCount = 0;
+            pull.resumeSeqNo = resumeSeqNo;
+            pull.privateSeqNo = Math.max(pull.privateSeqNo, privateSeqNo);
+        }
+    }
+
+    /** Precedes the completion of an import that lacked a file, because the source has since merged it or has failed. */
+    public void recordImportFailure(boolean sourceFailed, long nowNanos) {
+        if (pull.hasListing() && sourceFailed) {
+            pull.recordFailure(nowNanos + PULL_TIMEOUT_NANOS, true);
+        } else if (pull.hasListing()) {
+            pull.listedSeqNo = PullState.NO_LISTING;
+            pull.knownVersion = OptionalLong.empty();
+            pull.sourceMerging = true;
+        }
+    }
+
+    /** Returns whether the copy is in sync and has indexed what preceded its admission, or keeps failing to. */
+    public boolean isSearchReady(Observation observed) {
+        Index index = observed.index();
+        boolean indexed = index == null ? observed.stableSeqNo() < 0 : !isRecovering(index.indexedSeqNo());
+        return role.inSync() && (indexed || failureCount >= MAX_UNREADY_FAILURE_COUNT);
+    }
+
+    public VoidRange getVoids() {
+        return voids;
+    }
+
+    private boolean isRecovering(long indexedSeqNo) {
+        return indexedSeqNo < admissionSeqNo;
+    }
+
+    /** Returns whether segments are being replaced, or will be without further operations. */
+    public boolean isMerging(Index index) {
+        return runningTasks.containsKey(Slot.REPLACE)
+                || pull.sourceMerging
+                || pull.hasListing()
+                || (role.inSync() && index.needsMerge().test(getMergeLimit()));
+    }
+
+    /** Returns the end of the copy's own backlog: later operations await the primary's segments, or the end of recovery. */
+    long getLastRequiredSeqNo(long indexedSeqNo, long stableSeqNo) {
+        if (!role.inSync() || isRecovering(indexedSeqNo)) {
+            return indexedSeqNo;
+        }
+        return isSelfSufficient() ? stableSeqNo : Math.max(indexedSeqNo, pull.listedSeqNo);
+    }
+
+    private void observeRole(Observation observed) {
+        if (!role.inSync()) {
+            admissionSeqNo = observed.stableSeqNo();
+            ownSeqNo = receivesWholeIndex ? -1 : admissionSeqNo;
+        }
+        if (!role.equals(observed.role())) {
+            role = observed.role();
+            pull = new PullState();
+        }
+    }
+
+    private void observeIndex(Observation observed, Index index) {
+        if (role.inSync() && !isRecovering(index.indexedSeqNo())) {
+            voids = voids.observeStep(Math.max(lastStableSeqNo, index.indexedSeqNo()), observed.stableSeqNo());
+        }
+        receivesWholeIndex &= !role.inSync() || isRecovering(index.sealedSeqNo());
+        if (index.sealedSeqNo() >= observed.stableSeqNo()) {
+            unsealedSinceNanos = OptionalLong.empty();
+        } else if (unsealedSinceNanos.isEmpty() || isRemainderOfASeal(observed, index)) {
+            unsealedSinceNanos = OptionalLong.of(observed.nowNanos());
+        }
+        lastSealedSeqNo = index.sealedSeqNo();
+        lastGrowthNanos = observed.stableSeqNo() > lastStableSeqNo ? observed.nowNanos() : lastGrowthNanos;
+        lastStableSeqNo = observed.stableSeqNo();
+    }
+
+    /** Voids count here, because a seal that stopped within them has not reached the older operations after them. */
+    private boolean isRemainderOfASeal(Observation observed, Index index) {
+        return index.sealedSeqNo() > lastSealedSeqNo
+                && observed.stableSeqNo() - index.sealedSeqNo() < index.batchOperationCount();
+    }
+
+    private void planOpening(Observation observed, Plan plan) {
+        Demand demand = observed.demand();
+        if (observed.stableSeqNo() < 0
+                && Math.min(demand.viewSeqNo(), demand.sealSeqNo()) >= 0
+                && !demand.forceMerge()) {
+            plan.wakeAtSeqNo(0);
+        } else if (runningTasks.isEmpty()) {
+            addTask(new Task.Open(), observed, plan);
+        }
+    }
+
+    private void planReplacement(Observation observed, Index index, Plan plan) {
+        if (index.fieldTypes() == FieldTypes.UNDECIDED) {
+            plan.wakeAtTime(observed.nowNanos() + UNDECIDED_RETRY_NANOS);
+        }
+        if (pull.hasListing() && pull.listedSeqNo <= observed.stableSeqNo()) {
+            addTask(new Task.Import(ownSeqNo), observed, plan);
+        } else if (index.fieldTypes() == FieldTypes.DECIDABLE) {
+            addTask(new Task.Reindex(), observed, plan);
+        } else if (observed.demand().forceMerge()) {
+            addTask(new Task.ForceMerge(), observed, plan);
+        } else if (role.inSync() && index.needsMerge().test(getMergeLimit())) {
+            addTask(new Task.Merge(getMergeLimit()), observed, plan);
+        }
+    }
+
+    private void planExtension(Observation observed, Index index, Plan plan) {
+        long viewSeqNo = Math.max(observed.demand().viewSeqNo(), index.minimumVisibleSeqNo());
+        boolean viewDue = viewSeqNo > index.indexedSeqNo() && viewSeqNo <= observed.stableSeqNo();
+        if (viewDue && canAppend(observed, index)) {
+            addTask(new Task.Append(observed.stableSeqNo()), observed, plan);
+            viewDue = false;
+        }
+        long buildLimitSeqNo = isFollowing() ? Math.max(ownSeqNo, pull.resumeSeqNo) : Long.MAX_VALUE;
+        // An import would wait for the end of a local merge.
+        boolean importDelayed = runningTasks.containsKey(Slot.REPLACE) && !isImporting();
+        if (index.sealedSeqNo() < buildLimitSeqNo) {
+            planSealing(observed, index, viewDue, buildLimitSeqNo, plan);
+        } else if (viewDue && importDelayed) {
+            planSealing(observed, index, true, Long.MAX_VALUE, plan);
+        } else if (!pull.hasListing() && !isImporting()) {
+            planPull(observed, index, viewDue, plan);
+        }
+    }
+
+    /**
+     * A larger backlog is built faster in parallel. A replica's tail is discarded work, but a first search on it must not
+     * depend on the primary's indexing.
+     */
+    private boolean canAppend(Observation observed, Index index) {
+        int batchCount = index.batchOperationCount();
+        int limit = Math.min(
+                batchCount / 2, isFollowing() && !observed.demand().searched() ? MIN_PULLED_OPERATIONS : batchCount);
+        return voids.countOperations(index.indexedSeqNo(), observed.stableSeqNo()) <= limit
+                && countUnsealed(observed, index) <= batchCount
+                && !index.tailTooLarge();
+    }
+
+    private void planSealing(Observation observed, Index index, boolean viewDue, long limitSeqNo, Plan plan) {
+        if (index.sealedSeqNo() >= observed.stableSeqNo()) {
+            return;
+        }
+        boolean requested = viewDue || isSealRequested(observed, index);
+        Priority priority;
+        if (isRecovering(index.sealedSeqNo()) && role.inSync()) {
+            priority = requested ? Priority.REQUESTED_RECOVERY : Priority.RECOVERY;
+        } else if (requested) {
+            priority = role.inSync() ? Priority.REQUESTED : Priority.REQUESTED_RECOVERY;
+        } else if (role.inSync() && (isFollowing() || (isSelfSufficient() && isSealDue(observed, index, plan)))) {
+            priority = Priority.BACKGROUND;
+        } else {
+            return;
+        }
+        boolean parallel =
+                !priority.isRecovery() && (requested || observed.demand().searched());
+        addTask(new Task.Seal(limitSeqNo, priority, parallel), observed, plan);
+    }
+
+    private boolean isSealDue(Observation observed, Index index, Plan plan) {
+        long tailCount = voids.countOperations(index.sealedSeqNo(), index.indexedSeqNo());
+        return countUnsealed(observed, index) >= index.batchOperationCount()
+                || MAX_TAIL_DIVISOR * tailCount >= index.batchOperationCount()
+                || index.tailTooLarge()
+                || (SMALL_BATCH_DIVISOR * tailCount >= index.batchOperationCount()
+                        && !isPending(OptionalLong.of(lastGrowthNanos + FINISHED_TAIL_NANOS), observed, plan))
+                || !isPending(OptionalLong.of(unsealedSinceNanos.orElseThrow() + delayNanos), observed, plan);
+    }
+
+    private static boolean isSealRequested(Observation observed, Index index) {
+        long sealSeqNo = observed.demand().sealSeqNo();
+        return sealSeqNo > index.sealedSeqNo() && sealSeqNo <= observed.stableSeqNo();
+    }
+
+    /** A request replaces a pending one only if it is more urgent. */
+    private void planPull(Observation observed, Index index, boolean viewDue, Plan plan) {
+        long requiredSeqNo = index.minimumVisibleSeqNo();
+        long timeoutNanos = viewDue ? SEARCH_PULL_TIMEOUT_NANOS : PULL_TIMEOUT_NANOS;
+        if (viewDue || isSealRequested(observed, index) || index.tailTooLarge()) {
+            requiredSeqNo = observed.stableSeqNo();
+        } else if (isRecovering(index.sealedSeqNo())
+                || countUnsealed(observed, index) >= 2L * index.batchOperationCount()) {
+            requiredSeqNo = Math.max(requiredSeqNo, Math.max(admissionSeqNo, index.sealedSeqNo() + 1));
+        } else if (observed.stableSeqNo() > index.sealedSeqNo()
+                || pull.sourceMerging
+                || (pull.knownVersion.isEmpty() && index.needsMerge().test(Long.MAX_VALUE))) {
+            timeoutNanos += maxDelayNanos;
+        } else {
+            return;
+        }
+        long deadlineNanos = observed.nowNanos() + timeoutNanos;
+        if (pull.requestId == 0 || deadlineNanos - pull.requestDeadlineNanos < 0) {
+            pull.requestId = ++lastRequestId;
+            pull.requestDeadlineNanos = deadlineNanos;
+            pull.forSearch = viewDue;
+            plan.pull = new Plan.Pull(
+                    pull.requestId,
+                    new ListingRequest(index.sealedSeqNo(), requiredSeqNo, pull.knownVersion),
+                    timeoutNanos);
+        }
+    }
+
+    /** The first unsealed operation starts the delay. After it, only large steps and awaited numbers matter. */
+    private void watchCheckpoint(Observation observed, Index index, Plan plan) {
+        long stableSeqNo = observed.stableSeqNo();
+        int step = stableSeqNo > index.sealedSeqNo() ? index.batchOperationCount() / SMALL_BATCH_DIVISOR : 1;
+        plan.wakeAtSeqNo(stableSeqNo + Math.max(1, step));
+        Demand demand = observed.demand();
+        for (long seqNo : new long[] {
+            demand.viewSeqNo(), demand.sealSeqNo(), pull.listedSeqNo, index.minimumVisibleSeqNo(), index.indexedSeqNo()
+        }) {
+            if (seqNo > stableSeqNo) {
+                plan.wakeAtSeqNo(seqNo);
+            }
+        }
+    }
+
+    private long countUnsealed(Observation observed, Index index) {
+        return voids.countOperations(index.sealedSeqNo(), observed.stableSeqNo());
+    }
+
+    private boolean isFollowing() {
+        return role.sourceNode() != null && pull.retryNanos.isEmpty();
+    }
+
+    /** Returns whether the copy seals even without a caller. */
+    private boolean isSelfSufficient() {
+        return role.sourceNode() == null || pull.sourceFailed;
+    }
+
+    private boolean isImporting() {
+        return runningTasks.get(Slot.REPLACE) instanceof Task.Import;
+    }
+
+    private long getMergeLimit() {
+        return role.sourceNode() == null || pull.keepsFailing()
+                ? Long.MAX_VALUE
+                : Math.max(ownSeqNo, pull.privateSeqNo);
+    }
+
+    private void addTask(Task task, Observation observed, Plan plan) {
+        if (runningTasks.containsKey(task.getSlot())) {
+            return;
+        }
+        if (observed.hasThread().test(task.getPriority())) {
+            runningTasks.put(task.getSlot(), task);
+            plan.tasks.add(task);
+        } else {
+            plan.blockedPriorities.add(task.getPriority());
+        }
+    }
+
+    private void delayTasks(long nowNanos, int exponent) {
+        long nanos = nowNanos + (MIN_BACKOFF_NANOS << exponent);
+        if (retryNanos.isEmpty() || nanos - retryNanos.getAsLong() > 0) {
+            retryNanos = OptionalLong.of(nanos);
+        }
+    }
+
+    /** Returns whether {@code nanos} is a future time, and if so, has the copy planned again then. */
+    private static boolean isPending(OptionalLong nanos, Observation observed, Plan plan) {
+        boolean pending = nanos.isPresent() && nanos.getAsLong() - observed.nowNanos() > 0;
+        if (pending) {
+            plan.wakeAtTime(nanos.getAsLong());
+        }
+        return pending;
+    }
+}

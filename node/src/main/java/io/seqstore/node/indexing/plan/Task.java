@@ -1,0 +1,56 @@
+package io.seqstore.node.indexing.plan;
+
+/** One step of work on a copy's search index. */
+public sealed interface Task {
+    /** A copy runs at most one task of each slot at a time. */
+    enum Slot {
+        OPEN,
+        EXTEND,
+        REPLACE,
+        COMMIT
+    }
+
+    /** Opens the last commit, or an empty index. */
+    record Open() implements Task {}
+
+    /** Makes the operations up to {@code toSeqNo} visible in the open tail. */
+    record Append(long toSeqNo) implements Task {}
+
+    /**
+     * Builds segments for the next operations, at most up to {@code limitSeqNo}.
+     *
+     * @param parallel whether latency matters more than the size of the segments
+     */
+    record Seal(long limitSeqNo, Priority priority, boolean parallel) implements Task {}
+
+    /** Fetches and publishes the files of the last listing, except those that begin at or below {@code ownSeqNo}. */
+    record Import(long ownSeqNo) implements Task {}
+
+    /** Runs one merge among the segments that end at or below {@code limitSeqNo}. */
+    record Merge(long limitSeqNo) implements Task {}
+
+    record ForceMerge() implements Task {}
+
+    /** Indexes documents again whose field types have been decided since. */
+    record Reindex() implements Task {}
+
+    record Commit() implements Task {}
+
+    default Slot getSlot() {
+        return switch (this) {
+            case Open _ -> Slot.OPEN;
+            case Append _, Seal _ -> Slot.EXTEND;
+            case Import _, Merge _, ForceMerge _, Reindex _ -> Slot.REPLACE;
+            case Commit _ -> Slot.COMMIT;
+        };
+    }
+
+    /** Returns the priority with which the task takes an indexing thread, if it takes one. */
+    default Priority getPriority() {
+        return switch (this) {
+            case Seal seal -> seal.priority();
+            case Merge _, ForceMerge _, Reindex _ -> Priority.MERGE;
+            case Open _, Append _, Import _, Commit _ -> Priority.REQUESTED;
+        };
+    }
+}

@@ -1,0 +1,290 @@
+package io.seqstore.node.indexing.plan;
+
+import static io.seqstore.node.indexing.plan.SimulatedShard.BATCH_OPERATION_COUNT;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.node.indexing.plan.Observation.Demand;
+import io.seqstore.node.indexing.plan.Observation.FieldTypes;
+import io.seqstore.node.indexing.plan.Observation.Role;
+import io.seqstore.replication.port.ReplicationLimits;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class IndexingPlannerTest {
+    private static final Demand NO_DEMAND = new Demand(Demand.NONE, Demand.NONE, false, false);
+    private static final Role BUILDER = new Role(true, null, 1);
+
+    private final SimulatedShard shard = new SimulatedShard(1);
+    private final SimulatedCopy primary = shard.copies.get(0);
+    private final SimulatedCopy replica = shard.copies.get(1);
+
+    @Test
+    void aSearchedShardParsesEachOperationOnceAndSealsOncePerDelay() {
+        shard.runLoad(150, 30, () -> primary.requestView(true));
+
+        assertThat(primary.segments).hasSize(2);
+        assertThat(primary.longestViewWaitNanos).isLessThan(MILLISECONDS.toNanos(30));
+        assertThat(replica.pullCount)
+                .as("the first listing, two seals and one pending")
+                .isEqualTo(4);
+        assertThat(replica.planCount).as("plans for 1,500 writes").isLessThan(25);
+        assertConvergence(shard);
+        assertThat(primary.parsedCount).isEqualTo(shard.stableSeqNo + 1);
+        assertThat(replica.parsedCount).isZero();
+    }
+
+    @Test
+    void sealsALargeTailSoonAfterItsLastOperation() {
+        shard.runLoad(4, 400, () -> primary.requestView(true));
+        shard.advanceMillis(2_500);
+        assertThat(primary.segments).isEmpty();
+
+        shard.advanceMillis(1_000);
+        assertThat(replica.committedSeqNo).isEqualTo(shard.stableSeqNo);
+    }
+
+    @Test
+    void replicasOfAHotShardKeepUpWithoutIndexingOrMerging() {
+        shard.runLoad(60, 50_000, () -> {
+            for (SimulatedCopy copy : shard.copies) {
+                assertThat(shard.stableSeqNo - copy.committedSeqNo).isLessThan(6L * BATCH_OPERATION_COUNT);
+            }
+        });
+
+        assertConvergence(shard);
+        assertThat(primary.mergedCount).isPositive();
+        assertThat(replica.parsedCount + replica.mergedCount).isZero();
+        assertThat(replica.getFileNames()).isEqualTo(primary.getFileNames());
+    }
+
+    @Test
+    void aFirstSearchOnAReplicaDoesNotDependOnThePrimary() {
+        shard.runLoad(50, 50, () -> {});
+        shard.messageLossPercent = 100;
+        replica.requestView(true);
+        shard.advanceMillis(50);
+
+        assertThat(replica.viewWaiters).isEmpty();
+        assertThat(replica.segments).isEmpty();
+    }
+
+    @Test
+    void aRefreshPullsWhatASearchWouldIndex() {
+        shard.runLoad(50, 50, () -> {});
+        replica.requestView(false);
+        shard.advanceMillis(200);
+
+        assertThat(replica.viewWaiters).isEmpty();
+        assertThat(replica.parsedCount).isZero();
+    }
+
+    @Test
+    void aReplicaBuildsForASearchWhenThePrimaryDoesNotAnswer() {
+        shard.messageLossPercent = 100;
+        shard.runLoad(1, BATCH_OPERATION_COUNT, () -> {});
+        replica.requestView(true);
+        shard.advanceMillis(1_900);
+        assertThat(replica.parsedCount).isZero();
+
+        shard.advanceMillis(300);
+        assertThat(replica.viewWaiters).isEmpty();
+    }
+
+    @Test
+    void aReplicaLeavesMergesToThePrimaryDespiteSingleFailures() {
+        for (int round = 0; round < 10; round++) {
+            shard.runLoad(10, 10_000, () -> {});
+            shard.messageLossPercent = 100;
+            shard.writeOperations(BATCH_OPERATION_COUNT);
+            shard.advanceMillis(20);
+            replica.requestView(true);
+            shard.advanceMillis(1_000);
+            shard.messageLossPercent = 0;
+            shard.runLoad(5, 10_000, () -> {});
+        }
+
+        assertThat(replica.parsedCount).isPositive();
+        assertThat(replica.mergedCount).isZero();
+    }
+
+    @Test
+    void theVoidRangeOfAPromotionCausesNoSegment() {
+        shard.runLoad(10, 50, () -> {});
+        shard.promoteCopy(replica);
+        shard.advanceMillis(1_000);
+        shard.writeOperations(ReplicationLimits.WINDOW);
+        shard.runLoad(10, 50, () -> replica.requestView(true));
+
+        assertThat(replica.indexedSeqNo).isGreaterThan(ReplicationLimits.WINDOW);
+        assertThat(shard.copies).allMatch(copy -> copy.segments.isEmpty());
+        assertConvergence(shard);
+        assertThat(primary.getFileNames()).hasSize(1).isEqualTo(replica.getFileNames());
+    }
+
+    @Test
+    void aNewCopyIsSearchReadyOnceItHasPulledTheWholeIndex() {
+        shard.runLoad(20, 5_000, () -> {});
+        replica.restartNode(true);
+        shard.runLoad(5, 5_000, () -> {});
+        replica.setInSync(true);
+        assertThat(replica.searchReady).isFalse();
+
+        shard.runLoad(1, 5_000, () -> {});
+        assertThat(replica.searchReady).isTrue();
+        assertThat(replica.parsedCount).isZero();
+    }
+
+    @Test
+    void aReturningCopyIndexesWhatItMissedAndThenFollowsAgain() {
+        shard.runLoad(20, 5_000, () -> {});
+        replica.restartNode(false);
+        replica.fetchedSegments.clear();
+        shard.runLoad(20, 5_000, () -> {});
+        long admissionSeqNo = shard.stableSeqNo;
+        replica.setInSync(true);
+        shard.runLoad(5, 5_000, () -> {});
+        assertThat(replica.searchReady).isTrue();
+        long parsedCount = replica.parsedCount;
+
+        shard.runLoad(100, 5_000, () -> {});
+        assertConvergence(shard);
+        // A segment that the primary merges with missed operations before it is fetched is built too.
+        assertThat(replica.parsedCount - parsedCount).isLessThan(2L * BATCH_OPERATION_COUNT);
+        assertThat(replica.fetchedSegments).isNotEmpty().allMatch(segment -> segment.firstSeqNo() > admissionSeqNo);
+    }
+
+    @Test
+    void onlyACallerEndsThePauseOfARecovery() {
+        shard.runLoad(1, 100, () -> {});
+        replica.restartNode(false);
+        shard.runLoad(10, 5_000, () -> {});
+        replica.setRecoveryPaused(true);
+        replica.setInSync(true);
+        shard.advanceMillis(10_000);
+        assertThat(replica.parsedCount).isZero();
+
+        replica.requestView(true);
+        shard.advanceMillis(1_000);
+        assertThat(replica.viewWaiters).isEmpty();
+    }
+
+    @Test
+    void sealsATailWhoseMemoryTheNodeNeeds() {
+        IndexingPlanner planner = SimulatedShard.createPlanner(true);
+        assertThat(planner.createPlan(observe(-1, createIndex(-1, FieldTypes.SETTLED, false)))
+                        .getTasks())
+                .isEmpty();
+        assertThat(planner.createPlan(observe(9, createIndex(9, FieldTypes.SETTLED, false)))
+                        .getTasks())
+                .isEmpty();
+        assertThat(planner.createPlan(observe(9, createIndex(9, FieldTypes.SETTLED, true)))
+                        .getTasks())
+                .containsExactly(new Task.Seal(Long.MAX_VALUE, Priority.BACKGROUND, false));
+    }
+
+    @Test
+    void pollsOnlyWhileFieldTypesAreUndecided() {
+        IndexingPlanner planner = SimulatedShard.createPlanner(true);
+        assertThat(planner.createPlan(observe(-1, createIndex(-1, FieldTypes.SETTLED, false)))
+                        .getWakeNanos())
+                .isEmpty();
+        Plan undecided = planner.createPlan(observe(-1, createIndex(-1, FieldTypes.UNDECIDED, false)));
+        assertThat(undecided.getWakeNanos()).isPresent();
+        assertThat(undecided.getTasks()).isEmpty();
+        assertThat(planner.createPlan(observe(-1, createIndex(-1, FieldTypes.DECIDABLE, false)))
+                        .getTasks())
+                .containsExactly(new Task.Reindex());
+    }
+
+    @Test
+    void anIndexThatKeepsFailingDoesNotKeepItsCopyFromBeingSearchReady() {
+        IndexingPlanner planner = SimulatedShard.createPlanner(false);
+        Observation closed = observe(9, null);
+        assertThat(planner.createPlan(closed).getTasks()).containsExactly(new Task.Open());
+        assertThat(planner.isSearchReady(closed)).isFalse();
+        for (int attempt = 0; attempt < 5; attempt++) {
+            planner.recordIndexFailure(0);
+        }
+        assertThat(planner.isSearchReady(closed)).isTrue();
+    }
+
+    /** Run more with {@code -Dseeds=100000}. */
+    @Test
+    void convergesAndSleepsAfterRandomFaults() {
+        for (int seed = 0; seed < Integer.getInteger("seeds", 300); seed++) {
+            SimulatedShard simulated = new SimulatedShard(seed);
+            try {
+                for (int step = 0; step < 60; step++) {
+                    runRandomStep(simulated);
+                }
+                simulated.messageLossPercent = 0;
+                simulated.taskFailurePercent = 0;
+                for (SimulatedCopy copy : simulated.copies) {
+                    copy.setRecoveryPaused(false);
+                    copy.setInSync(true);
+                }
+                assertConvergence(simulated);
+            } catch (AssertionError | RuntimeException e) {
+                throw new AssertionError("seed=" + seed + ": " + e.getMessage(), e);
+            }
+        }
+    }
+
+    private static void runRandomStep(SimulatedShard simulated) {
+        Random random = simulated.random;
+        SimulatedCopy copy = simulated.copies.get(random.nextInt(3));
+        boolean isPrimary = copy.equals(simulated.primary);
+        switch (random.nextInt(14)) {
+            case 0 -> copy.requestView(random.nextBoolean());
+            case 1 -> copy.requestFlush();
+            case 2 -> copy.corruptIndex();
+            case 3 -> simulated.messageLossPercent = List.of(0, 0, 20, 100).get(random.nextInt(4));
+            case 4 -> simulated.taskFailurePercent = List.of(0, 0, 30).get(random.nextInt(3));
+            case 5 -> copy.setRecoveryPaused(random.nextInt(4) == 0);
+            case 6 -> {
+                if (!isPrimary) {
+                    copy.restartNode(random.nextInt(3) == 0);
+                }
+            }
+            case 7, 8 -> copy.setInSync(isPrimary || !copy.inSync || random.nextBoolean());
+            case 9 -> {
+                if (copy.inSync) {
+                    simulated.promoteCopy(copy);
+                    simulated.writeOperations(ReplicationLimits.WINDOW);
+                }
+            }
+            case 10 -> simulated.advanceMillis(1L << random.nextInt(18));
+            default ->
+                simulated.runLoad(1 + random.nextInt(3), 10 << random.nextInt(12), () -> {
+                    if (copy.inSync && random.nextBoolean()) {
+                        copy.requestView(true);
+                    }
+                });
+        }
+    }
+
+    /** Without further input, every copy must finish all work, and then have no timer or request left. */
+    private static void assertConvergence(SimulatedShard simulated) {
+        simulated.advanceMillis(300_000);
+        assertThat(simulated.hasEvents()).as("has events").isFalse();
+        for (SimulatedCopy copy : simulated.copies) {
+            assertThat(copy.committedSeqNo).as(copy.name).isEqualTo(simulated.stableSeqNo);
+            assertThat(copy.viewWaiters).isEmpty();
+            assertThat(copy.flushWaiters).isEmpty();
+            assertThat(copy.searchReady).as("searchReady").isTrue();
+            assertThat(copy.merging).as("merging").isFalse();
+            assertThat(copy.segments).hasSizeLessThan(simulated.primary.segments.size() + 30);
+        }
+    }
+
+    private static Observation observe(long stableSeqNo, Observation.Index index) {
+        return new Observation(0, stableSeqNo, BUILDER, index, NO_DEMAND, _ -> true);
+    }
+
+    private static Observation.Index createIndex(long indexedSeqNo, FieldTypes types, boolean tailTooLarge) {
+        return new Observation.Index(
+                -1, indexedSeqNo, -1, BATCH_OPERATION_COUNT, false, _ -> false, types, tailTooLarge);
+    }
+}

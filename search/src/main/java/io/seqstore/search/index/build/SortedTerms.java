@@ -1,0 +1,71 @@
+package io.seqstore.search.index.build;
+
+import io.seqstore.search.index.format.TemplateAssigner;
+import java.io.IOException;
+
+/** The distinct terms of a {@link TermTable} in ascending order. Closing it releases its arrays. */
+final class SortedTerms implements AutoCloseable {
+    private static final int GATHER_COUNT = 128;
+
+    /** The array is padded. */
+    interface TermConsumer {
+        void accept(int ordinal, byte[] bytes, int offset, int length) throws IOException;
+    }
+
+    final int termCount;
+
+    private final TermTable table;
+    private final BuildBuffers buffers;
+    private final int[] ordinalsById;
+    private final int[] idsByOrdinal;
+
+    SortedTerms(TermTable table, BuildBuffers buffers) {
+        this.table = table;
+        this.buffers = buffers;
+        ordinalsById = buffers.ints.acquireArray(table.getTermCount());
+        idsByOrdinal = buffers.ints.acquireArray(table.getTermCount());
+        termCount = new TermSorter(table, buffers).sortTerms(ordinalsById, idsByOrdinal);
+    }
+
+    int getOrdinal(int id) {
+        return ordinalsById[id];
+    }
+
+    /** Reads the term only if its count does not decide. */
+    int classifyTerm(int ordinal, int occurrenceCount, TemplateAssigner assigner) {
+        if (TemplateAssigner.isRare(occurrenceCount)) {
+            return TemplateAssigner.RARE_CLASS;
+        }
+        int id = idsByOrdinal[ordinal];
+        return assigner.classifyTerm(occurrenceCount, table.getBytes(), table.getOffset(id), table.getLength(id));
+    }
+
+    /** Sorted terms are scattered in the table. Loops without branches overlap their cache misses. */
+    void forEachTerm(TermConsumer consumer) throws IOException {
+        byte[] bytes = table.getBytes();
+        int[] offsets = new int[Math.min(GATHER_COUNT, termCount)];
+        int[] lengths = new int[offsets.length];
+        for (int first = 0; first < termCount; first += GATHER_COUNT) {
+            int count = Math.min(GATHER_COUNT, termCount - first);
+            for (int index = 0; index < count; index++) {
+                int id = idsByOrdinal[first + index];
+                offsets[index] = table.getOffset(id);
+                lengths[index] = table.getLength(id);
+            }
+            long sum = 0;
+            for (int index = 0; index < count; index++) {
+                sum += bytes[offsets[index]] + bytes[offsets[index] + lengths[index]];
+            }
+            buffers.prefetchSink = sum;
+            for (int index = 0; index < count; index++) {
+                consumer.accept(first + index, bytes, offsets[index], lengths[index]);
+            }
+        }
+    }
+
+    @Override
+    public void close() {
+        buffers.ints.releaseArray(ordinalsById);
+        buffers.ints.releaseArray(idsByOrdinal);
+    }
+}

@@ -1,0 +1,92 @@
+package io.seqstore.search.index.format;
+
+import java.util.BitSet;
+import java.util.Objects;
+import org.apache.lucene.internal.hppc.IntArrayList;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.StringHelper;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+
+/**
+ * Reads a hashed keyword field. In place of terms, it has {@code hash * segmentDocumentCount + document} for each value, and
+ * the sets of the bytes that its values start with and contain. The values are only in the sources.
+ */
+public final class KeywordHashes {
+    /** A segment of a million documents has a false candidate for one in 270 lookups. */
+    static final int HASH_BITS = 28;
+
+    static final int BYTE_VALUE_COUNT = 256;
+
+    private final SegmentData segment;
+    private final FieldEntry.Hashes hashes;
+    private final int segmentDocumentCount;
+
+    public KeywordHashes(SegmentData segment, FieldEntry field) {
+        this.segment = segment;
+        hashes = Objects.requireNonNull(field.hashes());
+        segmentDocumentCount = hashes.segmentDocumentCount();
+    }
+
+    public static int computeHash(byte[] bytes, int offset, int length) {
+        return StringHelper.murmurhash3_x86_32(bytes, offset, length, 0) >>> (Integer.SIZE - HASH_BITS);
+    }
+
+    /** Returns the ascending documents whose value has the hash of {@code term}. */
+    public int[] findCandidates(BytesRef term) {
+        IntArrayList documents = new IntArrayList();
+        int hash = computeHash(term.bytes, term.offset, term.length);
+        long base = (long) hash * segmentDocumentCount;
+        SortedListCursor cursor = new SortedListCursor(segment, hashes.list());
+        for (long entry = cursor.advanceNear(base, Math.scalb((double) hash, -HASH_BITS));
+                entry < base + segmentDocumentCount;
+                entry = cursor.readNextValue()) {
+            documents.add((int) (entry - base));
+        }
+        return documents.toArray();
+    }
+
+    /** Returns false if {@code automaton} accepts no string of the bytes that the values have. */
+    public boolean mayMatch(ByteRunAutomaton automaton) {
+        BitSet bytes = readByteSets();
+        BitSet reachedStates = new BitSet();
+        IntArrayList pendingStates = new IntArrayList();
+        int state = 0;
+        for (int firstBit = 0; !automaton.isAccept(state); firstBit = BYTE_VALUE_COUNT) {
+            for (int bit = bytes.nextSetBit(firstBit);
+                    bit >= 0 && bit < firstBit + BYTE_VALUE_COUNT;
+                    bit = bytes.nextSetBit(bit + 1)) {
+                int successor = automaton.step(state, bit - firstBit);
+                if (successor >= 0 && !reachedStates.get(successor)) {
+                    reachedStates.set(successor);
+                    pendingStates.add(successor);
+                }
+            }
+            if (pendingStates.isEmpty()) {
+                return false;
+            }
+            state = pendingStates.removeLast();
+        }
+        return true;
+    }
+
+    /** Adds the hashes of the live documents to {@code writer}. */
+    void copyHashes(DocumentMap documentMap, HashedKeywordWriter writer) {
+        writer.addByteSets(readByteSets());
+        SortedListCursor cursor = new SortedListCursor(segment, hashes.list());
+        for (long entry = cursor.advance(0); entry != SortedListCursor.END; entry = cursor.readNextValue()) {
+            long hash = entry / segmentDocumentCount;
+            int document = documentMap.mapDocument((int) (entry - hash * segmentDocumentCount));
+            if (document >= 0) {
+                writer.addHash((int) hash, document);
+            }
+        }
+    }
+
+    /** The first bytes have the bits below 256, and all bytes the bits from there. */
+    private BitSet readByteSets() {
+        byte[] bits = new byte[2 * BYTE_VALUE_COUNT / Byte.SIZE];
+        segment.verifyRange(hashes.byteSetsOffset(), bits.length);
+        segment.data.copyBytes(hashes.byteSetsOffset(), bits, 0, bits.length);
+        return BitSet.valueOf(bits);
+    }
+}

@@ -1,0 +1,174 @@
+package io.seqstore.search.index.format;
+
+import static io.seqstore.search.index.format.ColumnReader.GROUP_SHIFT;
+
+import java.lang.ref.SoftReference;
+import org.apache.lucene.search.AbstractDocIdSetIterator;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates the documents whose column has an ordinal of a set. It scans the column until that has cost as much as reading
+ * the group index would, and then reads the index. A search that needs few of many matches therefore never reads it.
+ */
+public final class OrdinalMatches extends AbstractDocIdSetIterator {
+    // The work with the index that takes as long as the scan of one group of 64 values.
+    private static final int INDEX_ENTRIES_PER_SCAN = 16;
+    private static final int CLEARED_BITS_PER_SCAN = 16 << 10;
+    private static final int LOOKUPS_PER_SCAN = 2;
+
+    private final SegmentData segment;
+    private final FieldEntry.GroupIndex index;
+    private final ColumnReader values;
+
+    /** Null if the field is dense. */
+    private final @Nullable ColumnReader documents;
+
+    private final int valueCount;
+    private final int groupCount;
+    private final int indexGroupCount;
+    private final long cost;
+    private final int initialOrdinalCount;
+    private OrdinalSet ordinals;
+    private long remainingScanCount;
+
+    /** The index's groups that have a match, once they are read. A query with many terms can go on by scanning if the heap is short. */
+    private SoftReference<@Nullable FixedBitSet> candidatesReference = new SoftReference<>(null);
+
+    // The current value, and the matches in its group from that value on.
+    private int valueIndex = -1;
+    private int group = -1;
+    private long matches;
+
+    /** {@code cost} is about the number of matches. */
+    public OrdinalMatches(SegmentData segment, FieldEntry field, OrdinalSet ordinals, long cost) {
+        this.segment = segment;
+        this.ordinals = ordinals;
+        this.cost = cost;
+        initialOrdinalCount = ordinals.size();
+        index = field.groupIndex();
+        values = new ColumnReader(segment, field.values());
+        documents = field.isDense() ? null : new ColumnReader(segment, field.documents());
+        valueCount = field.values().valueCount();
+        groupCount = Math.ceilDiv(valueCount, 1 << GROUP_SHIFT);
+        indexGroupCount = Math.ceilDiv(valueCount, 1 << index.groupShift());
+        remainingScanCount = estimateIndexCost(cost);
+    }
+
+    /** After the current document, it may skip those without one of {@code subset}, which is null if it is empty. */
+    void narrowOrdinals(@Nullable OrdinalSet subset) {
+        if (subset == null) {
+            setCandidates(new FixedBitSet(indexGroupCount));
+            return;
+        }
+        long matchCount = cost * subset.size() / initialOrdinalCount;
+        ordinals = subset;
+        candidatesReference.clear();
+        remainingScanCount = estimateIndexCost(matchCount);
+    }
+
+    /** Returns the number of groups whose scan takes as long as reading the index. */
+    private long estimateIndexCost(long matchCount) {
+        return index.list().valueCount() == 0
+                ? Long.MAX_VALUE
+                : ordinals.size() / LOOKUPS_PER_SCAN
+                        + Math.min(matchCount, (long) ordinals.size() * indexGroupCount) / INDEX_ENTRIES_PER_SCAN
+                        + indexGroupCount / CLEARED_BITS_PER_SCAN;
+    }
+
+    /** Returns the ordinal that the current document matches with. */
+    int getOrdinal() {
+        return (int) values.getValue(valueIndex);
+    }
+
+    @Override
+    public int nextDoc() {
+        if (documents != null || matches == 0) {
+            return advance(doc + 1);
+        }
+        matches &= matches - 1;
+        return moveToMatch();
+    }
+
+    @Override
+    public int advance(int target) {
+        if (doc == NO_MORE_DOCS) {
+            return doc;
+        }
+        int start = documents == null ? target : documents.findCeilingIndex(valueIndex + 1, target);
+        if (start >>> GROUP_SHIFT != group) {
+            loadGroup(start >>> GROUP_SHIFT);
+        }
+        matches &= start >>> GROUP_SHIFT == group ? -1L << start : -1L;
+        return moveToMatch();
+    }
+
+    @Override
+    public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
+        while (doc < upTo) {
+            int length = Math.min(upTo, Math.min(valueCount, (group + 1) << GROUP_SHIFT)) - doc;
+            if (documents != null || matches == Long.lowestOneBit(matches)) {
+                bitSet.set(doc - offset);
+                nextDoc();
+            } else {
+                bitSet.orMask(doc - offset, (matches >>> doc) & SegmentInput.getMask(length), length);
+                advance(doc + length);
+            }
+        }
+    }
+
+    @Override
+    public long cost() {
+        return cost;
+    }
+
+    private int moveToMatch() {
+        while (matches == 0 && group < groupCount) {
+            loadGroup(group + 1);
+        }
+        if (matches == 0) {
+            doc = NO_MORE_DOCS;
+            return doc;
+        }
+        valueIndex = (group << GROUP_SHIFT) + Long.numberOfTrailingZeros(matches);
+        doc = documents == null ? valueIndex : (int) documents.getValue(valueIndex);
+        return doc;
+    }
+
+    /** Moves to the first group from {@code firstGroup} that may have a match. */
+    private void loadGroup(int firstGroup) {
+        group = firstGroup;
+        if (group < groupCount && remainingScanCount-- <= 0) {
+            setCandidates(readCandidates());
+        }
+        FixedBitSet candidates = candidatesReference.get();
+        boolean exact = index.groupShift() == 0;
+        if (group < groupCount && candidates != null) {
+            group = exact ? candidates.nextSetBit(group << GROUP_SHIFT) >>> GROUP_SHIFT : candidates.nextSetBit(group);
+        }
+        if (group >= groupCount) {
+            matches = 0;
+        } else {
+            matches = exact && candidates != null ? candidates.getBits()[group] : values.matchGroup(group, ordinals);
+        }
+    }
+
+    private void setCandidates(FixedBitSet candidates) {
+        candidatesReference = new SoftReference<>(candidates);
+        remainingScanCount = Long.MAX_VALUE;
+    }
+
+    private FixedBitSet readCandidates() {
+        FixedBitSet groups = new FixedBitSet(indexGroupCount);
+        SortedListCursor cursor = new SortedListCursor(segment, index.list());
+        for (int ordinal = ordinals.minimum();
+                ordinal <= ordinals.maximum();
+                ordinal = ordinals.findNextOrdinal(ordinal)) {
+            long base = (long) ordinal * indexGroupCount;
+            for (long entry = cursor.advance(base); entry < base + indexGroupCount; entry = cursor.readNextValue()) {
+                groups.set((int) (entry - base));
+            }
+        }
+        return groups;
+    }
+}

@@ -1,0 +1,63 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.search.index.format.FieldEntry;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** The hashed fields of one segment that searches have restored. They are kept until the segment is freed. Thread-safe. */
+final class RestoredKeywords implements AutoCloseable {
+    /** Restoring a field takes about as long as this many scans of its sources, and makes later ones six times faster. */
+    private static final int SCANS_PER_RESTORATION = 3;
+
+    private final Map<String, Long> scannedCountsByName = new ConcurrentHashMap<>();
+    private final Map<String, RestoredKeyword> keywordsByName = new ConcurrentHashMap<>();
+    private final ReentrantLock restorationLock = new ReentrantLock();
+
+    @Nullable
+    RestoredKeyword findKeyword(FieldEntry field) {
+        return keywordsByName.get(field.name());
+    }
+
+    void recordScan(FieldEntry field, int documentCount) {
+        scannedCountsByName.merge(field.name(), (long) documentCount, Long::sum);
+    }
+
+    /** Returns whether the field is restored, or its scans have cost as much as that would. */
+    boolean isWorthRestoring(FieldEntry field, int segmentDocumentCount) {
+        return findKeyword(field) != null
+                || scannedCountsByName.getOrDefault(field.name(), 0L)
+                        >= (long) SCANS_PER_RESTORATION * segmentDocumentCount;
+    }
+
+    /** Any later view can use the result: a source is gone only if no open view has its document. */
+    RestoredKeyword restoreKeyword(SegmentLeaf leaf, FieldEntry field) throws IOException {
+        RestoredKeyword restored = findKeyword(field);
+        if (restored != null) {
+            return restored;
+        }
+        restorationLock.lock();
+        try {
+            if (!keywordsByName.containsKey(field.name())) {
+                // Other searches must not see values that were built from an unreadable page.
+                AtomicReference<RestoredKeyword> result = new AtomicReference<>();
+                MappedReads.runGuarded(
+                        List.of(leaf), () -> result.set(RestoredKeyword.restoreField(new HashedKeyword(leaf, field))));
+                keywordsByName.put(field.name(), Objects.requireNonNull(result.get()));
+            }
+            return Objects.requireNonNull(findKeyword(field));
+        } finally {
+            restorationLock.unlock();
+        }
+    }
+
+    @Override
+    public void close() {
+        keywordsByName.values().forEach(RestoredKeyword::close);
+    }
+}

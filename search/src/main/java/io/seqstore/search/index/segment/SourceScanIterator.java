@@ -1,0 +1,54 @@
+package io.seqstore.search.index.segment;
+
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+
+/**
+ * Matches a pattern on a hashed keyword field by reading the sources of the candidates that other clauses leave. It reads
+ * ahead in windows, which grow while the candidates are close together.
+ */
+final class SourceScanIterator extends TwoPhaseIterator {
+    private static final int MIN_WINDOW_SIZE = 16;
+    private static final int MAX_WINDOW_SIZE = 8192;
+
+    /** Higher than that of any check in the index, so that this one is last. */
+    private static final float MATCH_COST = 10_000;
+
+    private final HashedKeyword keyword;
+    private final ByteRunAutomaton automaton;
+    private final FixedBitSet windowMatches = new FixedBitSet(MAX_WINDOW_SIZE);
+    private int windowStart;
+    private int windowEnd;
+
+    SourceScanIterator(HashedKeyword keyword, ByteRunAutomaton automaton) {
+        super(DocIdSetIterator.all(keyword.leaf.maxDoc()));
+        this.keyword = keyword;
+        this.automaton = automaton;
+    }
+
+    @Override
+    public boolean matches() {
+        int document = approximation.docID();
+        if (document >= windowEnd) {
+            int size = windowEnd - windowStart;
+            size = Math.clamp(document - windowEnd < size ? 2L * size : 0, MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
+            windowStart = document;
+            windowEnd = Math.min(keyword.leaf.maxDoc(), document + size);
+            windowMatches.clear();
+            keyword.leaf.segment.restoredKeywords.recordScan(keyword.field, windowEnd - windowStart);
+            keyword.readRange(windowStart, windowEnd, (match, value) -> {
+                if (automaton.run(value.bytes, value.offset, value.length)) {
+                    windowMatches.set(match - windowStart);
+                }
+            });
+        }
+        return windowMatches.get(document - windowStart);
+    }
+
+    @Override
+    public float matchCost() {
+        return MATCH_COST;
+    }
+}

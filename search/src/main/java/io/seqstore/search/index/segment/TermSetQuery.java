@@ -1,0 +1,177 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.index.format.TermSetMatcher;
+import java.io.IOException;
+import java.util.Collection;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Term;
+import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.ConstantScoreScorer;
+import org.apache.lucene.search.ConstantScoreScorerSupplier;
+import org.apache.lucene.search.ConstantScoreWeight;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.IndexSearcher;
+import org.apache.lucene.search.MultiTermQuery;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.search.QueryVisitor;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.ScorerSupplier;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.Automata;
+import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Matches the terms of a multi-term query on a keyword field, or on text with templates, as one set of ordinals, with a constant score. Lucene would
+ * scan a group of the column once for each term in it.
+ */
+public final class TermSetQuery extends Query {
+    /** Rewrites a range or a pattern to this class. */
+    public static final MultiTermQuery.RewriteMethod REWRITE = createRewriteMethod(null);
+
+    private final MultiTermQuery query;
+    private final @Nullable Collection<BytesRef> listedTerms;
+
+    private TermSetQuery(MultiTermQuery query, @Nullable Collection<BytesRef> listedTerms) {
+        this.query = query;
+        this.listedTerms = listedTerms;
+    }
+
+    /** @param listedTerms the terms that the query matches, or null if it has an automaton */
+    public static MultiTermQuery.RewriteMethod createRewriteMethod(@Nullable Collection<BytesRef> listedTerms) {
+        return new MultiTermQuery.RewriteMethod() {
+            @Override
+            public Query rewrite(IndexSearcher searcher, MultiTermQuery query) {
+                return new TermSetQuery(query, listedTerms);
+            }
+        };
+    }
+
+    @Override
+    public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
+        Weight luceneWeight = MultiTermQuery.CONSTANT_SCORE_BLENDED_REWRITE
+                .rewrite(searcher, query)
+                .createWeight(searcher, scoreMode, boost);
+        return new ConstantScoreWeight(this, boost) {
+            @Override
+            public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
+                if (!(context.reader() instanceof SegmentLeaf leaf)) {
+                    return luceneWeight.scorerSupplier(context);
+                }
+                FieldEntry field = leaf.findField(query.getField());
+                if (field == null || field.terms().termCount() == 0) {
+                    return null;
+                }
+                if (field.layout() == FieldLayout.TEXT && !field.templates().hasConstants()) {
+                    return luceneWeight.scorerSupplier(context);
+                }
+                if (field.hashes() != null) {
+                    return matchHashedKeyword(new HashedKeyword(leaf, field));
+                }
+                return listedTerms != null
+                        ? createSupplier(leaf, findMatches(leaf, leaf.segment.data, field))
+                        : createPatternSupplier(leaf, leaf.segment.data, field);
+            }
+
+            private @Nullable ScorerSupplier matchHashedKeyword(HashedKeyword keyword) throws IOException {
+                SegmentLeaf leaf = keyword.leaf;
+                if (listedTerms != null) {
+                    return createSupplier(leaf, keyword.createIterator(keyword.findDocuments(Set.copyOf(listedTerms))));
+                }
+                RestoredKeyword restored = leaf.segment.restoredKeywords.isWorthRestoring(keyword.field, leaf.maxDoc())
+                        ? keyword.restoreField()
+                        : null;
+                if (restored != null && restored.field() != null) {
+                    return createPatternSupplier(leaf, restored.data(), restored.field());
+                }
+                ByteRunAutomaton automaton = createAutomaton();
+                return keyword.hashes.mayMatch(automaton)
+                        ? new DefaultScorerSupplier(
+                                new ConstantScoreScorer(score(), scoreMode, new SourceScanIterator(keyword, automaton)))
+                        : null;
+            }
+
+            private ScorerSupplier createSupplier(SegmentLeaf leaf, DocIdSetIterator matches) {
+                return ConstantScoreScorerSupplier.fromIterator(matches, score(), scoreMode, leaf.maxDoc());
+            }
+
+            // A pattern may read every term, so it waits until no other clause has excluded the segment.
+            private ScorerSupplier createPatternSupplier(SegmentLeaf leaf, SegmentData data, FieldEntry field) {
+                return new ConstantScoreScorerSupplier(score(), scoreMode, leaf.maxDoc()) {
+                    @Override
+                    public DocIdSetIterator iterator(long leadCost) throws IOException {
+                        return findMatches(leaf, data, field);
+                    }
+
+                    @Override
+                    public long cost() {
+                        return leaf.maxDoc();
+                    }
+                };
+            }
+
+            @Override
+            public boolean isCacheable(LeafReaderContext leaf) {
+                return false;
+            }
+        };
+    }
+
+    private DocIdSetIterator findMatches(SegmentLeaf leaf, SegmentData data, FieldEntry field) throws IOException {
+        TermsEnum matchingTerms = query.getTermsEnum(new SegmentTerms(data, field));
+        if (matchingTerms.next() == null) {
+            return DocIdSetIterator.empty();
+        }
+        TermSetMatcher matcher = new TermSetMatcher(data, field, leaf.maxDoc());
+        do {
+            matcher.addTerm(matchingTerms);
+        } while (matchingTerms.next() != null);
+        return matcher.createIterator();
+    }
+
+    /** Lucene exposes the automaton of a query only to a visitor, which is not called if it accepts nothing. */
+    private ByteRunAutomaton createAutomaton() {
+        AtomicReference<Supplier<ByteRunAutomaton>> result =
+                new AtomicReference<>(() -> new ByteRunAutomaton(Automata.makeEmpty(), true));
+        query.visit(new QueryVisitor() {
+            @Override
+            public void consumeTerms(Query visited, Term... terms) {
+                result.set(() -> new ByteRunAutomaton(Automata.makeBinary(terms[0].bytes()), true));
+            }
+
+            @Override
+            public void consumeTermsMatching(Query visited, String field, Supplier<ByteRunAutomaton> automaton) {
+                result.set(automaton);
+            }
+        });
+        return Objects.requireNonNull(result.get()).get();
+    }
+
+    @Override
+    public void visit(QueryVisitor visitor) {
+        query.visit(visitor);
+    }
+
+    @Override
+    public String toString(String defaultField) {
+        return query.toString(defaultField);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+        return other instanceof TermSetQuery keywords && query.equals(keywords.query);
+    }
+
+    @Override
+    public int hashCode() {
+        return classHash() ^ query.hashCode();
+    }
+}

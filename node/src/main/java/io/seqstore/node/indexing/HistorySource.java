@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing;
 
+import org.jspecify.annotations.Nullable;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -33,6 +34,18 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
     @Override
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
         return history.readOverlappingBatches(fromSeqNo, toSeqNo, READ_BYTES);
+    }
+
+    @Override
+    public @Nullable Batch readFirstBatch(long fromSeqNo, long toSeqNo) {
+        return history.readOverlappingBatches(fromSeqNo, toSeqNo, 1).stream().findFirst().orElse(null);
+    }
+
+    @Override
+    public List<byte @Nullable []> readSources(long[] seqNos) {
+        return history.readOperations(seqNos).stream()
+                .map(stored -> stored == null ? null : stored.source())
+                .toList();
     }
 
     /** Returns whether every operation of {@code range} is readable. A replica's checkpoint trails the primary's briefly. */

@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.search.index.segment.SourceStore;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -195,6 +196,10 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** See {@link io.seqstore.search.index.OperationSource#findSeqNos}. Blocks. */
     public long[] findSeqNos(LocalCopy copy, Collection<String> ids, long maxSeqNo) {
         return createSource(copy).findSeqNos(ids, maxSeqNo);
+    }
+
+    public SourceStore getSources(LocalCopy copy) {
+        return createSource(copy);
     }
 
     private HistorySource createSource(LocalCopy copy) {

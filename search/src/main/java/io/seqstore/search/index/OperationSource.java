@@ -1,5 +1,9 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.SourceStore;
+import org.jspecify.annotations.Nullable;
+import java.util.ArrayList;
+import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
@@ -9,9 +13,26 @@ import java.util.Collection;
 import java.util.List;
 
 /** What a {@link ShardIndex} is derived from: a copy's stable history and its index's mappings. Thread-safe. */
-public interface OperationSource {
+public interface OperationSource extends SourceStore {
     /** Returns the first batches that overlap the inclusive range, in order; none only if no batch overlaps it. */
     List<Batch> readBatches(long fromSeqNo, long toSeqNo);
+
+    @Override
+    default @Nullable Batch readFirstBatch(long fromSeqNo, long toSeqNo) {
+        return readBatches(fromSeqNo, toSeqNo).stream().findFirst().orElse(null);
+    }
+
+    @Override
+    default List<byte @Nullable []> readSources(long[] seqNos) {
+        List<byte @Nullable []> sources = new ArrayList<>();
+        SourceReader reader = new SourceReader();
+        for (long seqNo : seqNos) {
+            Batch batch = readBatches(seqNo, seqNo).stream().findFirst().orElse(null);
+            int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
+            sources.add(batch == null || index < 0 ? null : reader.seek(batch, index).toByteArray());
+        }
+        return sources;
+    }
 
     /** Returns the sequence numbers of the versions of {@code ids} that are live at {@code maxSeqNo}, and possibly of deletes. */
     long[] findSeqNos(Collection<String> ids, long maxSeqNo);

@@ -1,5 +1,7 @@
 package io.seqstore.search.index;
 
+import io.seqstore.search.index.segment.SourceStore;
+import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.RuleRange;
@@ -28,6 +30,7 @@ public final class SearchView implements AutoCloseable {
     private final ViewFields fields;
     private final long maxSeqNo;
     private Function<Collection<String>, long[]> idResolver;
+    private @Nullable SourceStore sources;
 
     /**
      * Takes over one reference to the reader of {@code searcher}.
@@ -47,11 +50,17 @@ public final class SearchView implements AutoCloseable {
         searcher = base.searcher;
         maxSeqNo = base.maxSeqNo;
         idResolver = base.idResolver;
+sources = base.sources;
     }
 
     /** Call before the view is shared with other threads. */
     public void setIdResolver(Function<Collection<String>, long[]> resolver) {
         idResolver = resolver;
+    }
+
+    /** Makes hashed keywords read {@code store}, which stays readable if the copy closes. Call before the view is shared. */
+    public void setSources(SourceStore store) {
+        sources = store;
     }
 
     /** Returns this view as {@link ViewFields#withRuleRange} reads it. Do not close the result. */
@@ -69,7 +78,15 @@ public final class SearchView implements AutoCloseable {
 
     /** Every read of the view runs inside this call; see {@link MappedReads#runGuarded}. */
     public void runGuarded(IORunnable action) throws IOException {
-        MappedReads.runGuarded(getReader() instanceof IndexSnapshot snapshot ? snapshot.segments : List.of(), action);
+        List<SegmentLeaf> segments = getReader() instanceof IndexSnapshot snapshot ? snapshot.segments : List.of();
+        if (sources == null) {
+            MappedReads.runGuarded(segments, action);
+        } else {
+            ScopedValue.where(SourceStore.OF_CURRENT_VIEW, sources).call(() -> {
+                MappedReads.runGuarded(segments, action);
+                return null;
+            });
+        }
     }
 
     public long getMaxSeqNo() {

@@ -36,6 +36,7 @@ public final class MemoryOperationSource implements OperationSource {
     private final Set<Long> droppedSeqNos = new HashSet<>();
     private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
     private int fieldLimit = FIELD_LIMIT;
+    private int fieldReadCount;
     private boolean hasQuorum = true;
     private Runnable decisionListener = () -> {};
     private long maxAvailableMappingVersion = Long.MAX_VALUE;
@@ -129,6 +130,26 @@ public final class MemoryOperationSource implements OperationSource {
             builder.addOperation(entry.operation, builder.addSource(bytes, 0, bytes.length));
         }
         return List.of(builder.build());
+    }
+
+    @Override
+    public Batch readFirstBatch(long fromSeqNo, long toSeqNo) {
+        Batch batch = OperationSource.super.readFirstBatch(fromSeqNo, toSeqNo);
+        fieldReadCount += batch == null ? 0 : batch.getOperationCount();
+        return batch;
+    }
+
+    @Override
+    public List<byte[]> readSources(long[] seqNos) {
+        fieldReadCount += seqNos.length;
+        return OperationSource.super.readSources(seqNos);
+    }
+
+    /** Returns the number of sources that hashed keywords have read since the last call. */
+    public int takeFieldReadCount() {
+        int count = fieldReadCount;
+        fieldReadCount = 0;
+        return count;
     }
 
     @Override

@@ -258,7 +258,9 @@ final class ValueIndexer {
 
     private static ValueEncoder createEncoder(
             PathNode node, FieldMapping field, DocumentSink target, Coercion coercion) {
-        return new ValueEncoder(field, node.hiddenByNesting ? null : target, coercion);
+        ValueEncoder encoder = new ValueEncoder(field, node.hiddenByNesting ? null : target, coercion);
+        encoder.declareSourcePath(target, node.hasPlainPath ? node.path : null);
+        return encoder;
     }
 
     /** The values of an array are consecutive, so a long path is counted once. */

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import org.jspecify.annotations.Nullable;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.document.RawValueDecoder;
 import io.seqstore.search.index.format.FieldEntry;
@@ -27,7 +28,7 @@ final class HashedKeyword {
     final FieldEntry field;
     final KeywordHashes hashes;
 
-    private final RawValueDecoder decoder = new RawValueDecoder();
+    private @Nullable SourcePathReader sources;
 
     HashedKeyword(SegmentLeaf leaf, FieldEntry field) {
         this.leaf = leaf;
@@ -82,16 +83,16 @@ final class HashedKeyword {
     private void readValues(int[] documents, ValueConsumer consumer) {
         if (documents.length > 0) {
             ValueSelector selector = new ValueSelector(documents, consumer);
-            leaf.segment
-                    .directory
-                    .getSources()
-                    .readFieldValues(field.getSourcePath(), leaf.readSeqNos(documents), selector);
+            if (sources == null) {
+ sources = new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
+}
+sources.readValues(leaf.readSeqNos(documents), selector);
             selector.finishDocuments(documents.length);
         }
     }
 
     /** A path can have scalars besides the indexed one, such as a null or a string past ignore_above. The hash selects it. */
-    private final class ValueSelector implements SourceFieldReader.ValueVisitor {
+    private final class ValueSelector implements SourcePathReader.ValueVisitor {
         private final int[] documents;
         private final ValueConsumer consumer;
         private final BytesRef selected = new BytesRef();
@@ -104,10 +105,9 @@ final class HashedKeyword {
         }
 
         @Override
-        public void visitValue(int seqNoIndex, byte[] buffer, int offset, int length) {
+        public void visitValue(int seqNoIndex, BytesRef value) {
             finishDocuments(seqNoIndex);
-            BytesRef value = decoder.decodeValue(buffer, offset, length);
-            if (value != null && (!found || Arrays.binarySearch(hashes.findCandidates(value), documents[index]) >= 0)) {
+            if (!found || Arrays.binarySearch(hashes.findCandidates(value), documents[index]) >= 0) {
                 TermBytes.copyTerm(value.bytes, value.offset, value.length, selected);
                 found = true;
             }

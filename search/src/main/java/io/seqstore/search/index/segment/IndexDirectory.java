@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class IndexDirectory {
     private final Path path;
-    private final @Nullable SourceFieldReader sources;
+    private final @Nullable SourceStore sources;
     private volatile @Nullable CorruptDataException corruption;
     private boolean created;
     private volatile boolean closed;
@@ -41,7 +41,7 @@ public final class IndexDirectory {
         this(path, null);
     }
 
-    public IndexDirectory(Path path, @Nullable SourceFieldReader sources) {
+    public IndexDirectory(Path path, @Nullable SourceStore sources) {
         this.sources = sources;
         this.path = path;
     }
@@ -60,22 +60,44 @@ public final class IndexDirectory {
 
     /** Stores the bytes of a segment, without syncing them, and opens it. */
     public SegmentLeaf addSegment(SegmentInfo info, IOConsumer<OutputStream> contents) throws IOException {
-        try (OutputStream stream = createFile(info.fileName())) {
+        writeFile(info.fileName(), contents);
+        return openSegment(info, null);
+    }
+
+    /** A failure leaves no file. */
+    void writeFile(String fileName, IOConsumer<OutputStream> contents) throws IOException {
+        try (OutputStream stream = createFile(fileName)) {
             contents.accept(stream);
         } catch (IOException | RuntimeException e) {
-            deleteFile(info.fileName());
+            deleteFile(fileName);
             throw e;
         }
-        return openSegment(info, null);
+    }
+
+    /** Leaves the file to the next opening, which deletes it, if this directory is closed or the deletion fails. */
+    synchronized void discardFile(String fileName) {
+        if (!closed) {
+            IOUtils.deleteFilesIgnoringExceptions(path.resolve(fileName));
+        }
+    }
+
+    boolean isClosed() {
+        return closed;
     }
 
     public SegmentLeaf openSegment(SegmentInfo info, @Nullable FixedBitSet liveDocuments) throws IOException {
         Arena arena = Arena.ofShared();
-        try (FileChannel channel = FileChannel.open(path.resolve(info.fileName()))) {
+        return new SegmentLeaf(new Segment(this, info, mapFile(info.fileName(), arena), arena::close), liveDocuments);
+    }
+
+    /** Closes {@code arena} if it fails. */
+    SegmentData mapFile(String fileName, Arena arena) throws IOException {
+        try (FileChannel channel = FileChannel.open(path.resolve(fileName))) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            return new SegmentLeaf(new Segment(this, info, createData(info, bytes), arena::close), liveDocuments);
+            return new SegmentData(bytes, defect -> reportCorruption(fileName, defect));
         } catch (NoSuchFileException _) {
-            throw reportCorruption(info.fileName(), "it is missing");
+            arena.close();
+            throw reportCorruption(fileName, "it is missing");
         } catch (IOException | CorruptDataException | InternalError e) {
             arena.close();
             throw e;
@@ -86,21 +108,10 @@ public final class IndexDirectory {
         return FileLookups.exists(path.resolve(fileName));
     }
 
-    SourceFieldReader getSources() {
-        return Objects.requireNonNull(sources, "sources");
+    SourceStore getSources() {
+        return SourceStore.OF_CURRENT_VIEW.orElse(Objects.requireNonNull(sources, "sources"));
     }
 
-    /** The file loses its name at once, and its space when it is closed and no longer mapped. */
-    synchronized FileChannel createTemporaryFile() throws IOException {
-        ensureOpen();
-        return FileChannel.open(
-                path.resolve("temporary"),
-                StandardOpenOption.CREATE,
-                StandardOpenOption.TRUNCATE_EXISTING,
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE);
-    }
 
     /** Returns null if the file does not exist. */
     public byte @Nullable [] readFile(String fileName) throws IOException {
@@ -164,9 +175,6 @@ public final class IndexDirectory {
         closed = true;
     }
 
-    private SegmentData createData(SegmentInfo info, MemorySegment bytes) {
-        return new SegmentData(bytes, defect -> reportCorruption(info.fileName(), defect));
-    }
 
     public void syncFile(String fileName) throws IOException {
         IOUtils.fsync(path.resolve(fileName), false);

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.search.index.format.SegmentData;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.util.IORunnable;
@@ -15,7 +16,7 @@ public final class MappedReads {
     public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException {
         for (SegmentLeaf leaf : segments) {
             // A mapped page can be damaged at any time, so each action verifies the pages that it reads.
-            leaf.segment.data.expireVerification();
+            leaf.segment.forEachFile(SegmentData::expireVerification);
         }
         try {
             verifyLengths(segments);
@@ -37,7 +38,7 @@ public final class MappedReads {
 
     private static void verifyLengths(List<SegmentLeaf> segments) {
         for (SegmentLeaf leaf : segments) {
-            leaf.segment.data.verifyLength();
+            leaf.segment.forEachFile(SegmentData::verifyLength);
         }
     }
 }

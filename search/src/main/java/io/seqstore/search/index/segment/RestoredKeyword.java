@@ -1,5 +1,9 @@
 package io.seqstore.search.index.segment;
 
+import java.io.ByteArrayOutputStream;
+import java.io.OutputStream;
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.ThreadLocalRandom;
 import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.format.DocumentMap;
@@ -20,17 +24,17 @@ import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The terms and ordinals of a hashed keyword field, built from the sources. They are in a mapped file without a name, whose
- * space is freed by {@link #close}. A deleted document whose source is gone has no value.
+ * The terms and ordinals of a hashed keyword field, built from the sources. They are in a mapped file, which
+ * {@link #close} deletes. A deleted document whose source is gone has no value.
  *
  * @param field null if no document has a value
  */
-record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documentCount, Arena arena)
+record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documentCount, Runnable releaser)
         implements AutoCloseable {
     private static final FieldMapping FIELD = FieldCatalog.createField("value", "keyword");
     private static final int WINDOW_SIZE = 1024;
 
-    /** Every search thread can restore a field at once. */
+    /** A restoration is not preempted, so at most one runs per processor. */
     private static final long BUFFER_BYTES = Math.clamp(
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(), 4 << 20, 32 << 20);
 
@@ -58,7 +62,7 @@ record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documen
 
     @Override
     public void close() {
-        arena.close();
+        releaser.run();
     }
 
     private static RestoredKeyword buildPart(HashedKeyword keyword, int start) throws IOException {
@@ -102,19 +106,31 @@ record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documen
 
     private static RestoredKeyword writeFile(Segment segment, int documentCount, IOConsumer<SegmentWriter> fields)
             throws IOException {
-        Arena arena = Arena.ofShared();
-        try (FileChannel channel = segment.directory.createTemporaryFile()) {
-            SegmentWriter writer = new SegmentWriter(Channels.newOutputStream(channel));
+        IOConsumer<OutputStream> contents = stream -> {
+            SegmentWriter writer = new SegmentWriter(stream);
             fields.accept(writer);
             writer.finishSegment();
-            SegmentData data = new SegmentData(
-                    channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena),
-                    segment.data::reportCorruption);
-            return new RestoredKeyword(
-                    data, data.readFields().stream().findFirst().orElse(null), documentCount, arena);
-        } catch (IOException | RuntimeException | InternalError e) {
-            arena.close();
-            throw e;
+        };
+        IndexDirectory directory = segment.directory;
+        // A view that outlives its copy, as a scroll after a move, has no directory.
+        if (directory.isClosed()) {
+            ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+            contents.accept(bytes);
+            return readField(
+                    new SegmentData(MemorySegment.ofArray(bytes.toByteArray()), segment.data::reportCorruption),
+                    documentCount,
+                    () -> {});
         }
+        String fileName = Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".restored";
+        directory.writeFile(fileName, contents);
+        Arena arena = Arena.ofShared();
+        return readField(directory.mapFile(fileName, arena), documentCount, () -> {
+            arena.close();
+            directory.discardFile(fileName);
+        });
+    }
+
+    private static RestoredKeyword readField(SegmentData data, int documentCount, Runnable releaser) {
+        return new RestoredKeyword(data, data.readFields().stream().findFirst().orElse(null), documentCount, releaser);
     }
 }

@@ -1,5 +1,7 @@
 package io.seqstore.search.index.segment;
 
+import java.util.function.Consumer;
+import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.FieldEntry;
 import java.io.IOException;
 import java.util.List;
@@ -22,6 +24,10 @@ final class RestoredKeywords implements AutoCloseable {
     @Nullable
     RestoredKeyword findKeyword(FieldEntry field) {
         return keywordsByName.get(field.name());
+    }
+
+    void forEachFile(Consumer<SegmentData> action) {
+        keywordsByName.values().forEach(keyword -> action.accept(keyword.data()));
     }
 
     void recordScan(FieldEntry field, int documentCount) {

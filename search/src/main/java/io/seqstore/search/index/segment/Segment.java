@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import java.util.function.Consumer;
 import io.seqstore.search.index.format.SegmentData;
 import java.lang.ref.SoftReference;
 import org.apache.lucene.util.RefCount;
@@ -33,6 +34,12 @@ final class Segment extends RefCount<Runnable> {
             fields = new SoftReference<>(loaded);
         }
         return loaded;
+    }
+
+    /** Visits the segment's file and those of its restored keywords. */
+    void forEachFile(Consumer<SegmentData> action) {
+        action.accept(data);
+        restoredKeywords.forEachFile(action);
     }
 
     @Override

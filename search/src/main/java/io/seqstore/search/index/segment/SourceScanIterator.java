@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.common.Cancellation;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.util.FixedBitSet;
@@ -12,6 +13,8 @@ import org.apache.lucene.util.automaton.ByteRunAutomaton;
 final class SourceScanIterator extends TwoPhaseIterator {
     private static final int MIN_WINDOW_SIZE = 16;
     private static final int MAX_WINDOW_SIZE = 8192;
+
+    private static final int BYTES_PER_VALUE = 128;
 
     /** Higher than that of any check in the index, so that this one is last. */
     private static final float MATCH_COST = 10_000;
@@ -38,6 +41,7 @@ final class SourceScanIterator extends TwoPhaseIterator {
             windowEnd = Math.min(keyword.leaf.maxDoc(), document + size);
             windowMatches.clear();
             keyword.leaf.segment.restoredKeywords.recordScan(keyword.field, windowEnd - windowStart);
+            Cancellation.recordWork((long) BYTES_PER_VALUE * (windowEnd - windowStart));
             keyword.readRange(windowStart, windowEnd, (match, value) -> {
                 if (automaton.run(value.bytes, value.offset, value.length)) {
                     windowMatches.set(match - windowStart);

@@ -1,0 +1,116 @@
+package io.seqstore.tests.indexing;
+
+import io.seqstore.tests.Polling;
+import java.util.function.Function;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+
+/** A unique keyword, whose values the search index reads from the history, is searchable in rows, sealed and compacted. */
+class HashedKeywordIT {
+    private static final int DOCUMENT_COUNT = 24_000;
+
+    private final Random random = new Random(1);
+    private final Map<Integer, String> tracesById = new HashMap<>();
+
+    @Test
+    void answersFromEveryFormOfTheHistory() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3).start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", "{\"settings\":{\"number_of_shards\":1}}").requireSuccess();
+            cluster.waitForGreen();
+            writeDocuments(client, DOCUMENT_COUNT);
+            assertSearchResults(client);
+
+            client.post("/logs/_forcemerge", "").requireSuccess();
+            assertSearchResults(client);
+
+            writeDocuments(client, DOCUMENT_COUNT / 10);
+            client.post("/logs/_forcemerge", "").requireSuccess();
+            assertSearchResults(client);
+
+            String primary = cluster.findPrimaryNode("logs", 0);
+            cluster.killNodes(primary);
+            cluster.startNodes(primary);
+            cluster.waitForGreen();
+            assertSearchResults(cluster.getClient());
+        }
+    }
+
+    @Test
+    void answersInAPointInTimeAfterItsCopyHasMoved() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(2).start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0}}").requireSuccess();
+            cluster.waitForGreen();
+            writeDocuments(client, DOCUMENT_COUNT);
+            client.post("/logs/_forcemerge", "").requireSuccess();
+            client.post("/logs/_refresh").requireSuccess();
+            String id = client.post("/logs/_pit?keep_alive=5m").requireSuccess().get("id").asText();
+
+            String source = cluster.findPrimaryNode("logs", 0);
+            client.put("/_cluster/settings", "{\"persistent\":{\"cluster.routing.allocation.exclude._name\":\"" + source + "\"}}")
+                    .requireSuccess();
+            Polling.waitUntil("the copy has left its node", () -> !client.get("/_cat/shards/logs?format=json")
+                            .requireSuccess()
+                            .findValuesAsText("node")
+                            .contains(source));
+
+            assertAnswers(body -> client.post(
+                            "/_search", ("{'pit':{'id':'" + id + "'}," + body.substring(1)).replace('\'', '"'))
+                    .requireSuccess()
+                    .get("hits"));
+        }
+    }
+
+    private void writeDocuments(JsonClient client, int count) {
+        StringBuilder body = new StringBuilder();
+        for (int id = 0; id < count; id++) {
+            tracesById.put(id, new UUID(random.nextLong(), random.nextLong()).toString());
+            body.append(
+                    "{\"index\":{\"_id\":\"%d\"}}\n{\"trace\":{\"id\":\"%s\"}}\n".formatted(id, tracesById.get(id)));
+        }
+        assertThat(client.post("/logs/_bulk", body.toString())
+                        .requireSuccess()
+                        .get("errors")
+                        .asBoolean())
+                .isFalse();
+    }
+
+    private void assertSearchResults(JsonClient client) {
+        client.post("/logs/_flush").requireSuccess();
+        client.post("/logs/_refresh").requireSuccess();
+        assertAnswers(body -> search(client, body));
+    }
+
+    private void assertAnswers(Function<String, JsonNode> search) {
+        for (int id : new int[] {5, DOCUMENT_COUNT - 5}) {
+            JsonNode hits = search.apply("{'query':{'term':{'trace.id.keyword':'" + tracesById.get(id) + "'}}}");
+            assertThat(hits.findValuesAsText("_id")).containsExactly(String.valueOf(id));
+        }
+        assertThat(search.apply("{'size':0,'query':{'wildcard':{'trace.id.keyword':'*ab-*'}}}")
+                        .at("/total/value")
+                        .asLong())
+                .isEqualTo(tracesById.values().stream()
+                        .filter(trace -> trace.contains("ab-"))
+                        .count());
+        assertThat(search.apply("{'size':1,'sort':['trace.id.keyword']}")
+                        .at("/hits/0/sort/0")
+                        .asText())
+                .isEqualTo(Collections.min(tracesById.values()));
+    }
+
+    private static JsonNode search(JsonClient client, String body) {
+        return client.post("/logs/_search", body.replace('\'', '"'))
+                .requireSuccess()
+                .get("hits");
+    }
+}

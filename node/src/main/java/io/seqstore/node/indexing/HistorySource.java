@@ -1,6 +1,5 @@
 package io.seqstore.node.indexing;
 
-import org.jspecify.annotations.Nullable;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -24,6 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /** Presents a copy's stable history and the current metadata of its index to the search module. */
 record HistorySource(History history, long indexId, Supplier<ClusterMetadata> metadata, FieldTypeService fieldTypes)
@@ -38,7 +38,9 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
 
     @Override
     public @Nullable Batch readFirstBatch(long fromSeqNo, long toSeqNo) {
-        return history.readOverlappingBatches(fromSeqNo, toSeqNo, 1).stream().findFirst().orElse(null);
+        return history.readOverlappingBatches(fromSeqNo, toSeqNo, 1).stream()
+                .findFirst()
+                .orElse(null);
     }
 
     @Override

@@ -1,6 +1,5 @@
 package io.seqstore.node.indexing;
 
-import io.seqstore.search.index.segment.SourceStore;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -16,6 +15,7 @@ import io.seqstore.node.shard.LocalCopyListener;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.index.segment.SourceStore;
 import io.seqstore.search.mapping.FieldProposal;
 import java.nio.file.Path;
 import java.util.Collection;

@@ -41,7 +41,7 @@ public record IndexingSettings(
     public static final List<Setting<?>> ALL = List.of(SHARE_SEGMENTS, MEMORY_LIMIT, MAX_DELAY, BACKLOG_LIMIT);
 
     private static final long MIN_BUFFER_BYTES = 16 << 20;
-    private static final long MAX_BUFFER_BYTES = 128 << 20;
+    private static final long MAX_BUFFER_BYTES = 320 << 20;
 
     static IndexingSettings from(Settings settings) {
         long memoryBytes = settings.get(MEMORY_LIMIT);

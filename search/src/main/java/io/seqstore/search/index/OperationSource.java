@@ -1,16 +1,16 @@
 package io.seqstore.search.index;
 
-import io.seqstore.search.index.segment.SourceStore;
-import org.jspecify.annotations.Nullable;
-import java.util.ArrayList;
-import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.search.index.segment.SourceStore;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a {@link ShardIndex} is derived from: a copy's stable history and its index's mappings. Thread-safe. */
 public interface OperationSource extends SourceStore {
@@ -29,7 +29,10 @@ public interface OperationSource extends SourceStore {
         for (long seqNo : seqNos) {
             Batch batch = readBatches(seqNo, seqNo).stream().findFirst().orElse(null);
             int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-            sources.add(batch == null || index < 0 ? null : reader.seek(batch, index).toByteArray());
+            sources.add(
+                    batch == null || index < 0
+                            ? null
+                            : reader.seek(batch, index).toByteArray());
         }
         return sources;
     }

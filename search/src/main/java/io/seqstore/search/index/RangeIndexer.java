@@ -26,7 +26,10 @@ import org.apache.lucene.util.IOSupplier;
 /** Builds the segments for a range of sequence numbers. A long range is divided among threads and other copies. */
 final class RangeIndexer {
     private static final int MIN_BATCH_OPERATIONS = 64;
-    private static final int MAX_BATCH_OPERATIONS = 200_000;
+
+    /** Above a coordinator's turn of 200,000 generated ids and the bulks that end it, so that a turn becomes one segment. */
+    private static final int MAX_BATCH_OPERATIONS = 230_000;
+
     private static final int MAX_PARTS_PER_BATCH = 4;
     private static final int INITIAL_BYTES_PER_OPERATION = 2048;
 

@@ -1,8 +1,8 @@
 package io.seqstore.search.index;
 
-import io.seqstore.search.index.segment.SourceStore;
-import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.MappedReads;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.SourceStore;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.RuleRange;
 import java.io.IOException;
@@ -50,7 +50,7 @@ public final class SearchView implements AutoCloseable {
         searcher = base.searcher;
         maxSeqNo = base.maxSeqNo;
         idResolver = base.idResolver;
-sources = base.sources;
+        sources = base.sources;
     }
 
     /** Call before the view is shared with other threads. */

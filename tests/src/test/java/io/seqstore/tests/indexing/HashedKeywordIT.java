@@ -1,10 +1,9 @@
 package io.seqstore.tests.indexing;
 
-import io.seqstore.tests.Polling;
-import java.util.function.Function;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import java.util.Collections;
@@ -12,6 +11,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
 /** A unique keyword, whose values the search index reads from the history, is searchable in rows, sealed and compacted. */
@@ -49,17 +49,25 @@ class HashedKeywordIT {
     void answersInAPointInTimeAfterItsCopyHasMoved() throws Exception {
         try (TestCluster cluster = TestCluster.builder(2).start()) {
             JsonClient client = cluster.getClient();
-            client.put("/logs", "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0}}").requireSuccess();
+            client.put("/logs", "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0}}")
+                    .requireSuccess();
             cluster.waitForGreen();
             writeDocuments(client, DOCUMENT_COUNT);
             client.post("/logs/_forcemerge", "").requireSuccess();
             client.post("/logs/_refresh").requireSuccess();
-            String id = client.post("/logs/_pit?keep_alive=5m").requireSuccess().get("id").asText();
+            String id = client.post("/logs/_pit?keep_alive=5m")
+                    .requireSuccess()
+                    .get("id")
+                    .asText();
 
             String source = cluster.findPrimaryNode("logs", 0);
-            client.put("/_cluster/settings", "{\"persistent\":{\"cluster.routing.allocation.exclude._name\":\"" + source + "\"}}")
+            client.put(
+                            "/_cluster/settings",
+                            "{\"persistent\":{\"cluster.routing.allocation.exclude._name\":\"" + source + "\"}}")
                     .requireSuccess();
-            Polling.waitUntil("the copy has left its node", () -> !client.get("/_cat/shards/logs?format=json")
+            Polling.waitUntil(
+                    "the copy has left its node",
+                    () -> !client.get("/_cat/shards/logs?format=json")
                             .requireSuccess()
                             .findValuesAsText("node")
                             .contains(source));

@@ -31,13 +31,10 @@ public final class IndexingPlanner {
     static final int SMALL_BATCH_DIVISOR = 8;
 
     /**
-     * Generated ids reach a shard in bursts. A tail that is worth a segment is sealed once it has not grown for this long,
-     * because a segment is searched faster and takes no heap.
+     * Generated ids reach a shard in bursts. Half a batch, or a tail that is worth a segment, is sealed once it has not
+     * grown for this long, because a segment is searched faster and takes no heap.
      */
     private static final long FINISHED_TAIL_NANOS = SECONDS.toNanos(3);
-
-    /** A tail of this fraction of a batch is sealed. Larger ones make the pauses of the collector longer. */
-    private static final int MAX_TAIL_DIVISOR = 4;
 
     private static final long UNDECIDED_RETRY_NANOS = MILLISECONDS.toNanos(500);
     private static final long MIN_BACKOFF_NANOS = MILLISECONDS.toNanos(10);
@@ -326,9 +323,9 @@ public final class IndexingPlanner {
     private boolean isSealDue(Observation observed, Index index, Plan plan) {
         long tailCount = voids.countOperations(index.sealedSeqNo(), index.indexedSeqNo());
         return countUnsealed(observed, index) >= index.batchOperationCount()
-                || MAX_TAIL_DIVISOR * tailCount >= index.batchOperationCount()
                 || index.tailTooLarge()
-                || (SMALL_BATCH_DIVISOR * tailCount >= index.batchOperationCount()
+                || (Math.max(SMALL_BATCH_DIVISOR * tailCount, 2 * countUnsealed(observed, index))
+                                >= index.batchOperationCount()
                         && !isPending(OptionalLong.of(lastGrowthNanos + FINISHED_TAIL_NANOS), observed, plan))
                 || !isPending(OptionalLong.of(unsealedSinceNanos.orElseThrow() + delayNanos), observed, plan);
     }

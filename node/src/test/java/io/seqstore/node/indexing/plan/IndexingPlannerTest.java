@@ -46,6 +46,15 @@ class IndexingPlannerTest {
     }
 
     @Test
+    void aTurnOfGeneratedIdsBecomesOneSegmentAlthoughItIsSearched() {
+        shard.runLoad(9, BATCH_OPERATION_COUNT / 10, () -> primary.requestView(true));
+        shard.advanceMillis(7_000);
+
+        assertThat(primary.segments).hasSize(1);
+        assertThat(replica.committedSeqNo).isEqualTo(shard.stableSeqNo);
+    }
+
+    @Test
     void replicasOfAHotShardKeepUpWithoutIndexingOrMerging() {
         shard.runLoad(60, 50_000, () -> {
             for (SimulatedCopy copy : shard.copies) {

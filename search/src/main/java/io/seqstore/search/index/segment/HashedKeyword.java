@@ -1,8 +1,6 @@
 package io.seqstore.search.index.segment;
 
-import org.jspecify.annotations.Nullable;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.index.document.RawValueDecoder;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.KeywordHashes;
 import io.seqstore.search.index.format.TermBytes;
@@ -16,6 +14,7 @@ import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
 
 /** Reads the values of a hashed keyword field from the sources of its segment. Not thread-safe. */
 final class HashedKeyword {
@@ -84,9 +83,9 @@ final class HashedKeyword {
         if (documents.length > 0) {
             ValueSelector selector = new ValueSelector(documents, consumer);
             if (sources == null) {
- sources = new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
-}
-sources.readValues(leaf.readSeqNos(documents), selector);
+                sources = new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
+            }
+            sources.readValues(leaf.readSeqNos(documents), selector);
             selector.finishDocuments(documents.length);
         }
     }

@@ -15,7 +15,6 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
-import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
@@ -112,7 +111,6 @@ public final class IndexDirectory {
         return SourceStore.OF_CURRENT_VIEW.orElse(Objects.requireNonNull(sources, "sources"));
     }
 
-
     /** Returns null if the file does not exist. */
     public byte @Nullable [] readFile(String fileName) throws IOException {
         if (!hasFile(fileName)) {
@@ -174,7 +172,6 @@ public final class IndexDirectory {
     public synchronized void close() {
         closed = true;
     }
-
 
     public void syncFile(String fileName) throws IOException {
         IOUtils.fsync(path.resolve(fileName), false);

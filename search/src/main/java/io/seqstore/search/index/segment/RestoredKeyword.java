@@ -1,9 +1,5 @@
 package io.seqstore.search.index.segment;
 
-import java.io.ByteArrayOutputStream;
-import java.io.OutputStream;
-import java.lang.foreign.MemorySegment;
-import java.util.concurrent.ThreadLocalRandom;
 import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.format.DocumentMap;
@@ -14,12 +10,14 @@ import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.foreign.Arena;
-import java.nio.channels.Channels;
-import java.nio.channels.FileChannel;
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,7 @@
 package io.seqstore.search.index.segment;
 
-import java.util.function.Consumer;
-import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.SegmentData;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The hashed fields of one segment that searches have restored. They are kept until the segment is freed. Thread-safe. */

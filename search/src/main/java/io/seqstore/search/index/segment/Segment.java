@@ -1,8 +1,8 @@
 package io.seqstore.search.index.segment;
 
-import java.util.function.Consumer;
 import io.seqstore.search.index.format.SegmentData;
 import java.lang.ref.SoftReference;
+import java.util.function.Consumer;
 import org.apache.lucene.util.RefCount;
 import org.jspecify.annotations.Nullable;
 

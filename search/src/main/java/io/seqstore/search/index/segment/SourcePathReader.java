@@ -64,7 +64,8 @@ final class SourcePathReader {
     /** Visits the scalars of each of the ascending {@code seqNos}. An operation that compaction has removed has none. */
     void readValues(long[] seqNos, ValueVisitor visitor) {
         long lastSeqNo = seqNos[seqNos.length - 1];
-        if (seqNos.length < MIN_COLUMN_READ_COUNT || lastSeqNo - seqNos[0] > (long) MAX_COLUMN_READ_GAP * seqNos.length) {
+        if (seqNos.length < MIN_COLUMN_READ_COUNT
+                || lastSeqNo - seqNos[0] > (long) MAX_COLUMN_READ_GAP * seqNos.length) {
             readFromSources(seqNos, visitor);
             return;
         }

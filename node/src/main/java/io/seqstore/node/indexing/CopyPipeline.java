@@ -76,7 +76,7 @@ final class CopyPipeline implements DerivedData {
     private @Nullable Future<?> timer;
     private long timerNanos;
 
-    CopyPipeline(ShardId shardId, Path directory, HistorySource source, boolean newCopy, IndexingPipeline pipeline) {
+    CopyPipeline(ShardId shardId, Path directory, HistorySource source, IndexingPipeline pipeline) {
         this.shardId = shardId;
         this.source = source;
         this.pipeline = pipeline;
@@ -86,7 +86,7 @@ final class CopyPipeline implements DerivedData {
         worker = new CopyWorker(directory, source, lifecycle, pipeline.pool, pipeline.exchange);
         long maxDelayNanos = pipeline.settings.maxDelay().toNanos();
         long firstDelayNanos = (long) (ThreadLocalRandom.current().nextDouble(0.5, 1) * (double) maxDelayNanos);
-        planner = new IndexingPlanner(maxDelayNanos, firstDelayNanos, newCopy);
+        planner = new IndexingPlanner(maxDelayNanos, firstDelayNanos);
     }
 
     CopyWorker getWorker() {
@@ -365,10 +365,10 @@ final class CopyPipeline implements DerivedData {
                             lifecycle.releaseHistory(index);
                         },
                         commitWaiters.removeUpTo(index.getSealedSeqNo()));
-            case Task.Import importTask -> {
+            case Task.Import _ -> {
                 Listing imported = Objects.requireNonNull(listing);
                 listing = null;
-                yield () -> importSegments(index, importTask, imported);
+                yield () -> importSegments(index, imported);
             }
         };
     }
@@ -404,9 +404,9 @@ final class CopyPipeline implements DerivedData {
         };
     }
 
-    private Runnable importSegments(ShardIndex index, Task.Import task, Listing imported) throws IOException {
+    private Runnable importSegments(ShardIndex index, Listing imported) throws IOException {
         try {
-            ImportPlan result = worker.importSegments(index, task, imported.peer, imported.segments);
+            ImportPlan result = worker.importSegments(index, imported.peer, imported.segments);
             return () -> planner.recordImport(result.resumeSeqNo(), result.privateSeqNo());
         } catch (StoreException e) {
             if (!isUnavailability(e) || e.getType().equals(FieldCatalogs.LOST_MAPPING_ERROR_TYPE)) {

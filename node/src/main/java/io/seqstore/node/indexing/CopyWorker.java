@@ -72,10 +72,8 @@ final class CopyWorker {
                 toSeqNo, task.parallel() ? threadCount : 1, task.parallel() || backlogged ? remotes : List.of());
     }
 
-    ImportPlan importSegments(ShardIndex index, Task.Import task, Peer peer, SegmentListing listing)
-            throws IOException {
-        return index.getSharing()
-                .importSegments(listing, task.ownSeqNo(), (file, target) -> exchange.fetchFile(peer, file, target));
+    ImportPlan importSegments(ShardIndex index, Peer peer, SegmentListing listing) throws IOException {
+        return index.getSharing().importSegments(listing, (file, target) -> exchange.fetchFile(peer, file, target));
     }
 
     /** Builds segments for the primary. Throws a status 503 error if this copy lacks the operations. */

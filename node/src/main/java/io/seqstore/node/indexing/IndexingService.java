@@ -21,7 +21,6 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
@@ -34,9 +33,6 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final IndexingPipeline pipeline;
     private final FieldTypeService fieldTypes;
     private final Map<ShardId, CopyPipeline> copiesByShard = new ConcurrentHashMap<>();
-
-    /** The closed copies whose history a file copy is replacing. */
-    private final Set<ShardId> replacedShards = ConcurrentHashMap.newKeySet();
 
     public IndexingService(Settings nodeSettings, Peers peers, ControllerClient controller, LocalCopies copies) {
         this.peers = peers;
@@ -131,8 +127,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         Path directory =
                 localCopy.store().getDirectory().resolve("search").resolve(Long.toHexString(localCopy.historyId()));
         HistorySource source = createSource(localCopy);
-        boolean newCopy = replacedShards.remove(shardId) || localCopy.history().getStableCheckpoint() < 0;
-        CopyPipeline copy = new CopyPipeline(shardId, directory, source, newCopy, pipeline);
+        CopyPipeline copy = new CopyPipeline(shardId, directory, source, pipeline);
         localCopy.history().setDerivedData(copy);
         copiesByShard.put(shardId, copy);
         copy.observeMetadata();
@@ -141,9 +136,6 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     @Override
     public void onCopyClosed(ShardId shardId, CloseReason reason) {
         closeCopy(shardId);
-        if (reason == CloseReason.REPLACED) {
-            replacedShards.add(shardId);
-        }
     }
 
     @Override

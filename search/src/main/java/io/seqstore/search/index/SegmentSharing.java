@@ -112,11 +112,8 @@ public final class SegmentSharing {
      * Fetches the useful files of a listing that was made for this index, and publishes them together. History must be
      * stable, and not compacted, at the end of the listing. If {@code files} fails, the index is unchanged, and the next
      * import reuses what was fetched. The index is also unchanged if it has moved past the listing.
-     *
-     * @param ownSeqNo no file that begins at or below it is fetched
      */
-    public ImportPlan importSegments(SegmentListing listing, long ownSeqNo, SegmentBytesSource files)
-            throws IOException {
+    public ImportPlan importSegments(SegmentListing listing, SegmentBytesSource files) throws IOException {
         rangeIndexer.setBatchOperationCount(listing.batchOperationCount());
         IndexSnapshot planned = store.peekState().sealed();
         if (listing.maxSeqNo() < planned.maxSeqNo) {
@@ -129,7 +126,7 @@ public final class SegmentSharing {
                 planned.segments.stream().map(SegmentLeaf::getInfo).toList(),
                 planned.maxSeqNo,
                 listing,
-                info -> info.firstSeqNo() > ownSeqNo && !existingFileNames.contains(info.fileName()));
+                info -> !existingFileNames.contains(info.fileName()));
         if (plan.resumeSeqNo() >= 0 || (plan.steps().isEmpty() && listing.maxSeqNo() == planned.maxSeqNo)) {
             return plan;
         }

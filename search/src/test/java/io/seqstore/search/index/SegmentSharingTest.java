@@ -61,7 +61,7 @@ class SegmentSharingTest {
                 }
                 default -> {
                     ShardIndex source = copies[(number + 1 + random.nextInt(2)) % copies.length];
-                    copy.indexOperations(importSegments(source, copy, -1).resumeSeqNo());
+                    copy.indexOperations(importSegments(source, copy).resumeSeqNo());
                 }
             }
             assertThat(copies[number].getIndexedSeqNo()).isGreaterThanOrEqualTo(indexedSeqNo);
@@ -79,11 +79,11 @@ class SegmentSharingTest {
             for (int round = 0; round < 50; round++) {
                 primary.indexOperations(appendOperations(40));
                 replica.appendOperations(appendOperations(5));
-                importSegments(primary, replica, -1);
+                importSegments(primary, replica);
                 assertThat(listSegments(primary, replica).mergePending())
                         .isEqualTo(primary.getMerger().needsMerge(Long.MAX_VALUE));
                 primary.getMerger().mergeSegments(Long.MAX_VALUE);
-                importSegments(primary, replica, -1);
+                importSegments(primary, replica);
                 assertThat(replica.getSharing().getFileNames())
                         .isEqualTo(primary.getSharing().getFileNames());
                 assertThat(replica.getIndexedSeqNo()).isEqualTo(history.getMaxSeqNo());
@@ -103,7 +103,7 @@ class SegmentSharingTest {
                 primary.indexOperations(appendOperations(400));
             }
             history.compactHistory();
-            importSegments(primary, replica, -1);
+            importSegments(primary, replica);
             assertThat(replica.getSharing().getFileNames())
                     .isEqualTo(primary.getSharing().getFileNames());
             assertLiveDocuments(replica);
@@ -125,25 +125,25 @@ class SegmentSharingTest {
             replica.indexOperations(1);
             SegmentListing listing =
                     primary.getSharing().listSegments(replica.getSharing().getFileNames(), 2);
-            replica.getSharing().importSegments(listing, -1, createFileSource(primary));
+            replica.getSharing().importSegments(listing, createFileSource(primary));
             assertThat(replica.getSealedSeqNo()).isEqualTo(2);
             assertLiveDocuments(replica);
         }
     }
 
     @Test
-    void aReturningCopyFetchesNoFileWithOperationsThatItMissed() throws IOException {
+    void aCopyBuildsTheRemainderOfASegmentThatItMostlyHas() throws IOException {
         try (ShardIndex primary = openIndex("primary");
                 ShardIndex replica = openIndex("replica")) {
             primary.indexOperations(appendOperations(100));
             primary.indexOperations(appendOperations(100));
             primary.indexOperations(appendOperations(100));
-            replica.indexOperations(110);
+            replica.indexOperations(160);
 
-            assertThat(importSegments(primary, replica, 110).resumeSeqNo()).isEqualTo(199);
+            assertThat(importSegments(primary, replica).resumeSeqNo()).isEqualTo(199);
             assertThat(fetchedFileNames).isEmpty();
             replica.indexOperations(199);
-            assertThat(importSegments(primary, replica, 110).privateSeqNo()).isEqualTo(199);
+            assertThat(importSegments(primary, replica).resumeSeqNo()).isEqualTo(-1);
             assertThat(fetchedFileNames).singleElement().asString().startsWith("200-");
             assertThat(replica.getSealedSeqNo()).isEqualTo(299);
             assertLiveDocuments(replica);
@@ -163,12 +163,11 @@ class SegmentSharingTest {
                 }
                 createFileSource(primary).copyFile(file, target);
             };
-            assertThatThrownBy(() ->
-                            replica.getSharing().importSegments(listSegments(primary, replica), -1, failingSource))
+            assertThatThrownBy(() -> replica.getSharing().importSegments(listSegments(primary, replica), failingSource))
                     .hasMessage("disconnected");
             assertThat(replica.getIndexedSeqNo()).isEqualTo(-1);
 
-            importSegments(primary, replica, -1);
+            importSegments(primary, replica);
             assertThat(fetchedFileNames).doesNotHaveDuplicates().hasSize(2);
             assertLiveDocuments(replica);
         }
@@ -202,7 +201,7 @@ class SegmentSharingTest {
                     .isNotEmpty()
                     .isSubsetOf(primary.getSharing().getFileNames());
 
-            importSegments(primary, replica, -1);
+            importSegments(primary, replica);
             assertThat(fetchedFileNames)
                     .containsExactlyInAnyOrderElementsOf(primary.getSharing().getFileNames());
             assertLiveDocuments(replica);
@@ -217,8 +216,8 @@ class SegmentSharingTest {
         return new IndexResources(1 << 20, ForkJoinPool.commonPool());
     }
 
-    private ImportPlan importSegments(ShardIndex source, ShardIndex target, long ownSeqNo) throws IOException {
-        return target.getSharing().importSegments(listSegments(source, target), ownSeqNo, createFileSource(source));
+    private ImportPlan importSegments(ShardIndex source, ShardIndex target) throws IOException {
+        return target.getSharing().importSegments(listSegments(source, target), createFileSource(source));
     }
 
     private static SegmentListing listSegments(ShardIndex source, ShardIndex target) {

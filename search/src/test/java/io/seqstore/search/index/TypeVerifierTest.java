@@ -263,7 +263,7 @@ class TypeVerifierTest {
                     .getFirst();
             SegmentListing listing =
                     new SegmentListing(0, 0, -1, false, 1000, List.of(new SegmentListing.Entry(built, null)));
-            var _ = index.getSharing().importSegments(listing, -1, (file, _) -> {
+            var _ = index.getSharing().importSegments(listing, (file, _) -> {
                 throw new AssertionError("fetched " + file + ", which this copy has built");
             });
             assertThat(index.getSealedSeqNo()).isZero();

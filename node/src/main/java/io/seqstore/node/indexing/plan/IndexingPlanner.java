@@ -15,8 +15,8 @@ import java.util.OptionalLong;
 /**
  * Decides the work on one copy's search index. Searches extend the open tail. A copy without a source seals its
  * operations into segments when they fill a batch, when a caller needs that, or after the maximum delay. A replica keeps
- * a request for those segments pending while it has unsealed operations, and builds its own only for the operations that
- * it missed, and for a while after a pull has failed. Every change of the segments is committed.
+ * a request for those segments pending while it has unsealed operations, also for those that it missed, and builds its own
+ * only to reach a boundary of the primary's segments, and for a while after a pull has failed. Every change of the segments is committed.
  */
 public final class IndexingPlanner {
     /** How long a replica waits for segments that a search needs, and for any others that are due. */
@@ -51,14 +51,11 @@ public final class IndexingPlanner {
     private PullState pull = new PullState();
     private long lastRequestId;
 
-    /** Whether the copy has had no index yet, or has lost it. Otherwise it is returning, and is sent only operations. */
-    private boolean receivesWholeIndex;
-
     /** The stable checkpoint when the copy was last admitted or lost its index. */
     private long admissionSeqNo = -1;
 
-    /** The copy imports no file that begins at or below this number. */
-    private long ownSeqNo = -1;
+    /** Whether the backlog has been that of any other copy since {@link #admissionSeqNo} was indexed. */
+    private boolean caughtUp;
 
     /** No unsealed operation was stable before this time. */
     private OptionalLong unsealedSinceNanos = OptionalLong.empty();
@@ -75,12 +72,10 @@ public final class IndexingPlanner {
     /**
      * @param firstDelayNanos replaces the maximum delay for the first segment, so that copies which open together need not
      *     seal together
-     * @param newCopy whether the copy began empty or from a file copy
      */
-    public IndexingPlanner(long maxDelayNanos, long firstDelayNanos, boolean newCopy) {
+    public IndexingPlanner(long maxDelayNanos, long firstDelayNanos) {
         delayNanos = firstDelayNanos;
         this.maxDelayNanos = maxDelayNanos;
-        receivesWholeIndex = newCopy;
     }
 
     /** The caller starts the tasks and the pull of the result, and reports the end of each. */
@@ -121,9 +116,8 @@ public final class IndexingPlanner {
 
     /** The index that was opened is empty although the copy had one. */
     public void recordLostIndex(long stableSeqNo) {
-        receivesWholeIndex = true;
         admissionSeqNo = stableSeqNo;
-        ownSeqNo = -1;
+        caughtUp = false;
     }
 
     /** If the task did not just lack metadata or an open history, {@link #recordIndexFailure} follows. */
@@ -179,10 +173,9 @@ public final class IndexingPlanner {
         }
     }
 
-    /** Returns whether the copy is in sync and has indexed what preceded its admission, or keeps failing to. */
+    /** Returns whether the copy is in sync and has caught up with its shard since its admission, or keeps failing to. */
     public boolean isSearchReady(Observation observed) {
-        Index index = observed.index();
-        boolean indexed = index == null ? observed.stableSeqNo() < 0 : !isRecovering(index.indexedSeqNo());
+        boolean indexed = observed.index() == null ? observed.stableSeqNo() < 0 : caughtUp;
         return role.inSync() && (indexed || failureCount >= MAX_UNREADY_FAILURE_COUNT);
     }
 
@@ -213,7 +206,7 @@ public final class IndexingPlanner {
     private void observeRole(Observation observed) {
         if (!role.inSync()) {
             admissionSeqNo = observed.stableSeqNo();
-            ownSeqNo = receivesWholeIndex ? -1 : admissionSeqNo;
+            caughtUp = false;
         }
         if (!role.equals(observed.role())) {
             role = observed.role();
@@ -225,7 +218,11 @@ public final class IndexingPlanner {
         if (role.inSync() && !isRecovering(index.indexedSeqNo())) {
             voids = voids.observeStep(Math.max(lastStableSeqNo, index.indexedSeqNo()), observed.stableSeqNo());
         }
-        receivesWholeIndex &= !role.inSync() || isRecovering(index.sealedSeqNo());
+        // One batch is being indexed while the next one fills, as on every other copy.
+        caughtUp |= role.inSync()
+                && !isRecovering(index.indexedSeqNo())
+                && voids.countOperations(index.indexedSeqNo(), observed.stableSeqNo())
+                        <= 2L * index.batchOperationCount();
         if (index.sealedSeqNo() >= observed.stableSeqNo()) {
             unsealedSinceNanos = OptionalLong.empty();
         } else if (unsealedSinceNanos.isEmpty() || isRemainderOfASeal(observed, index)) {
@@ -258,7 +255,7 @@ public final class IndexingPlanner {
             plan.wakeAtTime(observed.nowNanos() + UNDECIDED_RETRY_NANOS);
         }
         if (pull.hasListing() && pull.listedSeqNo <= observed.stableSeqNo()) {
-            addTask(new Task.Import(ownSeqNo), observed, plan);
+            addTask(new Task.Import(selectPullPriority(observed, index)), observed, plan);
         } else if (index.fieldTypes() == FieldTypes.DECIDABLE) {
             addTask(new Task.Reindex(), observed, plan);
         } else if (observed.demand().forceMerge()) {
@@ -275,7 +272,7 @@ public final class IndexingPlanner {
             addTask(new Task.Append(observed.stableSeqNo()), observed, plan);
             viewDue = false;
         }
-        long buildLimitSeqNo = isFollowing() ? Math.max(ownSeqNo, pull.resumeSeqNo) : Long.MAX_VALUE;
+        long buildLimitSeqNo = isFollowing() ? pull.resumeSeqNo : Long.MAX_VALUE;
         // An import would wait for the end of a local merge.
         boolean importDelayed = runningTasks.containsKey(Slot.REPLACE) && !isImporting();
         if (index.sealedSeqNo() < buildLimitSeqNo) {
@@ -335,8 +332,19 @@ public final class IndexingPlanner {
         return sealSeqNo > index.sealedSeqNo() && sealSeqNo <= observed.stableSeqNo();
     }
 
+    /** The copies of a returning node pull a few at a time, and after the node has replayed its operations. */
+    private Priority selectPullPriority(Observation observed, Index index) {
+        boolean requested = observed.demand().viewSeqNo() != Demand.NONE || isSealRequested(observed, index);
+        return isRecovering(index.indexedSeqNo()) && !requested ? Priority.RECOVERY : Priority.REQUESTED;
+    }
+
     /** A request replaces a pending one only if it is more urgent. */
     private void planPull(Observation observed, Index index, boolean viewDue, Plan plan) {
+        Priority priority = selectPullPriority(observed, index);
+        if (!observed.hasThread().test(priority)) {
+            plan.blockedPriorities.add(priority);
+            return;
+        }
         long requiredSeqNo = index.minimumVisibleSeqNo();
         long timeoutNanos = viewDue ? SEARCH_PULL_TIMEOUT_NANOS : PULL_TIMEOUT_NANOS;
         if (viewDue || isSealRequested(observed, index) || index.tailTooLarge()) {
@@ -396,9 +404,7 @@ public final class IndexingPlanner {
     }
 
     private long getMergeLimit() {
-        return role.sourceNode() == null || pull.keepsFailing()
-                ? Long.MAX_VALUE
-                : Math.max(ownSeqNo, pull.privateSeqNo);
+        return role.sourceNode() == null || pull.keepsFailing() ? Long.MAX_VALUE : pull.privateSeqNo;
     }
 
     private void addTask(Task task, Observation observed, Plan plan) {

@@ -23,8 +23,8 @@ public sealed interface Task {
      */
     record Seal(long limitSeqNo, Priority priority, boolean parallel) implements Task {}
 
-    /** Fetches and publishes the files of the last listing, except those that begin at or below {@code ownSeqNo}. */
-    record Import(long ownSeqNo) implements Task {}
+    /** Fetches and publishes the files of the last listing. */
+    record Import(Priority priority) implements Task {}
 
     /** Runs one merge among the segments that end at or below {@code limitSeqNo}. */
     record Merge(long limitSeqNo) implements Task {}
@@ -50,7 +50,8 @@ public sealed interface Task {
         return switch (this) {
             case Seal seal -> seal.priority();
             case Merge _, ForceMerge _, Reindex _ -> Priority.MERGE;
-            case Open _, Append _, Import _, Commit _ -> Priority.REQUESTED;
+            case Import importTask -> importTask.priority();
+            case Open _, Append _, Commit _ -> Priority.REQUESTED;
         };
     }
 }

@@ -146,22 +146,31 @@ class IndexingPlannerTest {
     }
 
     @Test
-    void aReturningCopyIndexesWhatItMissedAndThenFollowsAgain() {
+    void aReturningCopyPullsTheSegmentsThatItMissed() {
         shard.runLoad(20, 5_000, () -> {});
         replica.restartNode(false);
-        replica.fetchedSegments.clear();
         shard.runLoad(20, 5_000, () -> {});
-        long admissionSeqNo = shard.stableSeqNo;
         replica.setInSync(true);
-        shard.runLoad(5, 5_000, () -> {});
-        assertThat(replica.searchReady).isTrue();
-        long parsedCount = replica.parsedCount;
+        assertThat(replica.searchReady).isFalse();
 
-        shard.runLoad(100, 5_000, () -> {});
+        shard.runLoad(1, 5_000, () -> {});
+        assertThat(replica.searchReady).isTrue();
         assertConvergence(shard);
-        // A segment that the primary merges with missed operations before it is fetched is built too.
-        assertThat(replica.parsedCount - parsedCount).isLessThan(2L * BATCH_OPERATION_COUNT);
-        assertThat(replica.fetchedSegments).isNotEmpty().allMatch(segment -> segment.firstSeqNo() > admissionSeqNo);
+        assertThat(replica.parsedCount + replica.mergedCount).isZero();
+    }
+
+    @Test
+    void aCopyIsNotSearchReadyWithTheBacklogThatGrewDuringItsRecovery() {
+        IndexingPlanner planner = SimulatedShard.createPlanner();
+        var _ = planner.createPlan(observe(9, createIndex(-1, FieldTypes.SETTLED, false)));
+        long stableSeqNo = 3L * BATCH_OPERATION_COUNT;
+        Observation behind = observe(stableSeqNo, createIndex(9, FieldTypes.SETTLED, false));
+        var _ = planner.createPlan(behind);
+        assertThat(planner.isSearchReady(behind)).isFalse();
+
+        Observation current = observe(stableSeqNo, createIndex(stableSeqNo - 9, FieldTypes.SETTLED, false));
+        var _ = planner.createPlan(current);
+        assertThat(planner.isSearchReady(current)).isTrue();
     }
 
     @Test
@@ -172,7 +181,7 @@ class IndexingPlannerTest {
         replica.setRecoveryPaused(true);
         replica.setInSync(true);
         shard.advanceMillis(10_000);
-        assertThat(replica.parsedCount).isZero();
+        assertThat(replica.indexedSeqNo).isEqualTo(replica.committedSeqNo).isLessThan(1_000);
 
         replica.requestView(true);
         shard.advanceMillis(1_000);
@@ -181,7 +190,7 @@ class IndexingPlannerTest {
 
     @Test
     void sealsATailWhoseMemoryTheNodeNeeds() {
-        IndexingPlanner planner = SimulatedShard.createPlanner(true);
+        IndexingPlanner planner = SimulatedShard.createPlanner();
         assertThat(planner.createPlan(observe(-1, createIndex(-1, FieldTypes.SETTLED, false)))
                         .getTasks())
                 .isEmpty();
@@ -195,7 +204,7 @@ class IndexingPlannerTest {
 
     @Test
     void pollsOnlyWhileFieldTypesAreUndecided() {
-        IndexingPlanner planner = SimulatedShard.createPlanner(true);
+        IndexingPlanner planner = SimulatedShard.createPlanner();
         assertThat(planner.createPlan(observe(-1, createIndex(-1, FieldTypes.SETTLED, false)))
                         .getWakeNanos())
                 .isEmpty();
@@ -209,7 +218,7 @@ class IndexingPlannerTest {
 
     @Test
     void anIndexThatKeepsFailingDoesNotKeepItsCopyFromBeingSearchReady() {
-        IndexingPlanner planner = SimulatedShard.createPlanner(false);
+        IndexingPlanner planner = SimulatedShard.createPlanner();
         Observation closed = observe(9, null);
         assertThat(planner.createPlan(closed).getTasks()).containsExactly(new Task.Open());
         assertThat(planner.isSearchReady(closed)).isFalse();

@@ -58,7 +58,7 @@ final class SimulatedCopy {
     private final SimulatedShard shard;
     private final Map<String, PendingListing> pendingListings = new LinkedHashMap<>();
     private final Set<Task.Slot> busySlots = EnumSet.noneOf(Task.Slot.class);
-    private IndexingPlanner planner = SimulatedShard.createPlanner(true);
+    private IndexingPlanner planner = SimulatedShard.createPlanner();
     private ThreadSlots<SimulatedCopy> slots = new ThreadSlots<>(1);
     private Role role = Role.OUT_OF_SYNC;
     private List<SegmentInfo> committedSegments = List.of();
@@ -134,7 +134,7 @@ final class SimulatedCopy {
             stableSeqNo = -1;
         }
         lost &= !emptyDisk;
-        planner = SimulatedShard.createPlanner(stableSeqNo < 0);
+        planner = SimulatedShard.createPlanner();
         setInSync(false);
     }
 
@@ -336,10 +336,10 @@ final class SimulatedCopy {
                     addSegment(merged);
                 };
             }
-            case Task.Import importTask -> {
+            case Task.Import _ -> {
                 SegmentListing imported = listing;
                 assertThat(imported.maxSeqNo()).isLessThanOrEqualTo(stableSeqNo);
-                yield () -> importSegments(imported, importTask.ownSeqNo());
+                yield () -> importSegments(imported);
             }
             case Task.Commit _ ->
                 () -> {
@@ -378,16 +378,13 @@ final class SimulatedCopy {
         }
     }
 
-    private void importSegments(SegmentListing imported, long ownSeqNo) {
+    private void importSegments(SegmentListing imported) {
         if (imported.maxSeqNo() < sealedSeqNo) {
             planner.recordImport(-1, -1);
             return;
         }
         ImportPlan plan = ImportPlan.create(
-                segments,
-                sealedSeqNo,
-                imported,
-                segment -> segment.firstSeqNo() > ownSeqNo && !getFileNames().contains(segment.fileName()));
+                segments, sealedSeqNo, imported, segment -> !getFileNames().contains(segment.fileName()));
         boolean sourceFailed = !listingSource.open || shard.random.nextInt(100) < shard.messageLossPercent;
         if (!plan.steps().stream()
                 .allMatch(step -> !sourceFailed

@@ -42,8 +42,8 @@ final class SimulatedShard {
         copies.forEach(copy -> copy.setInSync(true));
     }
 
-    static IndexingPlanner createPlanner(boolean newCopy) {
-        return new IndexingPlanner(MAX_DELAY_NANOS, MAX_DELAY_NANOS, newCopy);
+    static IndexingPlanner createPlanner() {
+        return new IndexingPlanner(MAX_DELAY_NANOS, MAX_DELAY_NANOS);
     }
 
     long getNowNanos() {

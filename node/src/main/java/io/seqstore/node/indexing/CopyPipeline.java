@@ -113,9 +113,12 @@ final class CopyPipeline implements DerivedData {
         return status.voids.countOperations(indexedSeqNo, source.history().getStableCheckpoint());
     }
 
+    void recordSearch() {
+        lastSearchNanos = System.nanoTime();
+    }
+
     /** Acquires the view on the calling thread if one covers {@code seqNo} now. That may read from the disk. */
     CompletableFuture<SearchView> acquireView(long seqNo) {
-        lastSearchNanos = System.nanoTime();
         OpenIndex opened = lifecycle.findOpenIndex();
         if (opened == null || opened.getVisibleSeqNo(source) < seqNo) {
             return addWaiter(viewWaiters, seqNo).thenComposeAsync(_ -> acquireView(seqNo), Thread::startVirtualThread);

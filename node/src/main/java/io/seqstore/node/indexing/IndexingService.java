@@ -64,10 +64,15 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /**
      * Returns a view that covers {@code minimumSeqNo}; the caller must close it. The future is already complete if the
      * operations are indexed, and otherwise completes on a virtual thread. It fails with status 503 if the copy closes.
+     *
+     * @param searching false for an explicit refresh, for which a replica pulls segments instead of filling its tail
      */
-    public CompletableFuture<SearchView> acquireView(ShardId shardId, long minimumSeqNo) {
+    public CompletableFuture<SearchView> acquireView(ShardId shardId, long minimumSeqNo, boolean searching) {
         return callCopy(shardId, copy -> {
             fieldTypes.requireUpgradableFields(shardId.indexId());
+            if (searching) {
+                copy.recordSearch();
+            }
             return copy.acquireView(minimumSeqNo);
         });
     }
@@ -75,7 +80,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** Completes once a view that covers {@code minimumSeqNo} would have every field whose type can be decided now. */
     public CompletableFuture<Void> awaitReindexing(ShardId shardId, long minimumSeqNo) {
         // A view compares the segments with the latest catalog.
-        return acquireView(shardId, minimumSeqNo)
+        return acquireView(shardId, minimumSeqNo, /* searching= */ true)
                 .thenAccept(SearchView::close)
                 .thenCompose(_ -> callCopy(shardId, CopyPipeline::awaitReindexing));
     }

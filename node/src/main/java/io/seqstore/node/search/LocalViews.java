@@ -33,11 +33,11 @@ record LocalViews(
     }
 
     @Override
-    public CompletableFuture<?> prepareView(ShardId shardId, long seqNo) {
+    public CompletableFuture<?> prepareView(ShardId shardId, long seqNo, boolean searching) {
         // A barrier completes on a shard thread, and a view may have to decode the fields of its index.
         return CompletableFuture.completedFuture(shardId)
                 .thenComposeAsync(
-                        _ -> indexing.acquireView(shardId, seqNo).thenAccept(SearchView::close),
+                        _ -> indexing.acquireView(shardId, seqNo, searching).thenAccept(SearchView::close),
                         Thread::startVirtualThread);
     }
 
@@ -45,7 +45,7 @@ record LocalViews(
     ShardView openView(ShardId shardId, long seqNo) {
         IndexMetadata index = metadata.get().findIndex(shardId.indexId());
         LocalCopy copy = copies.getCopy(shardId);
-        CompletableFuture<SearchView> view = indexing.acquireView(shardId, seqNo);
+        CompletableFuture<SearchView> view = indexing.acquireView(shardId, seqNo, /* searching= */ true);
         if (index == null || !view.isDone() || !copy.equals(copies.findCopy(shardId))) {
             view.thenAccept(SearchView::close);
             throw StoreException.ofUnavailableShard("the copy of shard " + shardId + " changed during the search");

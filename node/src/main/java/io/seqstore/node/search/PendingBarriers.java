@@ -32,7 +32,7 @@ final class PendingBarriers implements ViewRenewer.Copies {
     }
 
     @Override
-    public CompletableFuture<?> prepareView(ShardId shardId, long seqNo) {
-        return delegate.prepareView(shardId, seqNo);
+    public CompletableFuture<?> prepareView(ShardId shardId, long seqNo, boolean searching) {
+        return delegate.prepareView(shardId, seqNo, searching);
     }
 }

@@ -39,7 +39,8 @@ final class ViewRenewer {
         /** Returns the highest acknowledged sequence number. */
         CompletableFuture<Long> passReadBarrier(ShardId shardId);
 
-        CompletableFuture<?> prepareView(ShardId shardId, long seqNo);
+        /** @param searching false for an explicit refresh, for which CPU matters more than latency */
+        CompletableFuture<?> prepareView(ShardId shardId, long seqNo, boolean searching);
     }
 
     interface Timer {
@@ -74,9 +75,14 @@ final class ViewRenewer {
 
     /** Passes a barrier and prepares a view that covers it, without starting background renewal. */
     CompletableFuture<Long> renewViewOnce(ShardId shardId) {
+        return renewView(shardId, /* searching= */ false);
+    }
+
+    private CompletableFuture<Long> renewView(ShardId shardId, boolean searching) {
         return CompletableFuture.completedFuture(shardId)
                 .thenCompose(copies::passReadBarrier)
-                .thenCompose(seqNo -> copies.prepareView(shardId, seqNo).thenApply(_ -> seqNo));
+                .thenCompose(
+                        seqNo -> copies.prepareView(shardId, seqNo, searching).thenApply(_ -> seqNo));
     }
 
     /** Makes every later search pass a barrier that begins after this call. */
@@ -126,7 +132,7 @@ final class ViewRenewer {
         }
 
         private void runRenewal(Renewal renewal) {
-            renewViewOnce(shardId).whenComplete((seqNo, failure) -> {
+            renewView(shardId, /* searching= */ true).whenComplete((seqNo, failure) -> {
                 if (failure != null) {
                     states.remove(shardId, this);
                     renewal.coveredSeqNo.completeExceptionally(failure);

@@ -33,7 +33,7 @@ class ViewRenewerTest {
                 }
 
                 @Override
-                public CompletableFuture<?> prepareView(ShardId shardId, long seqNo) {
+                public CompletableFuture<?> prepareView(ShardId shardId, long seqNo, boolean searching) {
                     return CompletableFuture.completedFuture(null);
                 }
             },

@@ -44,6 +44,7 @@ final class OpenTail implements Closeable {
     private final RefCount<SegmentBuilder> arrayReferences;
 
     private final long firstSeqNo;
+    private final long bufferBytes;
     private final LongArrayList deletedSeqNos = new LongArrayList();
     private final String name =
             "tail-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
@@ -57,6 +58,7 @@ final class OpenTail implements Closeable {
 
     OpenTail(long firstSeqNo, OperationSource source, TypeVerifier verifier, long bufferBytes) {
         this.firstSeqNo = firstSeqNo;
+        this.bufferBytes = bufferBytes;
         this.source = source;
         this.verifier = verifier;
         builder = SegmentBuilder.createReadable(bufferBytes);
@@ -145,7 +147,7 @@ final class OpenTail implements Closeable {
                     arrayReferences::decRef);
         }
         // What searches derive, and the unused part of the heap regions of large arrays, can take as much again.
-        version = new Version(leaf, lastSeqNo, allDeletions, 2 * builder.getUsedBytes());
+        version = new Version(leaf, lastSeqNo, allDeletions, (long) (builder.getMemoryRatio() * (double) bufferBytes));
         IOUtils.close(previous.leaf);
     }
 

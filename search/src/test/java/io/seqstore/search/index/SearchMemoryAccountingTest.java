@@ -1,0 +1,54 @@
+package io.seqstore.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SearchMemoryAccountingTest {
+    @TempDir
+    Path directory;
+
+    @Test
+    void chargesThePositionsOfAPhraseInTemplates() throws IOException {
+        try (TestIndex index = new TestIndex(directory, "{}")) {
+            for (int number = 0; number < 20; number++) {
+                index.index("id-" + number, "{\"text\":\"" + "a b ".repeat(5000) + "\"}");
+            }
+            AtomicLong chargedBytes = new AtomicLong();
+            try (SearchView view = index.acquireView()) {
+                Query phrase = view.getField("text")
+                        .newPhraseQuery(
+                                List.of(new BytesRef("a"), new BytesRef("b")),
+                                new int[] {0, 1},
+                                0,
+                                chargedBytes::addAndGet);
+                assertThat(view.getSearcher().count(phrase)).isEqualTo(20);
+            }
+            assertThat(chargedBytes).hasValueGreaterThan(2L * 5000 * Long.BYTES);
+        }
+    }
+
+    /** A node's budget must hold the tails of hundreds of slow shards, or a wide search makes each write a tiny segment. */
+    @Test
+    void countsEachFieldOfATailAndKeepsASmallOneSmall() throws IOException {
+        MemoryOperationSource history = new MemoryOperationSource("{}");
+        String source = IntStream.range(0, 10)
+                .mapToObj(field -> "\"text%d\":\"some words\",\"number%d\":7".formatted(field, field))
+                .collect(Collectors.joining(",", "{", "}"));
+        try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(64 << 20, Runnable::run))) {
+            for (int number = 0; number < 20; number++) {
+                index.appendOperations(history.appendOperation("id-" + number, source));
+            }
+            assertThat(index.getTailBytes()).isBetween(30L * 1536, 200L << 10);
+        }
+    }
+}

@@ -61,10 +61,7 @@ class HashedKeywordIT {
                     .asText();
 
             String source = cluster.findPrimaryNode("logs", 0);
-            client.put(
-                            "/_cluster/settings",
-                            "{\"persistent\":{\"cluster.routing.allocation.exclude._name\":\"" + source + "\"}}")
-                    .requireSuccess();
+            client.put("/_cluster/drain/" + source, null).requireSuccess();
             Polling.waitUntil(
                     "the copy has left its node",
                     () -> !client.get("/_cat/shards/logs?format=json")

@@ -31,8 +31,10 @@ public final class StorageThreads implements AutoCloseable {
     private static final Duration REWRITE_CHECK_INTERVAL = Duration.ofSeconds(1);
     private static final long STALL_NANOS = Duration.ofMillis(1).toNanos();
 
-    /** Each holds the inputs and the output of one sealed batch, up to 1/20 of the heap. */
     private static final int MAX_SEALING_THREAD_COUNT = 3;
+
+    /** A sealing thread holds a group, its output, and the encoder's tables, which do not shrink with the heap. */
+    private static final long HEAP_BYTES_PER_SEALING_THREAD = 512 << 20;
 
     /** Commits wait while unflushed data exceeds this multiple of its heap budget, which in turn stops its growth. */
     private static final int STALL_FACTOR = 3;
@@ -133,8 +135,12 @@ public final class StorageThreads implements AutoCloseable {
         });
         context.wal.setAppendListener(() -> commitTrigger.run());
         startLoop("wal", this::runCommits);
-        int sealingThreadCount =
-                Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, MAX_SEALING_THREAD_COUNT);
+        int sealingThreadCount = Math.clamp(
+                Math.min(
+                        Runtime.getRuntime().availableProcessors() / 4,
+                        Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_SEALING_THREAD),
+                1,
+                MAX_SEALING_THREAD_COUNT);
         for (int index = 0; index < sealingThreadCount; index++) {
             startScans(
                     "sealing-" + index,

@@ -3,6 +3,7 @@ package io.seqstore.tests.format;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Release;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -100,7 +101,23 @@ class FormatFixtureIT {
                             .at("/_source/number")
                             .asInt())
                     .isEqualTo(42);
+            verifyConversion(client);
         }
+    }
+
+    /** Sealing changes no stored operation. */
+    private static void verifyConversion(JsonClient client) {
+        String searchPath = "/logs/_search?sort=number&seq_no_primary_term=true&size=" + (DOCUMENT_COUNT + 2);
+        JsonNode expectedHits = client.get(searchPath).requireSuccess().at("/hits/hits");
+        client.put("/_cluster/feature_level/" + Release.CURRENT.maxFeatureLevel(), "")
+                .requireSuccess();
+        Polling.waitUntil("the documents are sealed", () -> {
+            client.post("/logs/_forcemerge").requireSuccess();
+            return !client.get("/metrics").text().contains("seqstore_sealing_encoded_operations_total 0");
+        });
+        assertThat(client.get(searchPath).requireSuccess().at("/hits/hits"))
+                .hasSize(DOCUMENT_COUNT + 2)
+                .containsExactlyInAnyOrderElementsOf(expectedHits);
     }
 
     static void copyFiles(Path sourceDirectory, Path targetDirectory) throws IOException {

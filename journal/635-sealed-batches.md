@@ -43,7 +43,8 @@ Reading history for a catch-up, reference corpus:
 | Slices of 2 MiB, cut at block boundaries | 0.04–0.08 |
 | The same, of batches converted from rows, whose blocks end inside requests | 3.3 |
 
-CATCHUP
+`scripts/compare --scenarios catch-up` with one core per node, on a machine at twice its capacity, one run each: 1.4M operations on 45 shards took 1.65 s from the join, and
+1.2 s in 0.3.0. Neither received a file byte.
 
 ## What went wrong
 

@@ -20,6 +20,7 @@ import io.seqstore.rest.cluster.InfoEndpoints;
 import io.seqstore.rest.cluster.NodeStatistics;
 import io.seqstore.rest.cluster.StatisticsEndpoints;
 import io.seqstore.rest.cluster.TaskEndpoints;
+import io.seqstore.rest.document.BulkWarmup;
 import io.seqstore.rest.document.GetEndpoints;
 import io.seqstore.rest.document.HeldBulkFilter;
 import io.seqstore.rest.document.WriteEndpoints;
@@ -46,6 +47,7 @@ import io.seqstore.rest.security.Revocations;
 import io.seqstore.rest.security.SecurityEndpoints;
 import io.seqstore.rest.snapshot.SnapshotEndpoints;
 import io.seqstore.storage.NodeStorage;
+import io.seqstore.storage.StoredCopy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -96,6 +98,9 @@ public final class Server implements AutoCloseable {
 
     private Server(Node node, NodeSecurity security) throws IOException {
         this.node = node;
+        BulkWarmup.startWarmup(node.getStorage().getRecoveredCopies().values().stream()
+                .map(StoredCopy::getHistory)
+                .toList());
         Settings settings = node.getSettings();
         int processorCount = settings.get(NodeSettings.NODE_PROCESSORS);
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());

@@ -1,0 +1,107 @@
+package io.seqstore.rest.document;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.Unpooled;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.OperationType;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceAppender;
+import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.rest.http.MemoryBudget;
+import io.seqstore.rest.http.RequestBody;
+import io.seqstore.storage.History;
+import java.io.ByteArrayOutputStream;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Has the JVM compile the parsing and encoding of bulks while a restarted node catches up. A load balancer then gives the node its
+ * full share at once, which interpreted code cannot serve. The documents are the node's own, so the profile fits. Nothing is written.
+ */
+public final class BulkWarmup {
+    private static final Logger LOG = LoggerFactory.getLogger(BulkWarmup.class);
+
+    /** A node with fewer documents has had no load that its cold code would delay. */
+    private static final long MIN_DOCUMENT_COUNT = 100_000;
+
+    private static final int BULK_BYTES = 256 * 1024;
+    private static final int BULK_COUNT = 100;
+    private static final int MEMORY_BYTES = 16 << 20;
+    private static final byte[] ACTION_LINE = "{\"create\":{}}\n".getBytes(UTF_8);
+
+    private BulkWarmup() {}
+
+    /** Returns at once. */
+    public static void startWarmup(List<History> histories) {
+        Thread.ofPlatform().name("bulk-warmup").daemon().start(() -> {
+            try {
+                runWarmup(histories);
+            } catch (RuntimeException e) {
+                LOG.info("skipping the warm-up of bulks: {}", e.toString());
+            }
+        });
+    }
+
+    private static void runWarmup(List<History> histories) {
+        if (histories.stream().mapToLong(History::getLiveDocumentCount).sum() < MIN_DOCUMENT_COUNT) {
+            return;
+        }
+        long startNanos = System.nanoTime();
+        History history = histories.stream()
+                .max(Comparator.comparingLong(History::getLiveDocumentCount))
+                .orElseThrow();
+        byte[] bulk = createBulk(history.readOverlappingBatches(0, history.getStableCheckpoint(), BULK_BYTES));
+        for (int bulkNumber = 0; bulkNumber < BULK_COUNT && bulk.length > 0; bulkNumber++) {
+            encodeBulk(bulk);
+        }
+        LOG.info(
+                "warmed up bulks in {} ms",
+                Duration.ofNanos(System.nanoTime() - startNanos).toMillis());
+    }
+
+    /** Returns the first documents of {@code batches} that fit into one body. */
+    static byte[] createBulk(List<Batch> batches) {
+        ByteArrayOutputStream bulk = new ByteArrayOutputStream();
+        SourceReader reader = new SourceReader();
+        for (Batch batch : batches) {
+            for (int index = 0; index < batch.getOperationCount(); index++) {
+                if (batch.getType(index) == OperationType.DELETE) {
+                    continue;
+                }
+                if (bulk.size() + reader.seek(batch, index).getLength() > BULK_BYTES) {
+                    return bulk.toByteArray();
+                }
+                bulk.writeBytes(ACTION_LINE);
+                for (byte value : reader.toByteArray()) {
+                    bulk.write(value == '\n' ? ' ' : value);
+                }
+                bulk.write('\n');
+            }
+        }
+        return bulk.toByteArray();
+    }
+
+    static WriteRequest encodeBulk(byte[] bulk) {
+        RequestBody body = new RequestBody(new MemoryBudget("warm-up", MEMORY_BYTES), MEMORY_BYTES, bulk.length);
+        try {
+            body.appendChunk(Unpooled.wrappedBuffer(bulk));
+            WriteItems items = new BulkParser(body, Map.of("index", "warm-up")::get, BULK_BYTES).parseFirstSlice();
+            var builder = new WriteRequest.Builder(SourceAppender.ofColumns(bulk.length, items.takeSplitSources()));
+            for (int itemIndex = 0; itemIndex < items.getItemCount(); itemIndex++) {
+                WriteItems.Item item = items.getItem(itemIndex);
+                if (item.failure() == null) {
+                    builder.addItem(item.header().item(), item.source(), item.sourceOffset(), item.sourceLength());
+                }
+            }
+            return builder.build(new RequestId(0, 0));
+        } finally {
+            body.release();
+        }
+    }
+}

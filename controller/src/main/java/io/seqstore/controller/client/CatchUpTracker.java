@@ -24,6 +24,9 @@ public final class CatchUpTracker {
     /** Far above one indexing task plus the pause of indexing while the node's other copies catch up. */
     private static final long STALL_TIMEOUT_MILLIS = 120_000;
 
+    /** The total time per incarnation for which copies that are in sync keep searches off the node while its other copies replay. */
+    private static final long MAX_DEFERRAL_MILLIS = 10_000;
+
     /** Since the copy's admission. Polls are counted, so a pause of this process is no stall. */
     private static final class Progress {
         long minBacklog = Long.MAX_VALUE;
@@ -42,6 +45,7 @@ public final class CatchUpTracker {
     private final Map<ShardId, Progress> progressByShard = new TreeMap<>();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private boolean polling;
+    private long deferralMillis;
 
     /** {@code indexBacklog} returns the operations that the search index of an in-sync copy lacks, or 0 once it has caught up. */
     public CatchUpTracker(
@@ -70,10 +74,13 @@ public final class CatchUpTracker {
 
     private void pollCopies() {
         progressByShard.keySet().removeIf(shardId -> !isBehind(shardId));
-        progressByShard.replaceAll(
-                (shardId, progress) -> metadata.getShard(shardId).isInSync(nodeName, incarnation)
-                        ? pollCopy(shardId, progress)
-                        : new Progress());
+        if (deferralMillis < MAX_DEFERRAL_MILLIS
+                && !progressByShard.keySet().stream().allMatch(this::isInSync)) {
+            deferralMillis += POLL_INTERVAL_MILLIS;
+        } else {
+            progressByShard.replaceAll(
+                    (shardId, progress) -> isInSync(shardId) ? pollCopy(shardId, progress) : new Progress());
+        }
         polling = !progressByShard.isEmpty();
         if (polling) {
             loop.schedule(POLL_INTERVAL_MILLIS, this::pollCopies);
@@ -98,6 +105,10 @@ public final class CatchUpTracker {
             requests.submitCommand(shardId, new Command.MarkSearchReady(shardId, nodeName, incarnation));
         }
         return progress;
+    }
+
+    private boolean isInSync(ShardId shardId) {
+        return metadata.getShard(shardId).isInSync(nodeName, incarnation);
     }
 
     private boolean isBehind(ShardId shardId) {

@@ -63,6 +63,16 @@ class CatchUpTrackerTest {
     }
 
     @Test
+    void searchesWaitUpToTenSecondsForTheOtherReplaysOfTheNode() {
+        indexBacklog = () -> 0;
+        cluster.applyNodeResponses(shard -> shard.shardId().shardNumber() == 0);
+        runFor(9_000);
+        assertThat(followed.getShards()).noneMatch(shard -> followed.isCopySearchReady(shard, "n0"));
+        runFor(2_000);
+        assertThat(followed.getShards()).anyMatch(shard -> followed.isCopySearchReady(shard, "n0"));
+    }
+
+    @Test
     void indexThatGainsOnItsShardIsAwaitedWithoutATimeout() {
         indexBacklog = () -> 1_000 - nowMillis / 100_000;
         cluster.settleShards();

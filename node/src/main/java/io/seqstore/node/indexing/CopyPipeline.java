@@ -219,7 +219,7 @@ final class CopyPipeline implements DerivedData {
         }
         pipeline.slots.setBlockedPriorities(this, plan.getBlockedPriorities());
         plan.getWakeNanos().ifPresent(this::scheduleTimer);
-        publishStatus(observed, opened);
+        publishStatus(observed);
         wakeSeqNo = plan.getWakeSeqNo();
         // The checkpoint may have advanced before the shard's thread could see the new number.
         observeCheckpoint(source.history().getStableCheckpoint());
@@ -287,10 +287,10 @@ final class CopyPipeline implements DerivedData {
                 index.hasUncommittedChanges(),
                 index.getMerger()::needsMerge,
                 index.hasUnsettledDocuments() ? unsettledTypes : FieldTypes.SETTLED,
-                pipeline.isTailTooLarge(this, index.getTailBytes()));
+                !pipeline.tails.recordTail(this, index.getTailBytes()));
     }
 
-    private void publishStatus(Observation observed, @Nullable OpenIndex opened) {
+    private void publishStatus(Observation observed) {
         Observation.Index index = observed.index();
         status = new Status(
                 copyRole.role(),
@@ -307,8 +307,7 @@ final class CopyPipeline implements DerivedData {
                         overdueNanos,
                         observed.demand().searched(),
                         copyRole.role().inSync(),
-                        !copyRole.fullyReplicated() || !status.searchReady,
-                        opened == null ? 0 : opened.index().getTailBytes()));
+                        !copyRole.fullyReplicated() || !status.searchReady));
     }
 
     /** An earlier timer is kept. It causes at most one needless plan. */
@@ -355,7 +354,10 @@ final class CopyPipeline implements DerivedData {
         List<Peer> replicas = status.searchReady ? copyRole.replicas() : List.of();
         return switch (task) {
             case Task.Open _ -> throw new IllegalStateException("the index of shard " + shardId + " is open");
-            case Task.Append append -> withEvent(() -> index.appendOperations(append.toSeqNo()), () -> {});
+            case Task.Append append ->
+                withEvent(
+                        () -> index.appendOperations(append.toSeqNo(), bytes -> pipeline.tails.recordTail(this, bytes)),
+                        () -> {});
             case Task.Seal seal -> withEvent(() -> worker.sealOperations(index, seal, replicas), () -> {});
             case Task.Merge merge -> withEvent(() -> index.getMerger().mergeSegments(merge.limitSeqNo()), () -> {});
             case Task.Reindex _ -> withEvent(index::reindexDocuments, () -> {});
@@ -458,6 +460,7 @@ final class CopyPipeline implements DerivedData {
     private void closeFailedIndex(@Nullable OpenIndex failed, Throwable failure) {
         if (!lifecycle.isStopped() && Objects.equals(failed, lifecycle.findOpenIndex())) {
             lifecycle.closeFailedIndex(failure);
+            var _ = pipeline.tails.recordTail(this, 0);
             planner.recordIndexFailure(System.nanoTime());
             failCallers(createFailureError(failure));
         }

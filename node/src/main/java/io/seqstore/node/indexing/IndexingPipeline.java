@@ -4,7 +4,6 @@ import io.seqstore.common.FatalErrors;
 import io.seqstore.common.ShardId;
 import io.seqstore.node.indexing.plan.ThreadSlots;
 import io.seqstore.node.shard.Peers;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -27,14 +26,15 @@ final class IndexingPipeline implements AutoCloseable {
     private static final long BACKLOG_SAMPLE_MILLIS = 200;
 
     /** @param degraded whether the shard lacks a copy, or this copy is not search-ready */
-    record CopyLoad(long overdueNanos, boolean searched, boolean inSync, boolean degraded, long tailBytes) {
-        static final CopyLoad NONE = new CopyLoad(0, false, true, false, 0);
+    record CopyLoad(long overdueNanos, boolean searched, boolean inSync, boolean degraded) {
+        static final CopyLoad NONE = new CopyLoad(0, false, true, false);
     }
 
     final IndexingSettings settings;
     final IndexingPool pool;
     final SegmentExchange exchange;
     final ThreadSlots<CopyPipeline> slots;
+    final TailBudget<CopyPipeline> tails;
 
     private final Peers peers;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
@@ -43,9 +43,7 @@ final class IndexingPipeline implements AutoCloseable {
     private final Map<CopyPipeline, CopyLoad> overdueCopies = new HashMap<>();
     private final Set<CopyPipeline> outOfSyncCopies = new HashSet<>();
     private final Set<CopyPipeline> degradedCopies = new HashSet<>();
-    private final Map<CopyPipeline, Long> tailBytesByCopy = new HashMap<>();
     private final BacklogController backlogController = new BacklogController();
-    private long totalTailBytes;
     private boolean catchingUp;
     private long catchUpStartNanos;
     private boolean samplingBacklog;
@@ -57,6 +55,7 @@ final class IndexingPipeline implements AutoCloseable {
         pool = new IndexingPool(settings.threadCount());
         exchange = new SegmentExchange(peers, pool, settings.threadCount(), copies);
         slots = new ThreadSlots<>(settings.threadCount());
+        tails = new TailBudget<>(settings.tailBytes());
         catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
         thread.setRemoveOnCancelPolicy(true);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -84,16 +83,7 @@ final class IndexingPipeline implements AutoCloseable {
         return CopyRole.find(peers.getMetadata(), shardId, peers.getLocalNodeName(), settings.shareSegments());
     }
 
-    /** While the tails exceed their budget, those of at least average size are sealed. */
-    boolean isTailTooLarge(CopyPipeline copy, long tailBytes) {
-        recordTailBytes(copy, tailBytes);
-        return tailBytes > 0
-                && totalTailBytes > settings.tailBytes()
-                && tailBytes * tailBytesByCopy.size() >= totalTailBytes;
-    }
-
     void recordLoad(CopyPipeline copy, CopyLoad load) {
-        recordTailBytes(copy, load.tailBytes);
         setMembership(degradedCopies, copy, load.degraded);
         if (setMembership(outOfSyncCopies, copy, !load.inSync) && outOfSyncCopies.size() <= 1) {
             thread.execute(this::updateRecoveryPause);
@@ -129,6 +119,7 @@ final class IndexingPipeline implements AutoCloseable {
 
     void removeCopy(CopyPipeline copy) {
         slots.setBlockedPriorities(copy, Set.of());
+        var _ = tails.recordTail(copy, 0);
         recordLoad(copy, CopyLoad.NONE);
     }
 
@@ -145,6 +136,11 @@ final class IndexingPipeline implements AutoCloseable {
             event.run();
             planUnblockedCopies();
             copy.runPlan();
+            // The largest tail may have no event of its own.
+            CopyPipeline largest = tails.findCopyToSeal();
+            if (largest != null && !largest.equals(copy)) {
+                largest.runPlan();
+            }
         } catch (RuntimeException | Error e) {
             FatalErrors.reportIfFatal(e);
             LOGGER.error("planning the search index of a copy failed", e);
@@ -166,18 +162,6 @@ final class IndexingPipeline implements AutoCloseable {
         }
         slots.setRecoveryPaused(catchingUp && System.nanoTime() - catchUpStartNanos < MAX_RECOVERY_PAUSE_NANOS);
         planUnblockedCopies();
-    }
-
-    private void recordTailBytes(CopyPipeline copy, long tailBytes) {
-        Long previousBytes = tailBytes > 0 ? tailBytesByCopy.put(copy, tailBytes) : tailBytesByCopy.remove(copy);
-        long growthBytes = tailBytes - (previousBytes == null ? 0 : previousBytes);
-        totalTailBytes += growthBytes;
-        // The largest tail may have no event of its own.
-        if (growthBytes != 0 && totalTailBytes > settings.tailBytes()) {
-            Collections.max(tailBytesByCopy.entrySet(), Map.Entry.comparingByValue())
-                    .getKey()
-                    .requestPlan();
-        }
     }
 
     private static boolean setMembership(Set<CopyPipeline> copies, CopyPipeline copy, boolean member) {

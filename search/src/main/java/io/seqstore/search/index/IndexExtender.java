@@ -5,6 +5,7 @@ import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IOUtils;
@@ -40,9 +41,15 @@ final class IndexExtender {
         this.directory = directory;
     }
 
-    synchronized void appendOperations(long toSeqNo) throws IOException {
+    synchronized void appendOperations(long toSeqNo, LongPredicate mayKeepBytes) throws IOException {
         if (toSeqNo > getVisibleSeqNo()) {
-            publishTail(fillTail(takeTail(), getSealedSeqNo() + 1, toSeqNo));
+            OpenTail filled = fillTail(takeTail(), getSealedSeqNo() + 1, toSeqNo);
+            if (filled.getVersion().lastSeqNo() == toSeqNo
+                    && mayKeepBytes.test(filled.getVersion().heapBytes())) {
+                publishTail(filled);
+            } else {
+                sealTail(filled);
+            }
         }
         // The tail has reached its memory limit.
         if (toSeqNo > getVisibleSeqNo()) {
@@ -56,12 +63,7 @@ final class IndexExtender {
             // A remainder that is worth dividing among threads becomes segments of its own.
             long lastSeqNo =
                     toSeqNo - visibleSeqNo < 2L * rangeIndexer.getMinPartOperationCount() ? toSeqNo : visibleSeqNo;
-            try (OpenTail filled = fillTail(takeTail(), getSealedSeqNo() + 1, lastSeqNo);
-                    SegmentReferences references = new SegmentReferences()) {
-                addSegments(
-                        filled.writeSegment(directory, rangeIndexer, references),
-                        filled.getVersion().lastSeqNo());
-            }
+            sealTail(fillTail(takeTail(), getSealedSeqNo() + 1, lastSeqNo));
         }
         if (toSeqNo > getSealedSeqNo()) {
             RangeRequest range = new RangeRequest(getSealedSeqNo() + 1, toSeqNo);
@@ -100,6 +102,15 @@ final class IndexExtender {
             tail = remainder;
         }
         stagedFiles.removeCoveredSegments(store.peekState().sealed());
+    }
+
+    private void sealTail(OpenTail filled) throws IOException {
+        try (filled;
+                SegmentReferences references = new SegmentReferences()) {
+            addSegments(
+                    filled.writeSegment(directory, rangeIndexer, references),
+                    filled.getVersion().lastSeqNo());
+        }
     }
 
     private void addSegments(RangeIndexer.Result added, long maxSeqNo) throws IOException {

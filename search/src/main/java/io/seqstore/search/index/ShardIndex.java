@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -115,7 +116,12 @@ public final class ShardIndex implements Closeable {
 
     /** Makes the operations up to {@code toSeqNo} visible in the tail. They are sealed if it reaches its memory limit. */
     public void appendOperations(long toSeqNo) throws IOException {
-        extender.appendOperations(toSeqNo);
+        appendOperations(toSeqNo, _ -> true);
+    }
+
+    /** As {@link #appendOperations(long)}, but seals the tail at once unless {@code mayKeepBytes} accepts its {@link #getTailBytes}. */
+    public void appendOperations(long toSeqNo, LongPredicate mayKeepBytes) throws IOException {
+        extender.appendOperations(toSeqNo, mayKeepBytes);
     }
 
     /** Makes the operations up to {@code toSeqNo} visible in segments. Those in the tail are not parsed again. */

@@ -1,0 +1,32 @@
+package io.seqstore.node.indexing;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** The heap of the open tails of a node's copies. While they exceed the limit, those of at least average size are sealed. Thread-safe. */
+final class TailBudget<C> {
+    private final long limitBytes;
+    private final Map<C, Long> bytesByCopy = new HashMap<>();
+    private long totalBytes;
+
+    TailBudget(long limitBytes) {
+        this.limitBytes = limitBytes;
+    }
+
+    /** Records the size of a tail, and returns whether {@code copy} may keep it. */
+    synchronized boolean recordTail(C copy, long tailBytes) {
+        Long previousBytes = tailBytes > 0 ? bytesByCopy.put(copy, tailBytes) : bytesByCopy.remove(copy);
+        totalBytes += tailBytes - (previousBytes == null ? 0 : previousBytes);
+        return tailBytes == 0 || totalBytes <= limitBytes || tailBytes * bytesByCopy.size() < totalBytes;
+    }
+
+    /** Returns the copy with the largest tail, or null if the tails are within the limit. */
+    synchronized @Nullable C findCopyToSeal() {
+        return totalBytes <= limitBytes
+                ? null
+                : Collections.max(bytesByCopy.entrySet(), Map.Entry.comparingByValue())
+                        .getKey();
+    }
+}

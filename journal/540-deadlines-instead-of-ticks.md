@@ -1,7 +1,5 @@
 # Deadlines instead of ticks
 
-**Not on main;** the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses.
-
 A shard loop sleeps until its next deadline. With 1,000 idle copies it takes 0.045% of a core instead of 0.4%, and the storage threads 0.02% instead of 0.4%.
 
 ## Problem
@@ -40,3 +38,30 @@ The idle figures are one run of 40 s on a busy 32-core machine, 90 s after the l
 
 - A change of the link conditions took effect only because every copy was flushed within a second. A scenario caught it.
 - `forcedPromotionSucceedsOnANodeThatIsDeletingItsCopy` assumed that a node whose metadata response was lost catches up within 1 s. With the new random stream that took 1.67 s. It now waits for the metadata.
+
+## The port to release 0.4.0
+
+The sections above describe commit 3c681986. What differs on main:
+
+- A loop ticks at least every 250 ms, because the health monitor takes a missing tick for a stalled thread. The host's rule for pauses is therefore unchanged.
+- A tick visits only the busy copies. It had asked every active copy whether it was quiet: 12% of the loop in `500-indices`.
+- The storage threads keep their intervals, but skip a scan of all copies until the log has grown by 1 MiB, or 2 ms per copy (at most 10 s) have passed. The old rule
+  waited for 40 s of silence, so one write a minute kept the full cost, and a node of ten copies waited 20 s for nothing.
+- `ShardId` has its own hash. The generated one gave the 5,000 shards of 20 indices 839 values, and `Map.copyOf` probed linearly through them in each usage report.
+
+Percent of a core per node with 5,000 copies, on a busy machine, one run of 20 s each: 40 s after the last write before the changes, and 130 s after it with them, when no tombstone was left to expire. All three nodes are controllers.
+
+| Threads | Before | After |
+|---|---|---|
+| Shard loop | 1.78 | 0.06 |
+| Flush, merge, compaction; after, also sealing | 2.25 | 0.24 |
+| Indexing timer, which the new indexing pipeline replaced | 0.88 | Under 0.02 |
+| Control lane, heartbeats, health, usage reports | 0.99 | 0.80 |
+| Raft, controller, rebalancer | 0.80 | 0.67 |
+| Compiler and the rest | 0.73 | 0.42 |
+| **Node** | **7.43** | **2.19** |
+
+The target of 2% is missed on a controller. A node without that role was not measured. Heartbeats and Raft's timers are unchanged: what remains of them is the price of
+their wake-ups, and [571](571-idle-controller-and-raft-heartbeats.md) has the only design that lowered it.
+
+The gain under load is in [655](655-write-path-cpu.md).

@@ -1,6 +1,6 @@
 # Small writes on one thread
 
-**Not on main;** the code is in commit 3c681986. Not ported: it gains 3 µs.
+**Not on main;** the code is in commit 3c681986. Not ported: it gains 3 µs, and puts encoding and TLS on the shard loop.
 
 While a node gets little, a bulk of up to 256 KiB is read, parsed, compressed, stamped and answered on the shard loop. That removes 4 of 24 context switches per bulk, and about 3 µs per document in `dashboards`.
 
@@ -35,3 +35,7 @@ The host was contended during these runs, which raised all figures by a third.
 - **One other request should send a connection back.** The load generator sends searches on the connections of its bulks, so a third of the bulks stayed on the HTTP thread, and that build was no cheaper than its parent.
 
 Compressed bodies are still inflated and parsed on a worker, because their size is not known beforehand. With several shard loops, from eight cores on, a connection and its shard are usually on different ones.
+
+## Release 0.4.0
+
+Only the cheapest hop is gone: the response of a bulk of up to 1,024 items is rendered on its connection's thread, and no longer on a worker in between. See [655](655-write-path-cpu.md).

@@ -1,7 +1,5 @@
 # Commits on the shard loop
 
-**Not on main;** the code is in commit 3c681986. Not ported: it puts fsync on the shard loop.
-
 While fsyncs are short and rare, the shard loop syncs the log itself, and a standby thread runs the loop if one hangs. That takes 18% off the write path in `dashboards`.
 
 ## Problem
@@ -46,3 +44,23 @@ the mean and range of 6 to 8 intervals.
 ## Cost
 
 A read barrier or another write that arrives during such an fsync waits for it: under 8 ms as a rule, and at most 110 ms when a disk begins to hang. A loop that polls for gets does not commit.
+
+## The port to release 0.4.0
+
+The sections above describe commit 3c681986. What the port changed:
+
+- A disk with occasional slow fsyncs stalled reads at each of them, because one fast commit restored the permission. A commit of over 20 ms now suspends it for 100 times its duration, up to 12 s.
+- An `Error` during a commit had only stopped the commit thread. On a shard loop it would have dropped one frame and let the next be written, so it now fails the log.
+- The sync listener ran outside the loop, and so woke the loop's own selector.
+
+Bulks of 100 at 11,250 documents/s without searches, one run each in turn: shard and log threads took 27.3 µs per document instead of 31.9, with 1,880 context switches per second instead of 2,650.
+The HTTP threads of that run were 10% cheaper too, so the gain may be as low as 1.5 µs. With three clusters on the same six cores the loop never committed, as intended.
+
+`O_DIRECT` was measured again, on ext4 under Linux 7.3. CPU µs per commit, 200 rounds of each variant in turn:
+
+| Frame | Growing file, end marker | **Recycled, end marker** | Recycled, no marker | `O_DIRECT`, recycled, end marker | `O_DIRECT`, no marker; with `O_DSYNC` |
+|---|---|---|---|---|---|
+| 12 KiB | 179 | 128 | 114 | 134 | 105; 101 |
+| 96 KiB | 236 | 163 | 153 | 178 | 150; 143 |
+
+It is slower with the end marker, which becomes a second device write, and saves only 20 to 27 µs without that protection. The prototype's gain came from growing files. Rejected.

@@ -1,7 +1,5 @@
 # Bulks with client ids
 
-**Not on main;** the code is in commit 3c681986. It belongs to the storage and write path of that commit, which the column engine replaces or reuses.
-
 **The target is missed:** a bulk with client ids still costs per shard. The write path takes about 40 µs per document with 45 shards and 90 with 400. Sharing bytes and fsyncs among shards does not help, because the cost is cache misses on each copy's state.
 
 ## Where the time goes
@@ -40,3 +38,8 @@ The two rejected changes are `benchmarks/experiments/commit-delay.patch` and `ch
 
 Fewer batches, or fewer cache lines per copy. A replica could log a frame and acknowledge it from one flat table of terms and sessions, and apply it to its copies later, many batches at a time. That needs a second
 protocol path with its own proof. Waiting for the next bulk is no option at this rate: it comes after 18 ms.
+
+## Release 0.4.0
+
+The sections above describe commit 3c681986. Main has its checkpoint rule and its list of unwritten batches, but keeps small batches decoded, and caches no membership flags.
+[655](655-write-path-cpu.md) has the measurements and three further changes. The target is still missed.

@@ -35,7 +35,7 @@ public final class ColumnBlockWriter {
     private static final int MIN_TEMPLATE_BYTES = 32 << 10;
 
     /** The encoder judges a shorter sample more strictly than the whole column. */
-    private static final int TEMPLATE_SAMPLE_BYTES = 192 << 10;
+    private static final int TEMPLATE_SAMPLE_BYTES = 384 << 10;
 
     /** Frames with fewer stored bytes per value may have short values that repeat across blocks. */
     private static final int MIN_REUSED_BYTES_PER_VALUE = 16;

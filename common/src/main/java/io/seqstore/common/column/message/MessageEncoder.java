@@ -23,7 +23,7 @@ public final class MessageEncoder {
     private static final double MAX_GRAPH_SHARE = 0.5;
 
     /** The size that a graph may reach early in a column, while most templates are still new. */
-    private static final int GRAPH_WARM_UP_BYTES = 48 << 10;
+    private static final int GRAPH_WARM_UP_BYTES = 96 << 10;
 
     /** The share of the bytes so far by which a graph may grow beyond that. */
     private static final double MAX_GRAPH_GROWTH = 0.25;

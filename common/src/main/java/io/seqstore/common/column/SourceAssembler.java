@@ -7,6 +7,7 @@ import io.seqstore.common.column.StringPages.Encoding;
 import io.seqstore.common.column.bytes.Timestamps;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.column.message.MessageDecoder;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class SourceAssembler {
     private static final int[] NO_ORDINALS = new int[0];
     private static final Column NO_NUMBERS = Column.ofCount(0);
+
+    private static final int MIN_ROWS_PER_SKELETON = 16;
 
     // How a cursor writes a value.
     private static final int NOTHING = 0;
@@ -33,7 +36,13 @@ public final class SourceAssembler {
     private final @Nullable Cursor[] cursors;
     private final byte[] buffer;
 
-    /** For each column, the index of the first value of {@link #nextRow}. */
+    /** Empty until {@link #findSpans} has found them. */
+    private @Nullable RepeatedSpan[][] spansBySkeleton = new RepeatedSpan[0][];
+
+    /** Whether a column's value index is known to be the row. */
+    private boolean[] isRowColumn;
+
+    /** For each other column, the index of the first value of {@link #nextRow}. */
     private int[] valueIndices;
 
     /** -1 after a failure. */
@@ -44,6 +53,7 @@ public final class SourceAssembler {
         directory = block.directory;
         cursors = new Cursor[directory.columns.length];
         valueIndices = new int[cursors.length];
+        isRowColumn = new boolean[cursors.length];
         buffer = new byte[directory.maxSourceLength + Column.MAX_NUMERIC_TEXT_BYTES + Words.PADDING_BYTES];
     }
 
@@ -54,24 +64,69 @@ public final class SourceAssembler {
 
     /** Returns the length of the source. */
     public int assembleSource(int row) {
-        Schema schema = directory.schema;
+        int skeleton = directory.skeletonIndices[row];
         if (row != nextRow) {
             valueIndices = directory.findValueIndices(row);
+        } else if (row > 0 && spansBySkeleton.length == 0) {
+            findSpans();
         }
         nextRow = -1;
-        int[] fragments = schema.skeletons[directory.skeletonIndices[row]];
-        int[] fragmentColumns = schema.fragmentColumns;
-        int[] indices = valueIndices;
-        ByteStrings literals = schema.literals;
-        byte[] target = buffer;
-        int offset = 0;
-        for (int slot = 0; slot < fragments.length - 1; slot++) {
-            offset = literals.copyString(fragments[slot], target, offset);
-            int column = fragmentColumns[fragments[slot]];
-            offset = getCursor(column).writeValue(indices[column]++, target, offset);
-        }
+        int[] fragments = directory.schema.skeletons[skeleton];
+        int slotCount = fragments.length - 1;
+        int offset = spansBySkeleton.length == 0 || spansBySkeleton[skeleton].length == 0
+                ? writeSlots(row, fragments, 0, slotCount, 0)
+                : writeSlotsAndSpans(row, fragments, spansBySkeleton[skeleton]);
         nextRow = row + 1;
-        return literals.copyString(fragments[fragments.length - 1], target, offset);
+        return directory.schema.literals.copyString(fragments[slotCount], buffer, offset);
+    }
+
+    /** Only a reader of consecutive rows with repeated skeletons gains from spans. */
+    private void findSpans() {
+        int skeletonCount = directory.schema.getSkeletonCount();
+        if (skeletonCount <= directory.skeletonIndices.length / MIN_ROWS_PER_SKELETON) {
+            isRowColumn = RepeatedSpan.findRowColumns(directory.schema);
+            spansBySkeleton = new RepeatedSpan[skeletonCount][];
+            Arrays.setAll(spansBySkeleton, skeleton -> RepeatedSpan.findSpans(directory, skeleton, isRowColumn));
+        }
+    }
+
+    private int writeSlotsAndSpans(int row, int[] fragments, @Nullable RepeatedSpan[] spans) {
+        int offset = 0;
+        int writtenSlotCount = 0;
+        for (int slot = 0; slot < spans.length; slot++) {
+            RepeatedSpan span = spans[slot];
+            if (span != null) {
+                offset = writeSpan(
+                        row, fragments, slot, span, writeSlots(row, fragments, writtenSlotCount, slot, offset));
+                writtenSlotCount = span.endSlot;
+                slot = span.endSlot - 1;
+            }
+        }
+        return writeSlots(row, fragments, writtenSlotCount, spans.length, offset);
+    }
+
+    private int writeSpan(int row, int[] fragments, int startSlot, RepeatedSpan span, int offset) {
+        int ordinal = span.keyColumn == Directory.NO_KEY
+                ? 0
+                : getCursor(span.keyColumn).readOrdinal(row);
+        if (span.hasText(ordinal)) {
+            return span.writeText(buffer, offset);
+        }
+        int end = writeSlots(row, fragments, startSlot, span.endSlot, offset);
+        span.setText(ordinal, buffer, offset, end);
+        return end;
+    }
+
+    private int writeSlots(int row, int[] fragments, int startSlot, int endSlot, int startOffset) {
+        int[] fragmentColumns = directory.schema.fragmentColumns;
+        ByteStrings literals = directory.schema.literals;
+        int offset = startOffset;
+        for (int slot = startSlot; slot < endSlot; slot++) {
+            offset = literals.copyString(fragments[slot], buffer, offset);
+            int column = fragmentColumns[fragments[slot]];
+            offset = getCursor(column).writeValue(isRowColumn[column] ? row : valueIndices[column]++, buffer, offset);
+        }
+        return offset;
     }
 
     private Cursor getCursor(int columnIndex) {
@@ -137,6 +192,13 @@ public final class SourceAssembler {
             };
         }
 
+        int readOrdinal(int valueIndex) {
+            if (valueIndex < startIndex || valueIndex >= endIndex) {
+                loadPage(valueIndex);
+            }
+            return ordinals[valueIndex - startIndex];
+        }
+
         private int writePagedEntry(int ordinal, byte[] target, int offset) {
             int page = ordinal >>> entryPageShift;
             ByteStrings entries = entryPages[page];
@@ -172,9 +234,7 @@ public final class SourceAssembler {
 
         private void mapKeyPage(int valueIndex) {
             Cursor key = getCursor(layout.keyColumn);
-            if (valueIndex < key.startIndex || valueIndex >= key.endIndex) {
-                key.loadPage(valueIndex);
-            }
+            key.readOrdinal(valueIndex);
             if (ordinals.length < key.ordinals.length) {
                 ordinals = new int[key.ordinals.length];
             }

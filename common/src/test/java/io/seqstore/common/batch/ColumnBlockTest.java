@@ -72,6 +72,28 @@ class ColumnBlockTest {
     }
 
     @Test
+    void restoresFieldsThatChangeTogetherInSeveralSkeletons() {
+        for (int seed = 0; seed < 50; seed++) {
+            Random random = new Random(seed);
+            List<String> formats = List.of(
+                            "{'a':'x%1$d','b':'y%2$d','c':null,'d':true,'n':%3$d,'e':'z%1$d'}",
+                            "{'n':%3$d,'e':'z%1$d','d':true,'c':null,'b':'y%2$d','a':'x%1$d'}",
+                            "{'a':'x%1$d','b':'y%2$d','b':'y%2$d','c':null,'d':true,'n':%3$d,'e':'z%1$d'}",
+                            "{'a':'x%1$d','c':null,'d':true,'e':'z%1$d','n':%3$d}")
+                    .subList(0, 1 + seed % 4);
+            int runLength = 1 + random.nextInt(50);
+            List<String> sources = IntStream.range(0, 1500)
+                    .mapToObj(index -> formats.get(random.nextInt(formats.size()))
+                            .replace('\'', '"')
+                            .formatted(index / runLength % 30, index / runLength % 30 / 7, index))
+                    .toList();
+            assertThat(readSources(writeBlock(sources, false)))
+                    .as("seed=%d", seed)
+                    .isEqualTo(sources);
+        }
+    }
+
+    @Test
     void restoresExtremeNumbers() {
         List<String> numbers =
                 List.of("999999999999999999", "-999999999999999999", "0", "1", "-1", "72057594037927936");

@@ -1,7 +1,7 @@
 package io.seqstore.search.aggregation;
 
+import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongArrayList;
-import com.carrotsearch.hppc.LongIntHashMap;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueType;
 import java.util.ArrayList;
@@ -17,11 +17,10 @@ final class KeyDictionary {
 
     private final AggregationContext context;
     private final ValueType type;
-    private final LongIntHashMap keysByNumber = new LongIntHashMap();
     private final LongArrayList numbers = new LongArrayList();
 
-    /** A direct-mapped cache, which holds all values of a field such as a status code. */
-    private final int[] recentKeys = new int[1024];
+    /** An open-addressed table in which a slot is a number and then its key plus one, so a lookup reads one cache line. */
+    private long[] numberSlots = new long[2 * 16];
 
     private final BytesRefHash strings = new BytesRefHash();
 
@@ -48,23 +47,54 @@ final class KeyDictionary {
     }
 
     int addNumber(long number) {
-        int recentSlot = (int) (number & (recentKeys.length - 1));
-        int key = recentKeys[recentSlot];
-        if (key >= numbers.size() || numbers.buffer[key] != number) {
-            key = findOrInsertNumber(number);
-            recentKeys[recentSlot] = key;
-        }
-        return key;
+        int slot = findSlot(number);
+        return numberSlots[slot + 1] != 0 ? (int) numberSlots[slot + 1] - 1 : insertNumber(slot, number);
     }
 
-    private int findOrInsertNumber(long number) {
-        int slot = keysByNumber.indexOf(number);
-        if (slot >= 0) {
-            return keysByNumber.indexGet(slot);
+    /** As {@link #addNumber} for each. The first loop has no branch on the data, so that its cache misses overlap. */
+    void addNumbers(long[] batch, int count, int[] keys) {
+        long[] slots = numberSlots;
+        for (int index = 0; index < count; index++) {
+            int slot = getFirstSlot(batch[index]);
+            long difference = slots[slot] ^ batch[index];
+            keys[index] = ((int) slots[slot + 1] - 1) | (int) ((difference | -difference) >> 63);
         }
-        context.reserveBytes(KEY_BYTES);
-        keysByNumber.indexInsert(slot, number, numbers.size());
+        for (int index = 0; index < count; index++) {
+            if (keys[index] < 0) {
+                keys[index] = addNumber(batch[index]);
+            }
+        }
+    }
+
+    private int getFirstSlot(long number) {
+        return (int) BitMixer.mixPhi(number) << 1 & (numberSlots.length - 1);
+    }
+
+    private int findSlot(long number) {
+        int slot = getFirstSlot(number);
+        while (numberSlots[slot + 1] != 0 && numberSlots[slot] != number) {
+            slot = (slot + 2) & (numberSlots.length - 1);
+        }
+        return slot;
+    }
+
+    private int insertNumber(int slot, long number) {
         numbers.add(number);
+        numberSlots[slot] = number;
+        numberSlots[slot + 1] = numbers.size();
+        if (8L * numbers.size() > 3L * numberSlots.length) {
+            long[] previousSlots = numberSlots;
+            // The table doubles, and a number takes another 8 bytes in the list.
+            context.reserveBytes((long) Long.BYTES * (previousSlots.length + numbers.size()));
+            numberSlots = new long[2 * previousSlots.length];
+            for (int previous = 0; previous < previousSlots.length; previous += 2) {
+                if (previousSlots[previous + 1] != 0) {
+                    int target = findSlot(previousSlots[previous]);
+                    numberSlots[target] = previousSlots[previous];
+                    numberSlots[target + 1] = previousSlots[previous + 1];
+                }
+            }
+        }
         return numbers.size() - 1;
     }
 

@@ -196,10 +196,14 @@ final class TermsAggregator extends BucketAggregator {
         int[] keys = getKeyBuffer(valueCount);
         long[] values = column.values;
         boolean isBinary = source.getType().isBinary();
-        boolean skipsOtherTerms = isBinary && !selectedKeys.isEmpty();
-        for (int index = 0; index < valueCount; index++) {
-            int knownKey = isBinary ? keysByOrdinal[(int) values[index]] - 1 : NO_KEY;
-            keys[index] = knownKey != NO_KEY || skipsOtherTerms ? knownKey : getKey(index);
+        if (!isBinary && !column.hasRoundedValues() && aggregation.include == null && aggregation.exclude == null) {
+            dictionary.addNumbers(values, valueCount, keys);
+        } else {
+            boolean skipsOtherTerms = isBinary && !selectedKeys.isEmpty();
+            for (int index = 0; index < valueCount; index++) {
+                int knownKey = isBinary ? keysByOrdinal[(int) values[index]] - 1 : NO_KEY;
+                keys[index] = knownKey != NO_KEY || skipsOtherTerms ? knownKey : getKey(index);
+            }
         }
         if (!column.isDense() || !excludedKeys.isEmpty()) {
             for (int index = 0; index < valueCount; index++) {

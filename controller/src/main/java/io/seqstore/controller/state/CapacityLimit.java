@@ -53,22 +53,31 @@ public enum CapacityLimit {
 
     public long getUsage(ClusterMetadata metadata) {
         return switch (this) {
-            case SHARDS -> metadata.getCopyCount();
+            case SHARDS -> countAssignableCopies(metadata, 0, 0);
             case METADATA_BYTES -> MetadataSizeLimit.computeSizeBytes(metadata);
             case ALIASES_AND_DATA_STREAMS -> metadata.getEntries("index_group").size();
         };
     }
 
+    /** Includes {@code addedShardCount} new shards. A node holds at most one copy of a shard. */
+    static long countAssignableCopies(ClusterMetadata metadata, long addedShardCount, int copiesPerShard) {
+        return Math.min(
+                metadata.getCopyCount() + addedShardCount * copiesPerShard,
+                (metadata.getShards().size() + addedShardCount) * countDataNodes(metadata));
+    }
+
+    private static long countDataNodes(ClusterMetadata metadata) {
+        return Math.max(
+                1,
+                metadata.getNodes().stream()
+                        .filter(node -> node.descriptor().hasDataRole())
+                        .count());
+    }
+
     /** That of {@link #METADATA_BYTES} follows this process's heap, and applies while it is the controller leader. */
     public long getMaximum(ClusterMetadata metadata) {
         return switch (this) {
-            case SHARDS ->
-                MAX_COPIES_PER_DATA_NODE
-                        * Math.max(
-                                1,
-                                metadata.getNodes().stream()
-                                        .filter(node -> node.descriptor().hasDataRole())
-                                        .count());
+            case SHARDS -> MAX_COPIES_PER_DATA_NODE * countDataNodes(metadata);
             case METADATA_BYTES -> MetadataSizeLimit.DEFAULT.maxBytes();
             case ALIASES_AND_DATA_STREAMS -> MAX_ENTRIES_PER_KIND;
         };

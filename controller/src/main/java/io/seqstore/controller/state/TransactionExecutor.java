@@ -138,7 +138,8 @@ final class TransactionExecutor {
         requireIndexAbsent(metadata, create.name());
         IndexSettings settings = IndexSettings.parse(create.settings()).requireFeatureLevel(metadata);
         long copyLimit = CapacityLimit.SHARDS.getMaximum(metadata);
-        long copyCount = metadata.getCopyCount() + (long) settings.getShardCount() * settings.getCopyCount();
+        long copyCount =
+                CapacityLimit.countAssignableCopies(metadata, settings.getShardCount(), settings.getCopyCount());
         if (copyCount > copyLimit) {
             throw CapacityLimit.createError(
                     "index [" + create.name() + "] would raise the count of shard copies to " + copyCount

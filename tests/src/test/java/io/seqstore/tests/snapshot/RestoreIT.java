@@ -357,7 +357,7 @@ class RestoreIT {
         client.put("/app-4", Map.of("aliases", Map.of("app", Map.of("is_write_index", !exceedsShardLimit))))
                 .requireSuccess();
         if (exceedsShardLimit) {
-            client.put("/other?wait_for_active_shards=0", Map.of("settings", Map.of("number_of_shards", 997)))
+            client.put("/other?wait_for_active_shards=0", Map.of("settings", Map.of("number_of_shards", 4997)))
                     .requireSuccess();
         }
 

@@ -1,6 +1,6 @@
 # Percentiles: a hash table of bins, filled in batches
 
-Percentiles by service take about a fifth of the CPU of release 0.3.0, with the same results and wire format. A full sketch takes 68 KB instead of 48.
+Percentiles by service on 3M reference documents take 309 ms of CPU (301–323) instead of 1,037 (997–1,098) in release 0.3.0, and 246 instead of 321 on container logs, in three alternating runs of `scripts/measure-searches`. The results and the wire format are the same. A full sketch takes 68 KB instead of 48.
 
 ## Problem
 

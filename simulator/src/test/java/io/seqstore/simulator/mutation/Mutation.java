@@ -59,7 +59,7 @@ enum Mutation {
     REFUSE_STORED_ALIAS_WRITE(
             "primary/VersionResolver",
             "if (heldSeqNo >= 0) { resolver.recoverResults(heldSeqNo);",
-            "if (AliasFence.isStale(request, copy.getIndex())) { resolver.isFenced = true; } else if (heldSeqNo >= 0) { resolver.recoverResults(heldSeqNo);"),
+            "if (AliasFence.isStale(request, copy.getIndex())) { resolver.refusal = AliasFence.createRefusal(); } else if (heldSeqNo >= 0) { resolver.recoverResults(heldSeqNo);"),
     NO_FENCING("OpenCopy", "isInstalling() || message.term() < log.getTerm()", "isInstalling()"),
     NO_ROLLBACK("log/CopyLog", "heldSlots.findOverlap(firstSeqNo, toSeqNo).countMembers()", "0"),
     NO_VOIDS_AT_PROMOTION("primary/PrimaryRole", "(log.getTerm() == 1 ? 0 : copy.getLimits().window())", "0"),

@@ -29,7 +29,7 @@ public record ShardId(long indexId, int shardNumber) implements Comparable<Shard
     /** The generated hash gives the shards of consecutive indices equal or adjacent values, which degrades hash tables. */
     @Override
     public int hashCode() {
-        return (int) (((indexId << 20) + shardNumber) * 0x9E3779B97F4A7C15L >>> 32);
+        return (int) ((((indexId << 20) + shardNumber) * 0x9E3779B97F4A7C15L) >>> 32);
     }
 
     @Override

@@ -44,6 +44,10 @@ public final class SourceBlocks {
         return false;
     }
 
+    public boolean isInColumnBlock(int sourceIndex) {
+        return getBlock(findBlockIndex(sourceIndex)).columns() != null;
+    }
+
     /** Returns the bytes of the sources, and for row blocks also those of their lengths. */
     public long getRawBytes() {
         long total = 0;

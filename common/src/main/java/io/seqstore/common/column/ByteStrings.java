@@ -41,6 +41,11 @@ public final class ByteStrings {
         return bytes;
     }
 
+    /** Returns the start and the end of each string. Callers must not modify the array. */
+    public int[] getBounds() {
+        return bounds;
+    }
+
     public int getStart(int index) {
         return bounds[2 * index];
     }
@@ -63,7 +68,7 @@ public final class ByteStrings {
         return false;
     }
 
-    int countBytes() {
+    public int countBytes() {
         int total = 0;
         for (int index = 0; index < bounds.length; index += 2) {
             total += bounds[index + 1] - bounds[index];

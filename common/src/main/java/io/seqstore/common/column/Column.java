@@ -140,12 +140,29 @@ public final class Column {
         };
     }
 
+    /** Returns the length of the text of a value. */
+    public int getValueLength(int valueIndex) {
+        if (!isNumeric()) {
+            return type == ValueType.NONE
+                    ? 0
+                    : strings.getLength(type == ValueType.DICTIONARY ? ordinals[valueIndex] : valueIndex);
+        }
+        int digitCount = getFractionDigits(valueIndex);
+        int fractionLength = digitCount + Integer.signum(digitCount);
+        if (timestampFormat != null) {
+            return Timestamps.SECONDS_LENGTH
+                    + fractionLength
+                    + timestampFormat.zone().length();
+        }
+        long number = numbers[valueIndex];
+        return (int) (number >>> 63)
+                + Math.max(1, Digits.countDecimalDigits(Math.abs(number) | 1) - scale)
+                + fractionLength;
+    }
+
     /** Returns the text of a value. It allocates. */
     public String formatValue(int valueIndex) {
-        int length = isNumeric() || type == ValueType.NONE
-                ? 0
-                : strings.getLength(type == ValueType.DICTIONARY ? ordinals[valueIndex] : valueIndex);
-        byte[] text = new byte[length + MAX_NUMERIC_TEXT_BYTES + Words.PADDING_BYTES];
+        byte[] text = new byte[getValueLength(valueIndex) + MAX_NUMERIC_TEXT_BYTES + Words.PADDING_BYTES];
         return new String(text, 0, writeValue(valueIndex, new Timestamps(), text, 0), UTF_8);
     }
 

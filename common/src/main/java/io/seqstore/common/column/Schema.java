@@ -14,7 +14,8 @@ public final class Schema {
     /** The column of a skeleton's last fragment. */
     static final int NO_COLUMN = -1;
 
-    static final int ROOT_PATH = 0;
+    /** The index of the path of the document itself. Every other path has a higher index than its parent. */
+    public static final int ROOT_PATH = 0;
 
     private static final TokenKind[] TOKEN_KINDS = TokenKind.values();
 
@@ -64,6 +65,28 @@ public final class Schema {
     /** No two columns have the same path and kind. It allocates. */
     public JsonPath getPath(int columnIndex) {
         return createPath(decodePathIndex(columnCodes[columnIndex]));
+    }
+
+    public int getPathCount() {
+        return pathCodes.length;
+    }
+
+    public int getPathIndex(int columnIndex) {
+        return decodePathIndex(columnCodes[columnIndex]);
+    }
+
+    public int getParentPath(int pathIndex) {
+        return pathCodes[pathIndex] >>> 1;
+    }
+
+    /** Returns whether the path is that of an array element, and not of a member. */
+    public boolean isElement(int pathIndex) {
+        return (pathCodes[pathIndex] & 1) != 0;
+    }
+
+    /** Returns the member name of each path, with its escapes. */
+    public ByteStrings getPathNames() {
+        return pathNames;
     }
 
     public TokenKind getKind(int columnIndex) {

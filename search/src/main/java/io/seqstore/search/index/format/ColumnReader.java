@@ -4,6 +4,7 @@ import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
 
 /** Random access to a column. It caches one block header, so it is not thread-safe. */
 public final class ColumnReader {
@@ -45,6 +46,9 @@ public final class ColumnReader {
     private final MappedBytes data;
     private final int headersOffset;
     private final int valueCount;
+    /** A copy of the group that is being matched with a set of ordinals. */
+    private byte @Nullable [] packedGroup;
+
     private int blockIndex = -1;
     private long minimum;
     private long mask;
@@ -224,22 +228,27 @@ public final class ColumnReader {
 
     private long matchMembers(int startInBlock, int count, long[] members) {
         int width = bitWidth;
-        int laneCount = Long.bitCount(LANE_BITS[width]);
         int lowest = (int) minimum;
         int valueMask = (int) mask;
+        int valueShift = shift;
+        byte[] packed = packedGroup == null ? new byte[Long.SIZE * Integer.BYTES + Long.BYTES] : packedGroup;
+        packedGroup = packed;
+        data.copyBytes(dataOffset + (startInBlock >>> 3) * width, packed, 0, SegmentInput.getPackedBytes(count, width));
         long matches = 0;
-        int index = 0;
-        if (shift == 0 && laneCount >= 3) {
-            for (; index + 3 <= count; index += 3) {
-                long lanes = SegmentInput.readPacked(data, dataOffset, startInBlock + index, width);
+        int index = count;
+        if (count == Long.SIZE && valueShift == 0 && 4 * width <= SegmentInput.MAX_UNALIGNED_BITS) {
+            for (; index > 0; index -= 4) {
+                long lanes = SegmentInput.readPacked(packed, index - 4, width);
                 long first = getBit(members, lowest + ((int) lanes & valueMask));
                 long second = getBit(members, lowest + ((int) (lanes >>> width) & valueMask));
                 long third = getBit(members, lowest + ((int) (lanes >>> (2 * width)) & valueMask));
-                matches |= (first + 2 * second + 4 * third) << index;
+                long fourth = getBit(members, lowest + ((int) (lanes >>> (3 * width)) & valueMask));
+                matches = 16 * matches + first + 2 * second + 4 * third + 8 * fourth;
             }
         }
-        for (; index < count; index++) {
-            matches |= getBit(members, (int) getPackedValue(startInBlock + index)) << index;
+        while (index > 0) {
+            int value = (int) SegmentInput.readPacked(packed, --index, width) & valueMask;
+            matches = 2 * matches + getBit(members, lowest + (value << valueShift));
         }
         return matches;
     }

@@ -8,14 +8,17 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Iterates the documents whose column has an ordinal of a set. It scans the column until that has cost as much as reading
+ * Iterates the documents whose column has an ordinal of a set. It scans the column until that has cost a part of what reading
  * the group index would, and then reads the index. A search that needs few of many matches therefore never reads it.
  */
 public final class OrdinalMatches extends AbstractDocIdSetIterator {
     // The work with the index that takes as long as the scan of one group of 64 values.
-    private static final int INDEX_ENTRIES_PER_SCAN = 16;
+    private static final int INDEX_ENTRIES_PER_SCAN = 24;
     private static final int CLEARED_BITS_PER_SCAN = 16 << 10;
     private static final int LOOKUPS_PER_SCAN = 2;
+
+    /** A search that needs all matches loses this part, and one that needs few of them at most the inverse. */
+    private static final int SCANNED_COST_DIVISOR = 8;
 
     private final SegmentData segment;
     private final FieldEntry.GroupIndex index;
@@ -52,7 +55,7 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         valueCount = field.values().valueCount();
         groupCount = Math.ceilDiv(valueCount, 1 << GROUP_SHIFT);
         indexGroupCount = Math.ceilDiv(valueCount, 1 << index.groupShift());
-        remainingScanCount = estimateIndexCost(cost);
+        remainingScanCount = estimateScanCount(cost);
     }
 
     /** After the current document, it may skip those without one of {@code subset}, which is null if it is empty. */
@@ -64,16 +67,17 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         long matchCount = cost * subset.size() / initialOrdinalCount;
         ordinals = subset;
         candidatesReference.clear();
-        remainingScanCount = estimateIndexCost(matchCount);
+        remainingScanCount = estimateScanCount(matchCount);
     }
 
-    /** Returns the number of groups whose scan takes as long as reading the index. */
-    private long estimateIndexCost(long matchCount) {
-        return index.list().valueCount() == 0
+    /** Returns the number of groups to scan before reading the index. */
+    private long estimateScanCount(long matchCount) {
+        long indexCost = ordinals.size() / LOOKUPS_PER_SCAN
+                + Math.min(matchCount, (long) ordinals.size() * indexGroupCount) / INDEX_ENTRIES_PER_SCAN
+                + indexGroupCount / CLEARED_BITS_PER_SCAN;
+        return index.list().valueCount() == 0 || indexCost >= groupCount
                 ? Long.MAX_VALUE
-                : ordinals.size() / LOOKUPS_PER_SCAN
-                        + Math.min(matchCount, (long) ordinals.size() * indexGroupCount) / INDEX_ENTRIES_PER_SCAN
-                        + indexGroupCount / CLEARED_BITS_PER_SCAN;
+                : indexCost / SCANNED_COST_DIVISOR;
     }
 
     /** Returns the ordinal that the current document matches with. */
@@ -164,10 +168,7 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         for (int ordinal = ordinals.minimum();
                 ordinal <= ordinals.maximum();
                 ordinal = ordinals.findNextOrdinal(ordinal)) {
-            long base = (long) ordinal * indexGroupCount;
-            for (long entry = cursor.advance(base); entry < base + indexGroupCount; entry = cursor.readNextValue()) {
-                groups.set((int) (entry - base));
-            }
+            cursor.collectRange((long) ordinal * indexGroupCount, groups);
         }
         return groups;
     }

@@ -1,5 +1,7 @@
 package io.seqstore.search.index.format;
 
+import io.seqstore.common.wire.LittleEndian;
+
 /** A cursor over a mapped segment. Word loads may pass the end of a value, since the file's trailer always follows. */
 final class SegmentInput {
     static final int MAX_UNALIGNED_BITS = 56;
@@ -29,6 +31,12 @@ final class SegmentInput {
     static long readPacked(MappedBytes data, int packedOffset, int index, int bitWidth) {
         int bitIndex = index * bitWidth;
         return data.getLong(packedOffset + (bitIndex >>> 3)) >>> (bitIndex & 7);
+    }
+
+    /** As the other overload, from the start of a padded copy. */
+    static long readPacked(byte[] packed, int index, int bitWidth) {
+        int bitIndex = index * bitWidth;
+        return LittleEndian.getLong(packed, bitIndex >>> 3) >>> (bitIndex & 7);
     }
 
     /** Decodes {@code count} packed values. {@code target} needs room for 7 more. */

@@ -1,5 +1,8 @@
 package io.seqstore.search.index.format;
 
+import io.seqstore.common.wire.LittleEndian;
+import org.apache.lucene.util.FixedBitSet;
+
 /** Reads the output of a {@link SortedListWriter} in ascending order. Not thread-safe. */
 final class SortedListCursor {
     static final int BLOCK_SIZE = 128;
@@ -14,6 +17,9 @@ final class SortedListCursor {
 
     /** The decoded block, followed by the first value of the next block or {@link #END}. */
     private final long[] values = new long[BLOCK_SIZE + 1];
+
+    /** The low and high bits of a block, and padding. */
+    private final byte[] encoded = new byte[BLOCK_SIZE * Long.BYTES + 3 * BLOCK_SIZE / Byte.SIZE + Long.BYTES];
 
     private int block = -1;
     private int length;
@@ -64,6 +70,23 @@ final class SortedListCursor {
         return values[++index];
     }
 
+    /** Sets the bit {@code value - base} of each value from {@code base} on, up to the length of {@code bits}. */
+    void collectRange(long base, FixedBitSet bits) {
+        long[] words = bits.getBits();
+        long end = base + bits.length();
+        for (advance(base); values[index] < end; loadBlock(block + 1)) {
+            int next = index;
+            for (; next < length && values[next] < end; next++) {
+                int bit = (int) (values[next] - base);
+                words[bit >>> 6] |= 1L << bit;
+            }
+            index = next;
+            if (values[index] >= end) {
+                return;
+            }
+        }
+    }
+
     /** Returns the last block of the inclusive range that starts at or before {@code target}, or else its first. */
     private int findBlock(long target, int firstBlock, int lastBlock) {
         int low = firstBlock;
@@ -101,17 +124,18 @@ final class SortedListCursor {
         int lowBits = data.getByte(headerOffset + Long.BYTES + Integer.BYTES);
         int endOffset = last ? list.headersOffset() : data.getInt(headerOffset + HEADER_BYTES + Long.BYTES);
         segment.verifyRange(lowsOffset, endOffset - lowsOffset);
-        int highsOffset = lowsOffset + SegmentInput.getPackedBytes(length, lowBits);
+        // One copy replaces a bounds and liveness check of the mapping per value.
+        data.copyBytes(lowsOffset, encoded, 0, endOffset - lowsOffset);
+        int highsOffset = SegmentInput.getPackedBytes(length, lowBits);
         long mask = SegmentInput.getMask(lowBits);
         int count = 0;
         for (int firstBit = 0; count < length; firstBit += Long.SIZE) {
-            long word = data.getLong(highsOffset + (firstBit >>> 3));
+            long word = LittleEndian.getLong(encoded, highsOffset + (firstBit >>> 3));
             for (int end = Math.min(length, count + Long.bitCount(word)); count < end; count++) {
                 long high = (long) firstBit + Long.numberOfTrailingZeros(word) - count;
                 word &= word - 1;
-                values[count] = first
-                        + count
-                        + ((high << lowBits) | (SegmentInput.readPacked(data, lowsOffset, count, lowBits) & mask));
+                values[count] =
+                        first + count + ((high << lowBits) | (SegmentInput.readPacked(encoded, count, lowBits) & mask));
             }
         }
     }

@@ -67,11 +67,13 @@ final class TextMatches implements Accountable {
         while (cursor.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
             Objects.requireNonNull(norms).advanceExact(cursor.docID());
             long impact = (long) frequency.get() << Integer.SIZE | Integer.toUnsignedLong((int) norms.longValue());
-            if (indicesByImpact.putIfAbsent(impact, impactList.size())) {
+            int index = indicesByImpact.getOrDefault(impact, impactList.size());
+            if (index == impactList.size()) {
+                indicesByImpact.put(impact, index);
                 impactList.add(impact);
             }
             documentList.add(cursor.docID());
-            indexList.add(indicesByImpact.get(impact));
+            indexList.add(index);
         }
         documents = documentList.toArray();
         impactIndices = indexList.toArray();

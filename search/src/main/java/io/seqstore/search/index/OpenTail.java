@@ -123,14 +123,12 @@ final class OpenTail implements Closeable {
     private long parseOperations(TypeSelector types, long requiredSeqNo, long toSeqNo) {
         OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add);
         OperationCursor cursor = new OperationCursor(source, version.lastSeqNo + 1, toSeqNo);
-        while (cursor.hasOperation()) {
-            if (cursor.getNextSeqNo() > requiredSeqNo && builder.getMemoryRatio() >= 1) {
-                return cursor.getNextSeqNo() - 1;
-            }
+        while (cursor.hasOperation() && (cursor.getNextSeqNo() <= requiredSeqNo || builder.getMemoryRatio() < 1)) {
             cursor.parseNextOperation(parser);
             operationCount++;
         }
-        return toSeqNo;
+        parser.flushDocuments();
+        return cursor.hasOperation() ? cursor.getNextSeqNo() - 1 : toSeqNo;
     }
 
     private void captureVersion(long lastSeqNo) throws IOException {

@@ -18,6 +18,9 @@ public final class OperationCursor {
     private int index;
     private int endIndex;
 
+    /** The operations of the first batch that are in the range. */
+    private int selectedCount;
+
     public OperationCursor(OperationSource source, long firstSeqNo, long lastSeqNo) {
         this(source, firstSeqNo, lastSeqNo, _ -> true);
     }
@@ -35,6 +38,7 @@ public final class OperationCursor {
         while (hasOperation()) {
             parseNextOperation(parser);
         }
+        parser.flushDocuments();
     }
 
     boolean hasOperation() {
@@ -47,17 +51,18 @@ public final class OperationCursor {
             Batch batch = batches.getFirst();
             index = batch.findCeilingIndex(unreadSeqNo);
             endIndex = batch.findCeilingIndex(lastSeqNo + 1);
+            selectedCount = endIndex - index;
             unreadSeqNo = batch.getLastSeqNo() + 1;
         }
         return true;
     }
 
-    /** Requires {@link #hasOperation}. */
+    /** Requires {@link #hasOperation}. The caller must finally flush the parser. */
     void parseNextOperation(OperationParser parser) {
         Batch batch = batches.getFirst();
         nextSeqNo = batch.getSeqNo(index) + 1;
         if (filter.test(nextSeqNo - 1)) {
-            parser.parseOperation(batch, index);
+            parser.parseOperation(batch, index, selectedCount);
         }
         index++;
     }

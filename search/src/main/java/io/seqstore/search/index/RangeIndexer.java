@@ -249,6 +249,7 @@ final class RangeIndexer {
             cursor.parseNextOperation(parser);
             operationCount++;
         } while (builder.getMemoryRatio() < 1 && cursor.hasOperation());
+        parser.flushDocuments();
         return operationCount;
     }
 

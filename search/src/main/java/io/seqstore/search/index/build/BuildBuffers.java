@@ -11,17 +11,20 @@ final class BuildBuffers {
     /** A stack, so the process allocates only as many as it has concurrent builders. */
     private static final Deque<SoftReference<BuildBuffers>> UNUSED = new ConcurrentLinkedDeque<>();
 
-    private static final ThreadLocal<WordTokenizer> TOKENIZERS = ThreadLocal.withInitial(WordTokenizer::new);
-    private static final ThreadLocal<long[]> LOOKUP_KEYS =
-            ThreadLocal.withInitial(() -> new long[TOKENIZERS.get().boundaries.length]);
+    private static final ThreadLocal<Scratch> SCRATCHES = ThreadLocal.withInitial(Scratch::new);
+
+    /** Arrays that hold nothing between calls, so that the builders of one thread share them. */
+    static final class Scratch {
+        final WordTokenizer tokenizer = new WordTokenizer();
+        final DictionaryIds.Scratch dictionary = new DictionaryIds.Scratch();
+        final long[] lookupKeys = new long[2 * TermTable.MAX_LOOKUP_COUNT];
+    }
 
     final ArrayPool<byte[]> bytes;
     final ArrayPool<int[]> ints;
     final ArrayPool<long[]> longs;
 
-    // These hold nothing between values, so the builders of one thread share them.
-    WordTokenizer tokenizer = TOKENIZERS.get();
-    long[] lookupKeys = LOOKUP_KEYS.get();
+    Scratch scratch = SCRATCHES.get();
 
     /** Java has no prefetch instruction. A load does the job, if its result is stored so that it is not optimized away. */
     long prefetchSink;
@@ -51,8 +54,7 @@ final class BuildBuffers {
     }
 
     void bindToCurrentThread() {
-        tokenizer = TOKENIZERS.get();
-        lookupKeys = LOOKUP_KEYS.get();
+        scratch = SCRATCHES.get();
     }
 
     /** See {@link ArrayPool#pinArrays}. */

@@ -30,13 +30,19 @@ public sealed interface CollectedField {
     record Keyword(Documents documents, TermIds terms, int[] termIds) implements CollectedField {}
 
     /**
-     * One value per document that has the field.
+     * Analyzed texts. Text {@code i} has the tokens from {@code starts[i]} to {@code starts[i + 1]}.
      *
-     * @param tokens term ids in document order; a negative entry skips that many positions
-     * @param documentEnds the end of each value in {@code tokens}
+     * @param tokens term ids; a negative entry skips that many positions
+     */
+    record Texts(int textCount, int[] tokens, int[] starts) {}
+
+    /**
+     * One value per document that has the field. Values can share a text, and a text can be unused.
+     *
+     * @param textIndices the text of each value
      * @param maxNormLength the limit on the token count that a norm encodes
      */
-    record Text(Documents documents, TermIds terms, int[] tokens, int[] documentEnds, int maxNormLength)
+    record Text(Documents documents, TermIds terms, Texts texts, int[] textIndices, int maxNormLength)
             implements CollectedField {
         private static final int MAX_POSITION_AFTER_GAP = 1 << 30;
 

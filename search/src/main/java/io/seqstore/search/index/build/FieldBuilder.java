@@ -42,12 +42,26 @@ abstract class FieldBuilder {
     /** Replaces the collected arrays that {@link #writeValues} changes in place by copies. */
     abstract void copyValues();
 
-    /** Assigns the next value to the current document and returns the value's index. */
-    final int appendValue() {
-        if (documents != null || segment.getDocumentCount() != valueCount) {
-            recordDocument();
+    /** Assigns documents to {@code count} values, as a {@code RunAppender} does, and returns the index of the first value. */
+    final int appendValues(int start, int count, int @Nullable [] rows, int currentRow) {
+        int first = valueCount;
+        int base = segment.getDocumentCount() - currentRow;
+        if (documents != null
+                || (rows == null
+                        ? segment.getDocumentCount() != first
+                        : !areConsecutive(rows, start, count, first - base))) {
+            int[] target = reserveDocuments(count);
+            for (int index = 0; index < count; index++) {
+                target[first + index] = base + (rows == null ? currentRow + index : rows[start + index]);
+            }
         }
-        return valueCount++;
+        valueCount += count;
+        return first;
+    }
+
+    /** Returns whether the last value belongs to the document that is {@code distance} after the current one. */
+    final boolean hasDocument(int distance) {
+        return valueCount > 0 && getDocument(valueCount - 1) == segment.getDocumentCount() + distance;
     }
 
     final int getDocument(int valueIndex) {
@@ -99,13 +113,21 @@ abstract class FieldBuilder {
                 name, getLayout(), values, column.finishColumn(), documentCount, getSourcePathLength()));
     }
 
-    private void recordDocument() {
-        if (documents == null) {
-            documents = buffers.ints.acquireArray(valueCount + 1);
-            Arrays.setAll(documents, index -> index);
-        } else if (valueCount == documents.length) {
-            documents = buffers.ints.growArray(documents, valueCount + 1);
+    private static boolean areConsecutive(int[] rows, int start, int count, int firstRow) {
+        int difference = 0;
+        for (int index = 0; index < count; index++) {
+            difference |= rows[start + index] ^ (firstRow + index);
         }
-        documents[valueCount] = segment.getDocumentCount();
+        return difference == 0;
+    }
+
+    private int[] reserveDocuments(int count) {
+        if (documents == null) {
+            documents = buffers.ints.acquireArray(valueCount + count);
+            Arrays.setAll(documents, index -> index);
+        } else if (valueCount + count > documents.length) {
+            documents = buffers.ints.growArray(documents, valueCount + count);
+        }
+        return documents;
     }
 }

@@ -1,37 +1,22 @@
 package io.seqstore.search.index.build;
 
-import io.seqstore.search.index.document.DocumentSink;
-import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
+import io.seqstore.search.index.document.DocumentSink.RunAppender;
+import io.seqstore.search.index.document.DocumentSink.StringColumnConsumer;
+import io.seqstore.search.index.document.StringValues;
 import io.seqstore.search.index.format.ColumnReader;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.HashedKeywordWriter;
+import io.seqstore.search.index.format.OrdinalRuns;
 import io.seqstore.search.index.format.SegmentWriter;
-import io.seqstore.search.index.format.TermBytes;
 import io.seqstore.search.index.format.TermsWriter;
 import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /** Collects a keyword field. It is written as a term dictionary and a column of ordinals, or as hashes. */
-final class KeywordFieldBuilder extends FieldBuilder implements BytesConsumer {
-    private static final int MAX_STAGED_COUNT = 64;
-
-    /** A lookup of a shorter value is as fast as the comparison with its predecessor. */
-    private static final int MIN_COMPARED_LENGTH = 13;
-
+final class KeywordFieldBuilder extends FieldBuilder implements StringColumnConsumer {
     private final TermTable table;
-
-    // The latest values, which are looked up together.
-    private final int[] stagedBoundaries = new int[2 * MAX_STAGED_COUNT];
-    private final int[] stagedIds = new int[MAX_STAGED_COUNT];
-
-    /** The index of the first value that each staged term stands for. */
-    private final int[] stagedValues = new int[MAX_STAGED_COUNT + 1];
-
-    private byte[] stagedBytes;
-    private int stagedLength;
-    private int stagedCount;
 
     /** Term ids, which become ordinals when the field is written. */
     private int[] values;
@@ -42,57 +27,40 @@ final class KeywordFieldBuilder extends FieldBuilder implements BytesConsumer {
     KeywordFieldBuilder(SegmentBuilder segment) {
         super(segment);
         table = new TermTable(buffers);
-        stagedBytes = buffers.bytes.acquireArray(0);
         values = buffers.ints.acquireArray(0);
     }
 
     @Override
     public void accept(byte[] bytes, int offset, int length) {
-        if (length >= MIN_COMPARED_LENGTH
-                && stagedCount > 0
-                && Arrays.equals(
-                        stagedBytes,
-                        stagedBoundaries[2 * stagedCount - 2],
-                        stagedLength,
-                        bytes,
-                        offset,
-                        offset + length)) {
-            appendValue();
-            return;
-        }
-        int end = stagedLength + length;
-        if (end + DocumentSink.PADDING_BYTES > stagedBytes.length) {
-            stagedBytes = buffers.bytes.growArray(stagedBytes, end + DocumentSink.PADDING_BYTES);
-        }
-        TermBytes.copyWords(bytes, offset, stagedBytes, stagedLength, length);
-        stagedBoundaries[2 * stagedCount] = stagedLength;
-        stagedBoundaries[2 * stagedCount + 1] = end;
-        stagedLength = end;
-        stagedValues[stagedCount] = appendValue();
-        if (++stagedCount == MAX_STAGED_COUNT) {
-            resolveStagedValues();
-        }
+        int index = reserveValues(0, 1, null, 0);
+        values[index] = table.addTerm(bytes, offset, length);
     }
 
-    private void resolveStagedValues() {
-        if (valueCount > values.length) {
-            values = buffers.ints.growArray(values, valueCount);
+    @Override
+    public RunAppender bindColumn(StringValues column) {
+        if (column.ordinals() == null) {
+            return (start, count, rows, currentRow) -> {
+                int first = reserveValues(start, count, rows, currentRow);
+                table.addTerms(column.bytes(), column.bounds(), start, count, values, first);
+            };
         }
-        table.addTerms(stagedBytes, stagedBoundaries, stagedCount, stagedIds, 0);
-        stagedValues[stagedCount] = valueCount;
-        for (int index = 0; index < stagedCount; index++) {
-            int value = stagedValues[index];
-            do {
-                values[value] = stagedIds[index];
-            } while (++value < stagedValues[index + 1]);
+        DictionaryIds ids = new DictionaryIds(
+                column, buffers, (bytes, bounds, count, target) -> table.addTerms(bytes, bounds, 0, count, target, 0));
+        return (start, count, rows, currentRow) -> {
+            int first = reserveValues(start, count, rows, currentRow);
+            ids.mapValues(start, count, values, first);
+        };
+    }
+
+    private int reserveValues(int start, int count, int @Nullable [] rows, int currentRow) {
+        if (valueCount + count > values.length) {
+            values = buffers.ints.growArray(values, valueCount + count);
         }
-        stagedCount = 0;
-        stagedLength = 0;
+        return appendValues(start, count, rows, currentRow);
     }
 
     @Override
     CollectedField captureValues() {
-        resolveStagedValues();
         return new CollectedField.Keyword(captureDocuments(), table.captureTerms(), values);
     }
 
@@ -118,7 +86,6 @@ final class KeywordFieldBuilder extends FieldBuilder implements BytesConsumer {
 
     @Override
     FieldValues writeValues(SegmentWriter writer) throws IOException {
-        resolveStagedValues();
         FieldValues hashed = tryWriteHashes(writer);
         return hashed != null ? hashed : writeTerms(writer);
     }
@@ -142,17 +109,13 @@ final class KeywordFieldBuilder extends FieldBuilder implements BytesConsumer {
 
     private FieldValues writeTerms(SegmentWriter writer) throws IOException {
         try (SortedTerms terms = new SortedTerms(table, buffers)) {
-            for (int index = 0; index < valueCount; index++) {
-                values[index] = terms.getOrdinal(values[index]);
-            }
+            terms.convertIds(values, valueCount);
             int documentCount = countDocuments();
             if (documentCount < valueCount) {
                 sortAndRemoveDuplicates();
             }
             int[] counts = buffers.acquireZeros(terms.termCount);
-            for (int index = 0; index < valueCount; index++) {
-                counts[values[index]]++;
-            }
+            OrdinalRuns.countValues(values, valueCount, counts);
             TermsWriter termsWriter = new TermsWriter(writer, FieldLayout.KEYWORD);
             terms.forEachTerm(
                     (ordinal, bytes, offset, length) -> termsWriter.addKeyword(bytes, offset, length, counts[ordinal]));

@@ -1,14 +1,16 @@
 package io.seqstore.search.index.build;
 
+import io.seqstore.search.index.document.DocumentSink.NumberColumnConsumer;
+import io.seqstore.search.index.document.DocumentSink.RunAppender;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** Collects a numeric field. Each document's values are written in ascending order. */
-final class NumericFieldBuilder extends FieldBuilder implements LongConsumer {
+final class NumericFieldBuilder extends FieldBuilder implements NumberColumnConsumer {
     private long[] values;
 
     NumericFieldBuilder(SegmentBuilder segment) {
@@ -18,11 +20,25 @@ final class NumericFieldBuilder extends FieldBuilder implements LongConsumer {
 
     @Override
     public void accept(long value) {
-        int index = appendValue();
-        if (index == values.length) {
-            values = buffers.longs.growArray(values, index + 1);
-        }
+        int index = reserveValues(0, 1, null, 0);
         values[index] = value;
+    }
+
+    @Override
+    public RunAppender bindColumn(long[] column) {
+        return (start, count, rows, currentRow) -> {
+            int first = reserveValues(start, count, rows, currentRow);
+            for (int index = 0; index < count; index++) {
+                values[first + index] = column[start + index];
+            }
+        };
+    }
+
+    private int reserveValues(int start, int count, int @Nullable [] rows, int currentRow) {
+        if (valueCount + count > values.length) {
+            values = buffers.longs.growArray(values, valueCount + count);
+        }
+        return appendValues(start, count, rows, currentRow);
     }
 
     @Override

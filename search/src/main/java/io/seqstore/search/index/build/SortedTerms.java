@@ -1,6 +1,6 @@
 package io.seqstore.search.index.build;
 
-import io.seqstore.search.index.format.TemplateAssigner;
+import io.seqstore.search.index.format.OrdinalRuns;
 import java.io.IOException;
 
 /** The distinct terms of a {@link TermTable} in ascending order. Closing it releases its arrays. */
@@ -31,13 +31,9 @@ final class SortedTerms implements AutoCloseable {
         return ordinalsById[id];
     }
 
-    /** Reads the term only if its count does not decide. */
-    int classifyTerm(int ordinal, int occurrenceCount, TemplateAssigner assigner) {
-        if (TemplateAssigner.isRare(occurrenceCount)) {
-            return TemplateAssigner.RARE_CLASS;
-        }
-        int id = idsByOrdinal[ordinal];
-        return assigner.classifyTerm(occurrenceCount, table.getBytes(), table.getOffset(id), table.getLength(id));
+    /** Replaces each of the first {@code count} ids by its ordinal. */
+    void convertIds(int[] ids, int count) {
+        OrdinalRuns.mapValues(ids, count, ordinalsById, ids);
     }
 
     /** Sorted terms are scattered in the table. Loops without branches overlap their cache misses. */

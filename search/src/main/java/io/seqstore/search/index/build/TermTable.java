@@ -13,6 +13,8 @@ import java.util.Arrays;
  * id; {@link TermSorter} finds such duplicates.
  */
 final class TermTable {
+    static final int MAX_LOOKUP_COUNT = 256;
+
     private static final int INLINE_BYTES = 12;
     private static final int ID_BITS = 28;
     private static final int ID_MASK = (1 << ID_BITS) - 1;
@@ -32,7 +34,7 @@ final class TermTable {
     private byte[] bytes;
     private int[] offsets;
     private int termCount;
-    private int lookupCount;
+    private long lookupCount;
     private int nextResizeCheck = 4;
 
     TermTable(BuildBuffers buffers) {
@@ -43,39 +45,38 @@ final class TermTable {
         offsets[0] = 0;
     }
 
+    /** {@code text} must have 16 readable bytes after the term. */
+    int addTerm(byte[] text, int offset, int length) {
+        countLookups(1);
+        long head = computeHead(text, offset, length);
+        long tag = computeTag(text, offset, length);
+        return resolveTerm(text, offset, length, getSlot(cache, head, tag), head, tag);
+    }
+
     /**
-     * Stores an id for each of {@code count} terms, whose start and end offsets in {@code text} alternate in {@code
-     * boundaries}. {@code text} must have 16 readable bytes after them. All slots are loaded first, so their cache misses overlap.
+     * Stores an id for each of {@code count} terms, from the term {@code first} on. Their starts and ends in the padded
+     * {@code text} alternate in {@code bounds}. New ids are consecutive.
      */
-    void addTerms(byte[] text, int[] boundaries, int count, int[] ids, int idsOffset) {
-        if (termCount >= nextResizeCheck) {
-            resizeCache();
+    void addTerms(byte[] text, int[] bounds, int first, int count, int[] ids, int idsOffset) {
+        if (count == 1) {
+            ids[idsOffset] = addTerm(text, bounds[2 * first], bounds[2 * first + 1] - bounds[2 * first]);
+            return;
         }
-        lookupCount += count;
-        long[] keys = buffers.lookupKeys;
-        computeKeys(text, boundaries, count, keys);
-        long[] slots = cache;
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            int slot = getSlot(slots, keys[2 * index], keys[2 * index + 1]);
-            ids[idsOffset + index] = slot;
-            sum += slots[slot];
-        }
-        buffers.prefetchSink = sum;
-        for (int index = 0; index < count; index++) {
-            int start = boundaries[2 * index];
-            ids[idsOffset + index] = resolveTerm(
-                    text,
-                    start,
-                    boundaries[2 * index + 1] - start,
-                    ids[idsOffset + index],
-                    keys[2 * index],
-                    keys[2 * index + 1]);
+        for (int done = 0; done < count; done += MAX_LOOKUP_COUNT) {
+            int groupCount = Math.min(MAX_LOOKUP_COUNT, count - done);
+            countLookups(groupCount);
+            computeKeys(text, bounds, first + done, groupCount);
+            resolveKeys(text, bounds, first + done, groupCount, ids, idsOffset + done);
         }
     }
 
     CollectedField.TermIds captureTerms() {
         return new CollectedField.TermIds(termCount, bytes, offsets);
+    }
+
+    /** Returns whether nearly all of many lookups have added a term. */
+    boolean isRarelyHit() {
+        return termCount > 256 && lookupCount - termCount < termCount / 16;
     }
 
     int getTermCount() {
@@ -95,17 +96,70 @@ final class TermTable {
         return offsets[id + 1] - offsets[id];
     }
 
-    private static void computeKeys(byte[] text, int[] boundaries, int count, long[] keys) {
-        for (int index = 0; index < 2 * count; index += 2) {
-            int start = boundaries[index];
-            int length = boundaries[index + 1] - start;
-            if (length <= INLINE_BYTES) {
-                keys[index] = loadWord(text, start, length);
-                keys[index + 1] =
-                        (loadWord(text, start + Long.BYTES, Math.max(0, length - Long.BYTES)) << 4) | (length + 1);
-            } else {
-                keys[index] = hashLongTerm(text, start, length);
-                keys[index + 1] = ((long) length << 4) | LONG_TERM_TAG;
+    private void countLookups(int count) {
+        if (termCount >= nextResizeCheck) {
+            resizeCache();
+        }
+        lookupCount += count;
+    }
+
+    private static long computeHead(byte[] text, int offset, int length) {
+        return length <= INLINE_BYTES ? loadWord(text, offset, length) : hashLongTerm(text, offset, length);
+    }
+
+    private static long computeTag(byte[] text, int offset, int length) {
+        return length <= INLINE_BYTES ? computeShortTag(text, offset, length) : ((long) length << 4) | LONG_TERM_TAG;
+    }
+
+    private static long computeShortTag(byte[] text, int offset, int length) {
+        return (loadWord(text, offset + Long.BYTES, Math.max(0, length - Long.BYTES)) << 4) | (length + 1);
+    }
+
+    /** Long terms are listed, and handled in a loop of their own, since a branch on the length would be unpredictable. */
+    private void computeKeys(byte[] text, int[] bounds, int first, int count) {
+        long[] keys = buffers.scratch.lookupKeys;
+        for (int group = 0; group < count; group += Long.SIZE) {
+            long longTerms = 0;
+            for (int index = group; index < Math.min(count, group + Long.SIZE); index++) {
+                int start = bounds[2 * (first + index)];
+                int length = bounds[2 * (first + index) + 1] - start;
+                keys[2 * index] = loadWord(text, start, length);
+                keys[2 * index + 1] = computeShortTag(text, start, length);
+                longTerms |= (long) ((INLINE_BYTES - length) >>> 31) << index;
+            }
+            for (; longTerms != 0; longTerms &= longTerms - 1) {
+                int index = group + Long.numberOfTrailingZeros(longTerms);
+                int start = bounds[2 * (first + index)];
+                int length = bounds[2 * (first + index) + 1] - start;
+                keys[2 * index] = hashLongTerm(text, start, length);
+                keys[2 * index + 1] = computeTag(text, start, length);
+            }
+        }
+    }
+
+    /** The first loop has no branch and no store to a loaded address, so its cache misses overlap. It skips long terms. */
+    private void resolveKeys(byte[] text, int[] bounds, int first, int count, int[] ids, int idsOffset) {
+        long[] keys = buffers.scratch.lookupKeys;
+        long[] slots = cache;
+        for (int group = 0; group < count; group += Long.SIZE) {
+            long unresolved = 0;
+            for (int index = group; index < Math.min(count, group + Long.SIZE); index++) {
+                long tag = keys[2 * index + 1];
+                int slot = getSlot(slots, keys[2 * index], tag);
+                long entry = slots[slot + 1];
+                long difference = (slots[slot] ^ keys[2 * index])
+                        | ((entry >>> ID_BITS) ^ tag)
+                        | (((tag & LONG_TERM_TAG) + 1) >>> 4);
+                ids[idsOffset + index] = (int) entry & ID_MASK;
+                unresolved |= ((difference | -difference) >>> 63) << index;
+            }
+            for (; unresolved != 0; unresolved &= unresolved - 1) {
+                int index = group + Long.numberOfTrailingZeros(unresolved);
+                int start = bounds[2 * (first + index)];
+                long head = keys[2 * index];
+                long tag = keys[2 * index + 1];
+                ids[idsOffset + index] = resolveTerm(
+                        text, start, bounds[2 * (first + index) + 1] - start, getSlot(slots, head, tag), head, tag);
             }
         }
     }
@@ -153,11 +207,11 @@ final class TermTable {
         return id;
     }
 
-    /** Grows the cache, unless it hardly ever hits, as with unique identifiers. */
+    /** Grows the cache, unless the terms are unique, as identifiers are. */
     private void resizeCache() {
         nextResizeCheck = 2 * Integer.highestOneBit(termCount);
         int slotCount = cache.length / 2;
-        if (slotCount == MAX_SLOT_COUNT || (termCount > 256 && lookupCount - termCount < termCount / 16)) {
+        if (slotCount == MAX_SLOT_COUNT || isRarelyHit()) {
             return;
         }
         long[] previous = cache;

@@ -1,170 +1,179 @@
 package io.seqstore.search.index.build;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import io.seqstore.search.index.document.DocumentSink;
-import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
+import io.seqstore.search.index.document.DocumentSink.RunAppender;
+import io.seqstore.search.index.document.DocumentSink.StringColumnConsumer;
+import io.seqstore.search.index.document.StringValues;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
-import org.apache.lucene.analysis.TokenStream;
-import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
-import org.apache.lucene.analysis.tokenattributes.TermToBytesRefAttribute;
-import org.apache.lucene.index.IndexWriter;
-import org.apache.lucene.util.ArrayUtil;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
-/** Collects a text field, with the positions and norms that Lucene would give it. It has one column value per document. */
+/**
+ * Collects a text field. Each document with the field has one value, which names a text. Documents with equal strings from
+ * dictionary columns share a text, so it is analyzed and inverted once.
+ */
 final class TextFieldBuilder extends FieldBuilder {
+    /** A longer string is not looked up, unless it is in a dictionary. */
     private static final int MAX_REMEMBERED_BYTES = 256;
-    private static final Analyzer STANDARD_ANALYZER = Analyzers.getAnalyzer(Analyzers.STANDARD);
 
-    private final TermTable table;
+    private final TextTokens texts;
+    private final Map<Analyzer, KnownTexts> knownTextsByAnalyzer = HashMap.newHashMap(1);
 
-    /** Term ids in document order. A negative entry skips that many positions. */
-    private int[] tokens;
+    /** The text of each value. */
+    private int[] values;
 
-    private int tokenCount;
-
-    /** For each document with the field, its end in {@link #tokens}. */
-    private int[] documentEnds;
+    /** The last value, if its text is the last one and belongs to it alone. */
+    private int extendedValue = -1;
 
     /** A field without norms scores as if every text had one token. */
     private int maxNormLength = Integer.MAX_VALUE;
 
-    // The last text that was analyzed. Metadata such as a pod name repeats it.
-    private final BytesRefBuilder lastText = new BytesRefBuilder();
-    private @Nullable Analyzer lastAnalyzer;
-    private int lastTokensStart;
-    private int lastTokenCount;
-
-    private int lastDocument = -1;
-    private byte[] paddedTerm = new byte[0];
-
     TextFieldBuilder(SegmentBuilder segment) {
         super(segment);
-        table = new TermTable(buffers);
-
-        tokens = buffers.ints.acquireArray(0);
-        documentEnds = buffers.ints.acquireArray(0);
+        texts = new TextTokens(buffers);
+        values = buffers.ints.acquireArray(0);
     }
 
     /** The field can have several mappings in one segment, if an explicit one replaces a dynamic one. */
-    BytesConsumer createConsumer(FieldMapping field) {
-        Analyzer analyzer = Analyzers.getAnalyzer(field.getAnalyzerName());
-        int positionGap = field.getPositionGap();
+    StringColumnConsumer createConsumer(FieldMapping field) {
         maxNormLength = field.hasNorms() ? maxNormLength : 1;
-        return (bytes, offset, length) -> addValue(analyzer, positionGap, bytes, offset, length);
+        return new Consumer(Analyzers.getAnalyzer(field.getAnalyzerName()), field.getPositionGap());
     }
 
-    private void addValue(Analyzer analyzer, int positionGap, byte[] bytes, int offset, int length) {
-        if (lastDocument == segment.getDocumentCount()) {
-            skipPositions(positionGap);
-        } else {
-            lastDocument = segment.getDocumentCount();
-            if (appendValue() == documentEnds.length) {
-                documentEnds = buffers.ints.growArray(documentEnds, valueCount);
+    private final class Consumer implements StringColumnConsumer {
+        private final Analyzer analyzer;
+        private final int positionGap;
+        private final KnownTexts knownTexts;
+        private final int[] bounds = new int[2];
+        private final int[] text = new int[1];
+
+        Consumer(Analyzer analyzer, int positionGap) {
+            this.analyzer = analyzer;
+            this.positionGap = positionGap;
+            knownTexts = knownTextsByAnalyzer.computeIfAbsent(analyzer, KnownTexts::new);
+        }
+
+        @Override
+        public void accept(byte[] bytes, int offset, int length) {
+            if (hasDocument(0)) {
+                extendValue(bytes, offset, length);
+                return;
             }
-        }
-        int tokensStart = tokenCount;
-        if (analyzer.equals(lastAnalyzer)
-                && Arrays.equals(lastText.bytes(), 0, lastText.length(), bytes, offset, offset + length)) {
-            reserveTokens(lastTokenCount);
-            System.arraycopy(tokens, lastTokensStart, tokens, tokenCount, lastTokenCount);
-            tokenCount += lastTokenCount;
-        } else {
-            addText(analyzer, bytes, offset, length);
-            lastAnalyzer = length <= MAX_REMEMBERED_BYTES ? analyzer : null;
-            lastText.copyBytes(bytes, offset, Math.min(length, MAX_REMEMBERED_BYTES));
-            lastTokensStart = tokensStart;
-            lastTokenCount = tokenCount - tokensStart;
-        }
-        documentEnds[valueCount - 1] = tokenCount;
-    }
-
-    private void addText(Analyzer analyzer, byte[] bytes, int offset, int length) {
-        if (analyzer.equals(STANDARD_ANALYZER)) {
-            addStandardText(bytes, offset, offset + length);
-        } else {
-            addAnalyzedText(analyzer, bytes, offset, length);
-        }
-    }
-
-    /** No token spans a space, so long text is processed in parts that end at one. */
-    private void addStandardText(byte[] bytes, int start, int end) {
-        int partStart = start;
-        while (partStart < end) {
-            int partEnd = Math.min(end, partStart + WordTokenizer.MAX_TEXT_BYTES / 8);
-            while (partEnd < end && bytes[partEnd] != ' ') {
-                partEnd++;
-            }
-            int count = buffers.tokenizer.tokenizeText(bytes, partStart, partEnd - partStart);
-            if (count < 0) {
-                addAnalyzedText(STANDARD_ANALYZER, bytes, partStart, partEnd - partStart);
+            bounds[0] = offset;
+            bounds[1] = offset + length;
+            if (length > MAX_REMEMBERED_BYTES || knownTexts.strings.isRarelyHit()) {
+                appendTexts(bytes, bounds, 0, 1, reserveValues(0, 1, null, 0));
             } else {
-                addTokens(buffers.tokenizer.text, buffers.tokenizer.boundaries, count);
+                knownTexts.resolveEntries(bytes, bounds, 1, text);
+                int index = reserveValues(0, 1, null, 0);
+                values[index] = text[0];
             }
-            partStart = partEnd;
         }
-    }
 
-    private void addTokens(byte[] text, int[] boundaries, int count) {
-        reserveTokens(count);
-        table.addTerms(text, boundaries, count, tokens, tokenCount);
-        tokenCount += count;
-    }
-
-    private void addAnalyzedText(Analyzer analyzer, byte[] bytes, int offset, int length) {
-        try (TokenStream stream = analyzer.tokenStream("", new String(bytes, offset, length, UTF_8))) {
-            TermToBytesRefAttribute termAttribute = stream.getAttribute(TermToBytesRefAttribute.class);
-            PositionIncrementAttribute increment = stream.addAttribute(PositionIncrementAttribute.class);
-            stream.reset();
-            while (stream.incrementToken()) {
-                BytesRef term = termAttribute.getBytesRef();
-                skipPositions(increment.getPositionIncrement() - 1);
-                if (term.length <= IndexWriter.MAX_TERM_LENGTH) {
-                    paddedTerm = ArrayUtil.growNoCopy(paddedTerm, term.length + DocumentSink.PADDING_BYTES);
-                    System.arraycopy(term.bytes, term.offset, paddedTerm, 0, term.length);
-                    addTokens(paddedTerm, new int[] {0, term.length}, 1);
+        @Override
+        public RunAppender bindColumn(StringValues column) {
+            int[] ordinals = column.ordinals();
+            DictionaryIds ids = ordinals == null ? null : new DictionaryIds(column, buffers, knownTexts);
+            return (start, count, rows, currentRow) -> {
+                int next = start;
+                while (next < start + count) {
+                    if (hasDocument(rows == null ? 0 : rows[next] - currentRow)) {
+                        int entry = ordinals == null ? next : ordinals[next];
+                        extendValue(column.bytes(), column.getStart(entry), column.getLength(entry));
+                        next++;
+                        continue;
+                    }
+                    int length = rows == null ? count : countAscendingRows(rows, next, start + count);
+                    int first = reserveValues(next, length, rows, currentRow);
+                    if (ids == null) {
+                        appendTexts(column.bytes(), column.bounds(), next, length, first);
+                    } else {
+                        ids.mapValues(next, length, values, first);
+                    }
+                    next += length;
                 }
+            };
+        }
+
+        private static int countAscendingRows(int[] rows, int start, int end) {
+            int next = start + 1;
+            while (next < end && rows[next] > rows[next - 1]) {
+                next++;
             }
-            stream.end();
-            skipPositions(increment.getPositionIncrement());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            return next - start;
+        }
+
+        private void appendTexts(byte[] bytes, int[] textBounds, int start, int count, int first) {
+            for (int index = 0; index < count; index++) {
+                values[first + index] = texts.getTextCount() + index;
+            }
+            texts.addTexts(analyzer, bytes, textBounds, start, count);
+            extendedValue = valueCount - 1;
+        }
+
+        private void extendValue(byte[] bytes, int offset, int length) {
+            if (extendedValue != valueCount - 1) {
+                extendedValue = valueCount - 1;
+                texts.copyText(values[extendedValue]);
+                values[extendedValue] = texts.getTextCount() - 1;
+            }
+            texts.extendLastText(analyzer, positionGap, bytes, offset, offset + length);
         }
     }
 
-    private void skipPositions(int count) {
-        if (count > 0) {
-            reserveTokens(1);
-            tokens[tokenCount++] = -count;
+    /** The texts that one analyzer has made of recent strings. */
+    private final class KnownTexts implements DictionaryIds.Resolver {
+        private final Analyzer analyzer;
+        private final TermTable strings = new TermTable(buffers);
+        private int[] textsByString = buffers.ints.acquireArray(0);
+
+        KnownTexts(Analyzer analyzer) {
+            this.analyzer = analyzer;
+        }
+
+        /** It overwrites {@code bounds}. */
+        @Override
+        public void resolveEntries(byte[] bytes, int[] bounds, int count, int[] ids) {
+            int firstNewId = strings.getTermCount();
+            strings.addTerms(bytes, bounds, 0, count, ids, 0);
+            if (strings.getTermCount() > textsByString.length) {
+                textsByString = buffers.ints.growArray(textsByString, strings.getTermCount());
+            }
+            int newCount = 0;
+            for (int index = 0; index < count; index++) {
+                if (ids[index] == firstNewId + newCount) {
+                    textsByString[ids[index]] = texts.getTextCount() + newCount;
+                    bounds[2 * newCount] = bounds[2 * index];
+                    bounds[2 * newCount++ + 1] = bounds[2 * index + 1];
+                }
+                ids[index] = textsByString[ids[index]];
+            }
+            texts.addTexts(analyzer, bytes, bounds, 0, newCount);
         }
     }
 
-    private void reserveTokens(int count) {
-        if (tokenCount + count > tokens.length) {
-            tokens = buffers.ints.growArray(tokens, tokenCount + count);
+    private int reserveValues(int start, int count, int @Nullable [] rows, int currentRow) {
+        if (valueCount + count > values.length) {
+            values = buffers.ints.growArray(values, valueCount + count);
         }
+        return appendValues(start, count, rows, currentRow);
     }
 
     @Override
     CollectedField.Text captureValues() {
-        return new CollectedField.Text(captureDocuments(), table.captureTerms(), tokens, documentEnds, maxNormLength);
+        return new CollectedField.Text(
+                captureDocuments(), texts.terms.captureTerms(), texts.captureTexts(), values, maxNormLength);
     }
 
+    /** Writing changes no collected array. */
     @Override
-    void copyValues() {
-        tokens = buffers.ints.growArray(tokens, tokens.length);
-    }
+    void copyValues() {}
 
     @Override
     FieldLayout getLayout() {
@@ -173,7 +182,7 @@ final class TextFieldBuilder extends FieldBuilder {
 
     @Override
     FieldValues writeValues(SegmentWriter writer) throws IOException {
-        try (SortedTerms terms = new SortedTerms(table, buffers)) {
+        try (SortedTerms terms = new SortedTerms(texts.terms, buffers)) {
             return new TextInverter(captureValues(), terms, buffers, segment.getDocumentCount()).writeField(writer);
         }
     }

@@ -5,201 +5,200 @@ import static io.seqstore.search.index.format.TemplateAssigner.WORD_CLASS;
 
 import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.Occurrences;
+import io.seqstore.search.index.format.OrdinalRuns;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.index.format.TemplateAssigner;
 import io.seqstore.search.index.format.TextWriter;
 import java.io.IOException;
-import java.util.Arrays;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.LongsRef;
 import org.apache.lucene.util.SmallFloat;
 
 /**
- * Finds the templates of a collected text field, and sorts the remaining occurrences by term. A run of equal values is
- * processed once. It replaces the term ids in the field's tokens by ordinals.
+ * Finds the templates of a collected text field, and sorts the remaining occurrences by term. A text that several values
+ * share is read once, unless it has direct occurrences. Per token, it reads only arrays by term id: common terms have low ids,
+ * and the ids of rare ones ascend with the tokens, so neither misses the cache.
  */
 final class TextInverter {
     private static final int NORM_COUNT = 256;
-    private static final int DISCARDED_INDEX = 0;
+    private static final int CLASS_BITS = 2;
+    private static final int CLASS_MASK = (1 << CLASS_BITS) - 1;
 
-    private final CollectedField.Text text;
+    private final CollectedField.Text field;
     private final SortedTerms terms;
     private final BuildBuffers buffers;
     private final int segmentDocumentCount;
+    private final int valueCount;
+    private final int textCount;
     private final int[] tokens;
-    private final TemplateAssigner assigner;
-    private final byte[] norms;
-    private final byte[] termClasses;
+    private final int[] textStarts;
 
-    /** The first value of each run, and then the value count. */
-    private final IntArrayList runStarts = new IntArrayList();
+    /** The number of values with each text. */
+    private final int[] weights;
+
+    private final TemplateAssigner assigner;
+    private final byte[] textNorms;
+
+    /** By term id: first its number of occurrences, and then its ordinal and class. */
+    private final int[] codes;
 
     private final int[] occurrenceCounts;
 
-    /** Two per term: its direct occurrences fill its range from the start, and those in templates from the end. */
-    private final int[] cursors;
-
-    TextInverter(CollectedField.Text text, SortedTerms terms, BuildBuffers buffers, int segmentDocumentCount) {
-        this.text = text;
+    TextInverter(CollectedField.Text field, SortedTerms terms, BuildBuffers buffers, int segmentDocumentCount) {
+        this.field = field;
         this.terms = terms;
         this.buffers = buffers;
         this.segmentDocumentCount = segmentDocumentCount;
-        tokens = text.tokens();
-        assigner = new TemplateAssigner(text.documents().valueCount(), NORM_COUNT);
-        norms = buffers.bytes.acquireArray(segmentDocumentCount);
-        termClasses = buffers.bytes.acquireArray(terms.termCount);
+        valueCount = field.documents().valueCount();
+        textCount = field.texts().textCount();
+        tokens = field.texts().tokens();
+        textStarts = field.texts().starts();
+        weights = buffers.acquireZeros(textCount);
+        OrdinalRuns.countValues(field.textIndices(), valueCount, weights);
+        assigner = new TemplateAssigner(textCount, weights, valueCount, NORM_COUNT);
+        textNorms = buffers.bytes.acquireArray(textCount);
+        codes = buffers.acquireZeros(field.terms().idCount());
         occurrenceCounts = buffers.acquireZeros(terms.termCount);
-        cursors = buffers.ints.acquireArray(2 * terms.termCount);
     }
 
     /** Call it once. It releases the inverter's arrays. */
     FieldValues writeField(SegmentWriter writer) throws IOException {
-        findRuns();
-        countOccurrences();
-        for (int ordinal = 0; ordinal < terms.termCount; ordinal++) {
-            termClasses[ordinal] = (byte) terms.classifyTerm(ordinal, occurrenceCounts[ordinal], assigner);
+        for (int text = 0; text < textCount; text++) {
+            countOccurrences(text);
         }
-        for (int run = 0; run + 1 < runStarts.size(); run++) {
-            hashRun(runStarts.get(run), runStarts.get(run + 1));
+        classifyTerms();
+        for (int text = 0; text < textCount; text++) {
+            hashText(text);
         }
         assigner.assignTemplates();
-        long[] occurrences = buffers.longs.acquireArray(allocateOccurrences());
-        for (int run = 0; run + 1 < runStarts.size(); run++) {
-            invertRun(runStarts.get(run), runStarts.get(run + 1), occurrences);
+        OccurrenceSorter direct = new OccurrenceSorter(buffers, terms.termCount);
+        OccurrenceSorter inTemplates = new OccurrenceSorter(buffers, terms.termCount);
+        for (int text = 0; text < textCount; text++) {
+            if (assigner.getLevel(text) > 0 && assigner.isFirstValue(text) && weights[text] > 0) {
+                collectOccurrences(text, assigner.getTemplate(text), -1, inTemplates);
+            }
         }
-        FieldValues written = writeTerms(new TextWriter(writer, assigner, norms, segmentDocumentCount), occurrences);
+        byte[] norms = buffers.bytes.acquireArray(segmentDocumentCount);
+        collectDirectOccurrences(direct, norms);
+        TextWriter textWriter = new TextWriter(writer, assigner, norms, segmentDocumentCount);
+        writeTerms(textWriter, direct, inTemplates);
+        int[] templates = buffers.ints.acquireArray(valueCount);
+        OrdinalRuns.mapValues(field.textIndices(), valueCount, assigner.getTemplates(), templates);
+        FieldValues written = textWriter.finishField(templates);
         buffers.bytes.releaseArray(norms);
-        buffers.bytes.releaseArray(termClasses);
-        buffers.ints.releaseArray(occurrenceCounts);
-        buffers.ints.releaseArray(cursors);
-        buffers.longs.releaseArray(occurrences);
+        buffers.bytes.releaseArray(textNorms);
+        for (int[] array : new int[][] {templates, weights, codes, occurrenceCounts}) {
+            buffers.ints.releaseArray(array);
+        }
         return written;
     }
 
-    private int getTokensStart(int value) {
-        return value == 0 ? 0 : text.documentEnds()[value - 1];
-    }
-
-    private void findRuns() {
-        int valueCount = text.documents().valueCount();
-        runStarts.add(0);
-        for (int value = 1; value < valueCount; value++) {
-            int start = getTokensStart(value);
-            if (!Arrays.equals(tokens, getTokensStart(value - 1), start, tokens, start, text.documentEnds()[value])) {
-                runStarts.add(value);
-            }
-        }
-        runStarts.add(valueCount);
-    }
-
-    private void countOccurrences() {
-        for (int run = 0; run + 1 < runStarts.size(); run++) {
-            int value = runStarts.get(run);
-            int runLength = runStarts.get(run + 1) - value;
-            int end = text.documentEnds()[value];
-            for (int index = getTokensStart(value); index < end; index++) {
-                if (tokens[index] >= 0) {
-                    int ordinal = terms.getOrdinal(tokens[index]);
-                    tokens[index] = ordinal;
-                    occurrenceCounts[ordinal] += runLength;
-                }
+    private void countOccurrences(int text) {
+        int weight = weights[text];
+        for (int index = textStarts[text]; index < textStarts[text + 1]; index++) {
+            if (tokens[index] >= 0) {
+                codes[tokens[index]] += weight;
             }
         }
     }
 
-    /** Also computes the norms. */
-    private void hashRun(int firstValue, int endValue) {
+    private void classifyTerms() {
+        CollectedField.TermIds ids = field.terms();
+        for (int id = 0; id < ids.idCount(); id++) {
+            occurrenceCounts[terms.getOrdinal(id)] += codes[id];
+        }
+        for (int id = 0; id < ids.idCount(); id++) {
+            int ordinal = terms.getOrdinal(id);
+            int start = ids.offsets()[id];
+            codes[id] = (ordinal << CLASS_BITS)
+                    | assigner.classifyTerm(
+                            occurrenceCounts[ordinal], ids.bytes(), start, ids.offsets()[id + 1] - start);
+        }
+    }
+
+    /** Also computes the norm. A text without values, which was only copied, counts as empty. */
+    private void hashText(int text) {
         long wordSum = 0;
         long totalSum = 0;
         int length = 0;
         int position = 0;
-        int end = text.documentEnds()[firstValue];
-        for (int index = getTokensStart(firstValue); index < end; index++) {
-            int ordinal = tokens[index];
-            if (ordinal < 0) {
-                position = CollectedField.Text.skipPositions(position, ordinal);
+        int end = weights[text] == 0 ? 0 : textStarts[text + 1];
+        for (int index = textStarts[text]; index < end; index++) {
+            int token = tokens[index];
+            if (token < 0) {
+                position = CollectedField.Text.skipPositions(position, token);
                 continue;
             }
-            long hash = assigner.hashOccurrence(ordinal, position++);
-            int termClass = termClasses[ordinal];
+            int code = codes[token];
+            long hash = assigner.hashOccurrence(code, position++);
+            int termClass = code & CLASS_MASK;
             wordSum += hash & ((termClass - WORD_CLASS - 1) >> 31);
             totalSum += hash & ((termClass - RARE_CLASS) >> 31);
             length++;
         }
-        byte norm = SmallFloat.intToByte4(Math.min(length, text.maxNormLength()));
+        byte norm = SmallFloat.intToByte4(Math.min(length, field.maxNormLength()));
+        textNorms[text] = norm;
         assigner.setBaseNorm(Byte.toUnsignedInt(norm), norm);
-        for (int value = firstValue; value < endValue; value++) {
-            norms[text.documents().getDocument(value)] = norm;
-            assigner.setBase(value, Byte.toUnsignedInt(norm));
-            assigner.addHashes(value, wordSum, totalSum);
-        }
+        assigner.setBase(text, Byte.toUnsignedInt(norm));
+        assigner.addHashes(text, wordSum, totalSum);
     }
 
-    /** Returns the length of the array for all occurrences. Those in templates are no more than the constants they replace. */
-    private int allocateOccurrences() {
-        int end = DISCARDED_INDEX + 1;
-        for (int ordinal = 0; ordinal < terms.termCount; ordinal++) {
-            cursors[2 * ordinal] = end;
-            end += occurrenceCounts[ordinal];
-            cursors[2 * ordinal + 1] = end;
-        }
-        return end;
-    }
-
-    private void invertRun(int firstValue, int endValue, long[] occurrences) {
-        int level = assigner.getLevel(firstValue);
-        int start = getTokensStart(firstValue);
-        int end = text.documentEnds()[firstValue];
-        if (level > 0 && assigner.isFirstValue(firstValue)) {
-            invertConstants(start, end, level, assigner.getTemplate(firstValue), occurrences);
-        }
-        int value = firstValue;
-        while (value < endValue
-                && invertDirectTokens(start, end, level, text.documents().getDocument(value), occurrences)) {
-            value++;
-        }
-    }
-
-    private void invertConstants(int start, int end, int level, int template, long[] occurrences) {
-        int position = 0;
-        for (int index = start; index < end; index++) {
-            int ordinal = tokens[index];
-            if (ordinal >= 0 && termClasses[ordinal] <= level) {
-                occurrences[--cursors[2 * ordinal + 1]] = Occurrences.packOccurrence(template, position);
+    /** Also fills the norms of the documents that have any. */
+    private void collectDirectOccurrences(OccurrenceSorter target, byte[] norms) {
+        int[] textIndices = field.textIndices();
+        boolean[] isConstant = new boolean[textCount];
+        for (int value = 0; value < valueCount; value++) {
+            int text = textIndices[value];
+            if (!isConstant[text]) {
+                int document = field.documents().getDocument(value);
+                norms[document] = textNorms[text];
+                isConstant[text] = !collectOccurrences(text, document, 0, target);
             }
-            position = ordinal < 0 ? CollectedField.Text.skipPositions(position, ordinal) : position + 1;
         }
     }
 
-    /** Returns whether there were any. It stores the constants too, since a branch on them would be unpredictable. */
-    private boolean invertDirectTokens(int start, int end, int level, int document, long[] occurrences) {
-        int foundMask = 0;
+    /**
+     * Adds the direct occurrences of a text, or its constants if {@code constantMask} is -1, and returns whether there are
+     * any. It stores the others too, since a branch on them would be unpredictable.
+     */
+    private boolean collectOccurrences(int text, int document, int constantMask, OccurrenceSorter target) {
+        int level = assigner.getLevel(text);
+        int end = textStarts[text + 1];
+        target.reserveOccurrences(end - textStarts[text]);
+        int[] ordinals = target.ordinals;
+        long[] occurrences = target.occurrences;
+        int count = target.count;
         int position = 0;
-        for (int index = start; index < end; index++) {
-            int ordinal = tokens[index];
-            if (ordinal < 0) {
-                position = CollectedField.Text.skipPositions(position, ordinal);
+        for (int index = textStarts[text]; index < end; index++) {
+            int token = tokens[index];
+            if (token < 0) {
+                position = CollectedField.Text.skipPositions(position, token);
                 continue;
             }
-            int directMask = (level - termClasses[ordinal]) >> 31;
-            int cursor = cursors[2 * ordinal];
-            occurrences[cursor & directMask] = Occurrences.packOccurrence(document, position++);
-            cursors[2 * ordinal] = cursor - directMask;
-            foundMask |= directMask;
+            int code = codes[token];
+            ordinals[count] = code >>> CLASS_BITS;
+            occurrences[count] = Occurrences.packOccurrence(document, position++);
+            count += ((level - (code & CLASS_MASK)) ^ constantMask) >>> 31;
         }
-        return foundMask != 0;
+        boolean isFound = count > target.count;
+        target.count = count;
+        return isFound;
     }
 
-    private FieldValues writeTerms(TextWriter writer, long[] occurrences) throws IOException {
-        LongsRef direct = new LongsRef(occurrences, 0, 0);
-        LongsRef inTemplates = new LongsRef(occurrences, DISCARDED_INDEX + 1, 0);
+    private void writeTerms(TextWriter writer, OccurrenceSorter direct, OccurrenceSorter inTemplates)
+            throws IOException {
+        direct.sortOccurrences();
+        inTemplates.sortOccurrences();
         terms.forEachTerm((ordinal, bytes, offset, length) -> {
-            direct.offset = inTemplates.offset + inTemplates.length;
-            direct.length = cursors[2 * ordinal] - direct.offset;
-            inTemplates.offset = cursors[2 * ordinal + 1];
-            inTemplates.length = direct.offset + occurrenceCounts[ordinal] - inTemplates.offset;
-            writer.addTerm(bytes, offset, length, direct, inTemplates, occurrenceCounts[ordinal] - direct.length);
+            LongsRef directRange = direct.getOccurrences(ordinal);
+            writer.addTerm(
+                    bytes,
+                    offset,
+                    length,
+                    directRange,
+                    inTemplates.getOccurrences(ordinal),
+                    occurrenceCounts[ordinal] - directRange.length);
         });
-        return writer.finishField();
+        direct.releaseArrays();
+        inTemplates.releaseArrays();
     }
 }

@@ -1,94 +1,101 @@
 package io.seqstore.search.index.build;
 
+import static io.seqstore.common.column.bytes.Words.HIGH_BITS;
+import static io.seqstore.common.column.bytes.Words.LOW_BITS;
+
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.search.index.format.TermBytes;
+import java.util.Arrays;
 import org.apache.lucene.analysis.standard.StandardAnalyzer;
 
 /**
  * Produces exactly the tokens of Lucene's {@link StandardAnalyzer} for common text, and declines the rest. Under Unicode's word break
- * rules, whether an ASCII character is inside a token depends only on its class and those of its two neighbors. One table
- * lookup per byte therefore finds the boundaries, without a branch. Other characters are first replaced by ASCII equivalents.
+ * rules, whether an ASCII character is inside a token depends only on its class and those of its two neighbors. So texts are
+ * copied to a page, with other characters replaced by ASCII equivalents, and loops without branches classify 8 bytes at a time.
  */
 final class WordTokenizer {
-    static final int MAX_TEXT_BYTES = 8 << 10;
+    static final int MAX_PAGE_BYTES = 8 << 10;
 
-    private static final int SEPARATOR = 0;
+    private static final int MAX_TOKEN_BYTES = StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH - 3;
+    private static final int MAX_TEXT_COUNT = 256;
+    private static final int PAGE_CAPACITY = 2 * MAX_PAGE_BYTES + 2 * Long.SIZE;
+
+    // The bit of each class in a byte of `classes`.
+    private static final int ALWAYS_IN_TOKEN = 0;
     private static final int LETTER = 1;
     private static final int DIGIT = 2;
-    private static final int UNDERSCORE = 3;
-    private static final int JOINS_LETTERS = 4;
-    private static final int JOINS_DIGITS = 5;
-    private static final int JOINS_EITHER = 6;
-    private static final int CLASS_BITS = 3;
-    private static final int WINDOW_MASK = (1 << (4 * CLASS_BITS)) - 1;
-    private static final long LOW_BITS = 0x0101010101010101L;
-    private static final long HIGH_BITS = 0x8080808080808080L;
+    private static final int JOINS_LETTERS = 3;
+    private static final int JOINS_DIGITS = 4;
 
-    private static final byte[] CLASSES = new byte[256];
-
-    /** For the classes of four consecutive characters: 1 if a token starts or ends between the middle two. */
-    private static final byte[] IS_BOUNDARY = new byte[WINDOW_MASK + 1];
-
-    static {
-        for (int character = 0; character < 128; character++) {
-            CLASSES[character] = (byte)
-                    switch (character) {
-                        case '_' -> UNDERSCORE;
-                        case ':' -> JOINS_LETTERS;
-                        case ',', ';' -> JOINS_DIGITS;
-                        case '.', '\'' -> JOINS_EITHER;
-                        case '0', '1', '2', '3', '4', '5', '6', '7', '8', '9' -> DIGIT;
-                        default -> Character.isLetter(character) ? LETTER : SEPARATOR;
-                    };
-        }
-        for (int window = 0; window <= WINDOW_MASK; window++) {
-            IS_BOUNDARY[window] = (byte) (isMiddleInToken(window >>> CLASS_BITS) == isMiddleInToken(window) ? 0 : 1);
-        }
-    }
-
-    /** The lowercased text, followed by padding. */
-    final byte[] text = new byte[2 * MAX_TEXT_BYTES + 32];
+    /** The lowercased texts, each followed by a space, and then padding. */
+    final byte[] text = new byte[PAGE_CAPACITY];
 
     /** The start and end offset in {@link #text} of each token. */
-    final int[] boundaries = new int[2 * MAX_TEXT_BYTES];
+    final int[] boundaries = new int[PAGE_CAPACITY];
 
-    /** For non-ASCII text: the ASCII equivalent of each byte of {@link #text}. */
-    private final byte[] equivalents = new byte[text.length];
+    /** For each text, the number of tokens up to its end. */
+    final int[] tokenEnds = new int[MAX_TEXT_COUNT];
 
-    private static boolean isMiddleInToken(int window) {
-        int previous = (window >>> (2 * CLASS_BITS)) & 7;
-        int next = window & 7;
-        return switch ((window >>> CLASS_BITS) & 7) {
-            case LETTER, DIGIT, UNDERSCORE -> true;
-            case JOINS_LETTERS -> previous == LETTER && next == LETTER;
-            case JOINS_DIGITS -> previous == DIGIT && next == DIGIT;
-            case JOINS_EITHER -> previous == next && (next == LETTER || next == DIGIT);
-            default -> false;
-        };
-    }
+    /** The ASCII equivalent of each byte of {@link #text}. */
+    private final byte[] equivalents = new byte[PAGE_CAPACITY];
 
-    /** Returns the number of tokens, or -1 if the text needs the analyzer. {@code source} must be padded. */
-    int tokenizeText(byte[] source, int offset, int length) {
-        if (length > MAX_TEXT_BYTES) {
-            return -1;
-        }
-        if (copyLowercaseAscii(source, offset, length)) {
-            return filterTokens(findBoundaries(text, length));
-        }
-        int textLength = copyLowercaseUnicode(source, offset, offset + length);
-        return textLength < 0 ? -1 : filterTokens(findBoundaries(equivalents, textLength));
-    }
+    /** The classes of each word of {@link #equivalents}, between two empty words. */
+    private final long[] classes = new long[PAGE_CAPACITY / Long.BYTES + 2];
 
-    /** Also fills {@link #equivalents}, and inserts spaces around ideographs and katakana. Returns the length, or -1. */
-    private int copyLowercaseUnicode(byte[] source, int start, int end) {
+    /** For each word, the lowest bit of each byte that is inside a token. */
+    private final long[] tokenBytes = new long[classes.length];
+
+    // For each 64 bytes: those at which a token starts or has ended, and the number of earlier ones.
+    private final long[] boundaryMasks = new long[PAGE_CAPACITY / Long.SIZE];
+    private final int[] boundaryCounts = new int[boundaryMasks.length];
+
+    /**
+     * Tokenizes up to {@code maxCount} texts from the text {@code first} on, and returns their number. It is 0 if the first
+     * needs the analyzer. The starts and ends of the texts in the padded {@code source} alternate in {@code bounds}.
+     */
+    int tokenizeTexts(byte[] source, int[] bounds, int first, int maxCount) {
+        int textCount = 0;
         int length = 0;
+        while (textCount < Math.min(maxCount, MAX_TEXT_COUNT)) {
+            int start = bounds[2 * (first + textCount)];
+            int end = bounds[2 * (first + textCount) + 1];
+            int textEnd = end - start > MAX_PAGE_BYTES - length
+                    ? -1
+                    : copyLowercaseAscii(source, start, end, length)
+                            ? length + end - start
+                            : copyLowercaseUnicode(source, start, end, length);
+            if (textEnd < 0) {
+                break;
+            }
+            putWords(textEnd, ' ', ' ');
+            tokenEnds[textCount++] = textEnd;
+            length = textEnd + 1;
+        }
+        if (textCount == 0) {
+            return 0;
+        }
+        int maskCount = Math.ceilDiv(length, Long.SIZE);
+        Arrays.fill(equivalents, length, maskCount * Long.SIZE, (byte) 0);
+        classifyWords(maskCount * Long.BYTES);
+        joinClasses(maskCount * Long.BYTES);
+        int tokenCount = findBoundaries(maskCount) / 2;
+        for (int index = 0; index < textCount; index++) {
+            int end = tokenEnds[index];
+            tokenEnds[index] = (boundaryCounts[end >>> 6] + Long.bitCount(boundaryMasks[end >>> 6] << ~end)) / 2;
+        }
+        return hasOnlyPlainTokens(tokenCount) ? textCount : filterTokens(textCount);
+    }
+
+    /** Also fills {@link #equivalents}, and inserts spaces around ideographs and katakana. Returns the end in the page, or -1. */
+    private int copyLowercaseUnicode(byte[] source, int start, int end, int pageOffset) {
+        int length = pageOffset;
         int katakanaEnd = -1;
         int position = start;
         while (position < end) {
             long word = LittleEndian.getLong(source, position);
             int asciiCount = Math.min(end - position, Long.numberOfTrailingZeros(word & HIGH_BITS) >>> 3);
             if (asciiCount > 0) {
-                putWords(length, convertToLowercase(word), word);
+                putWords(length, convertToLowercase(word), convertToLowercase(word));
                 position += asciiCount;
                 length += asciiCount;
                 continue;
@@ -121,7 +128,6 @@ final class WordTokenizer {
             position += byteCount;
             katakanaEnd = katakana ? position : -1;
         }
-        putWords(length, 0, 0);
         return length;
     }
 
@@ -142,52 +148,118 @@ final class WordTokenizer {
         LittleEndian.putLong(equivalents, offset, equivalentWord);
     }
 
-    private boolean copyLowercaseAscii(byte[] source, int offset, int length) {
+    /** Returns false if the text is not ASCII. */
+    private boolean copyLowercaseAscii(byte[] source, int start, int end, int pageOffset) {
         long union = 0;
-        int tailOffset = length & -Long.BYTES;
+        int tailOffset = (end - start) & -Long.BYTES;
         for (int index = 0; index < tailOffset; index += Long.BYTES) {
-            long word = LittleEndian.getLong(source, offset + index);
+            long word = LittleEndian.getLong(source, start + index);
             union |= word;
-            LittleEndian.putLong(text, index, convertToLowercase(word));
+            putWords(pageOffset + index, convertToLowercase(word), convertToLowercase(word));
         }
-        long tail = TermBytes.loadWord(source, offset + tailOffset, length - tailOffset);
-        LittleEndian.putLong(text, tailOffset, convertToLowercase(tail));
-        LittleEndian.putLong(text, tailOffset + Long.BYTES, 0);
+        long tail = TermBytes.loadWord(source, start + tailOffset, end - start - tailOffset);
+        putWords(pageOffset + tailOffset, convertToLowercase(tail), convertToLowercase(tail));
         return ((union | tail) & HIGH_BITS) == 0;
     }
 
     private static long convertToLowercase(long word) {
-        long uppercase = (word + LOW_BITS * (128 - 'A')) & ~(word + LOW_BITS * (127 - 'Z')) & HIGH_BITS;
-        return word | (uppercase >>> 2);
+        return word | (markAsciiRange(word, 'A', 'Z') >>> 2);
     }
 
-    private int findBoundaries(byte[] characters, int length) {
-        int[] offsets = boundaries;
+    /** Returns the high bit of each byte that is in the inclusive range. A byte above 127 can change the later ones. */
+    private static long markAsciiRange(long word, char first, char last) {
+        return (word + LOW_BITS * (128 - first)) & ~(word + LOW_BITS * (127 - last)) & HIGH_BITS;
+    }
+
+    private void classifyWords(int wordCount) {
+        for (int index = 0; index < wordCount; index++) {
+            long word = LittleEndian.getLong(equivalents, index * Long.BYTES);
+            long letters = markAsciiRange(word, 'a', 'z');
+            long digits = markAsciiRange(word, '0', '9');
+            long joinsEither = markAsciiRange(word, '.', '.') | markAsciiRange(word, '\'', '\'');
+            classes[index + 1] = (letters | digits | markAsciiRange(word, '_', '_')) >>> (7 - ALWAYS_IN_TOKEN)
+                    | letters >>> (7 - LETTER)
+                    | digits >>> (7 - DIGIT)
+                    | (joinsEither | markAsciiRange(word, ':', ':')) >>> (7 - JOINS_LETTERS)
+                    | (joinsEither | markAsciiRange(word, ',', ',') | markAsciiRange(word, ';', ';'))
+                            >>> (7 - JOINS_DIGITS);
+        }
+        classes[wordCount + 1] = 0;
+    }
+
+    private void joinClasses(int wordCount) {
+        for (int index = 0; index < wordCount; index++) {
+            long word = classes[index + 1];
+            long neighbors =
+                    (word << Byte.SIZE | classes[index] >>> 56) & (word >>> Byte.SIZE | classes[index + 2] << 56);
+            long joined = neighbors & (word >>> (JOINS_LETTERS - LETTER));
+            tokenBytes[index] = word | joined >>> LETTER | joined >>> DIGIT;
+        }
+    }
+
+    /** Returns the number of boundaries. */
+    private int findBoundaries(int maskCount) {
         int count = 0;
-        int window = CLASSES[characters[0] & 0xFF];
-        for (int index = 0; index <= length; index++) {
-            window = (window << CLASS_BITS) + CLASSES[characters[index + 1] & 0xFF];
-            offsets[count] = index;
-            count += IS_BOUNDARY[window & WINDOW_MASK];
+        long previousBit = 0;
+        for (int index = 0; index < maskCount; index++) {
+            long inToken = 0;
+            for (int word = 0; word < Long.BYTES; word++) {
+                inToken |= Long.compress(tokenBytes[index * Long.BYTES + word], LOW_BITS) << (word * Byte.SIZE);
+            }
+            long mask = inToken ^ (inToken << 1 | previousBit);
+            previousBit = inToken >>> 63;
+            boundaryMasks[index] = mask;
+            boundaryCounts[index] = count;
+            count = storeBoundaries(mask, index * Long.SIZE, count);
         }
         return count;
     }
 
-    /** Removes runs of underscores, which are no tokens, and declines tokens that the analyzer would split. */
-    private int filterTokens(int boundaryCount) {
-        int keptCount = 0;
-        for (int index = 0; index < boundaryCount; index += 2) {
-            int start = boundaries[index];
-            int end = boundaries[index + 1];
-            if (end - start >= StandardAnalyzer.DEFAULT_MAX_TOKEN_LENGTH - 2) {
-                return -1;
+    /** It stores 8 at a time, so that the branch is predictable. */
+    private int storeBoundaries(long mask, int base, int count) {
+        int end = count + Long.bitCount(mask);
+        long remaining = mask;
+        int[] offsets = boundaries;
+        int next = count;
+        do {
+            for (int index = 0; index < 8; index++) {
+                offsets[next + index] = base + Long.numberOfTrailingZeros(remaining);
+                remaining &= remaining - 1;
             }
-            if (text[start] != '_' || hasOtherThanUnderscores(start, end)) {
-                boundaries[keptCount++] = start;
-                boundaries[keptCount++] = end;
-            }
+            next += 8;
+        } while (remaining != 0);
+        return end;
+    }
+
+    private boolean hasOnlyPlainTokens(int tokenCount) {
+        int negativeUnion = 0;
+        for (int index = 0; index < tokenCount; index++) {
+            int start = boundaries[2 * index];
+            negativeUnion |=
+                    (MAX_TOKEN_BYTES - (boundaries[2 * index + 1] - start)) | (((text[start] & 0xFF) ^ '_') - 1);
         }
-        return keptCount / 2;
+        return negativeUnion >= 0;
+    }
+
+    /** Removes runs of underscores, which are no tokens. Returns the number of texts before a token that the analyzer would split. */
+    private int filterTokens(int textCount) {
+        int keptCount = 0;
+        int token = 0;
+        for (int index = 0; index < textCount; index++) {
+            for (; token < tokenEnds[index]; token++) {
+                int start = boundaries[2 * token];
+                int end = boundaries[2 * token + 1];
+                if (end - start > MAX_TOKEN_BYTES) {
+                    return index;
+                }
+                if (hasOtherThanUnderscores(start, end)) {
+                    boundaries[2 * keptCount] = start;
+                    boundaries[2 * keptCount++ + 1] = end;
+                }
+            }
+            tokenEnds[index] = keptCount;
+        }
+        return textCount;
     }
 
     private boolean hasOtherThanUnderscores(int start, int end) {

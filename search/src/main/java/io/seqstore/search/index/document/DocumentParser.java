@@ -1,49 +1,25 @@
 package io.seqstore.search.index.document;
 
 import io.seqstore.search.index.document.PathNode.Role;
-import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.mapping.Mapping;
-import io.seqstore.search.mapping.ObjectMode;
-import java.util.ArrayList;
-import java.util.List;
 
 /**
- * Traverses sources of one mapping version. Each member name is first compared with the one that followed its
+ * Traverses sources that are stored as rows, which is faster than splitting them into columns (journal 650). Each member name is first compared with the one that followed its
  * predecessor last time, so documents of a stable shape need no hash lookup.
  */
 final class DocumentParser {
-    private record Constant(ValueEncoder encoder, JsonScalar value) {}
-
     private final JsonScanner scanner = new JsonScanner();
     private final PathResolver resolver;
-    private final boolean enabled;
-    private final List<Constant> constants = new ArrayList<>();
 
-    DocumentParser(Mapping mapping, TypeSelector types, DocumentSink sink) {
-        resolver = new PathResolver(mapping, types, sink);
-        enabled = mapping.getObjectMode("") != ObjectMode.DISABLED;
-        for (FieldMapping field : mapping.getFields()) {
-            String value = field.getConstantValue();
-            if (value != null) {
-                constants.add(new Constant(new ValueEncoder(field, sink), JsonScalar.ofString(value)));
-            }
-        }
-    }
-
-    /** Returns false if the mapping indexes nothing, so that sources need not be decompressed. */
-    boolean isEnabled() {
-        return enabled;
+    DocumentParser(PathResolver resolver) {
+        this.resolver = resolver;
     }
 
     /** The source must be a valid JSON object. */
     void parseSource(byte[] bytes, int offset, int length) {
         scanner.reset(bytes, offset, length);
-        resolver.startDocument(length);
+        resolver.startDocument(() -> length);
         parseObject(resolver.root);
         resolver.finishDocument();
-        for (int index = 0; index < constants.size(); index++) {
-            constants.get(index).encoder.encodeValue(constants.get(index).value);
-        }
     }
 
     private void parseObject(PathNode parent) {

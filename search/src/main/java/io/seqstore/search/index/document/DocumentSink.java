@@ -15,6 +15,27 @@ public interface DocumentSink {
         void accept(byte[] bytes, int offset, int length);
     }
 
+    /** Appends values of one column to a field. */
+    interface RunAppender {
+        /**
+         * Appends {@code count} values from {@code start} on. The field has no value in a later document than the first of them.
+         *
+         * @param rows the ascending row of each value of the column, or null if these values are in consecutive rows
+         * @param currentRow the row of the current document. Without {@code rows}, that has the first value.
+         */
+        void appendValues(int start, int count, int @Nullable [] rows, int currentRow);
+    }
+
+    /** An optional ability of the consumers of a sink. The column must not change while its appender is used. */
+    interface NumberColumnConsumer extends LongConsumer {
+        RunAppender bindColumn(long[] values);
+    }
+
+    /** See {@link NumberColumnConsumer}. */
+    interface StringColumnConsumer extends BytesConsumer {
+        RunAppender bindColumn(StringValues values);
+    }
+
     /** Returns the consumer of a numeric field's encoded values. */
     LongConsumer getLongConsumer(FieldMapping field);
 
@@ -27,7 +48,7 @@ public interface DocumentSink {
      */
     default void declareSourcePath(FieldMapping field, @Nullable String path) {}
 
-    /** Announces the length of the source whose values follow. */
+    /** Announces the length, or an estimate, of a source whose values will follow. */
     default void startSource(int sourceBytes) {}
 
     void finishDocument();

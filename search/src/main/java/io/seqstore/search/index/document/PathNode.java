@@ -5,8 +5,10 @@ import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.search.mapping.DynamicRules.ValueType;
 import io.seqstore.search.mapping.FieldMapping;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +99,16 @@ final class PathNode {
             pathValue = JsonScalar.ofString(path);
         }
         return pathValue;
+    }
+
+    /** Returns the encoders of the field and its multi-fields, or null if a value that all of them accept has further effects. */
+    @Nullable
+    List<ValueEncoder> listPlainEncoders() {
+        if (encoder == null || role == Role.FLATTENED_KEY || copyTargets.length > 0 || undecidedContainer != null) {
+            return null;
+        }
+        List<ValueEncoder> encoders = new ArrayList<>();
+        return encoder.collectColumnEncoders(encoders) ? encoders : null;
     }
 
     boolean acceptsObjects() {

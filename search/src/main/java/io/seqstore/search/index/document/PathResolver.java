@@ -5,10 +5,12 @@ import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.ObjectMode;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import java.util.regex.Pattern;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -29,13 +31,16 @@ final class PathResolver {
     /** Readers may differ on an empty name, and on the replacement of a lone surrogate. */
     private static final Pattern PLAIN_NAME = Pattern.compile("[^?\\uFFFD]+");
 
+    private record Constant(ValueEncoder encoder, JsonScalar value) {}
+
+    final ValueIndexer values;
     final PathNode root = new PathNode("", "", true);
 
     /** The parent of copy_to targets, whose values are not at their paths. */
     private final PathNode copyRoot = new PathNode("", "", false);
 
     private final TypeSelector types;
-    private final ValueIndexer values;
+    private final List<Constant> constants = new ArrayList<>();
     private final Map<String, PathNode> copyTargets = new HashMap<>();
     private final BytesRef lookupKey = new BytesRef();
     /** The explicit mapping with the first {@link #containerCount} dynamic containers. */
@@ -48,18 +53,41 @@ final class PathResolver {
         this.mapping = mapping;
         this.types = types;
         values = new ValueIndexer(mapping.getDynamicRules(), types, sink);
+        for (FieldMapping field : mapping.getFields()) {
+            String value = field.getConstantValue();
+            if (value != null) {
+                constants.add(new Constant(new ValueEncoder(field, sink), JsonScalar.ofString(value)));
+            }
+        }
     }
 
-    void startDocument(int sourceBytes) {
+    void startDocument(IntSupplier sourceLength) {
         applyContainers();
-        values.startDocument(sourceBytes);
+        values.startDocument(sourceLength);
+    }
+
+    /** Returns a number that changes whenever resolved roles can. */
+    int getContainerCount() {
+        return containerCount;
+    }
+
+    /** Gives the current document the value of each constant_keyword. */
+    void indexConstants() {
+        for (int index = 0; index < constants.size(); index++) {
+            constants.get(index).encoder.encodeValue(constants.get(index).value);
+        }
+    }
+
+    /** Returns whether {@link #indexConstants} supplies the field of {@code encoder}. */
+    boolean hasConstant(ValueEncoder encoder) {
+        return constants.stream().anyMatch(constant -> constant.encoder.indexedName.equals(encoder.indexedName));
     }
 
     void finishDocument() {
         values.finishDocument();
     }
 
-    /** Returns whether resolved nodes are retained, so that predictions may refer to them. */
+    /** Returns whether resolved nodes are retained, so that predictions and bound columns may refer to them. */
     boolean isCaching() {
         return cachedBytes < MAX_CACHED_BYTES;
     }

@@ -12,6 +12,8 @@ import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.Arrays;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
@@ -49,9 +51,12 @@ public final class ValueEncoder {
     final FieldMapping field;
     final ValueEncoder[] multiFields;
 
+    final String indexedName;
+    final LongConsumer longs;
+    final BytesConsumer strings;
+
     private final FieldKind kind;
-    private final LongConsumer longs;
-    private final BytesConsumer strings;
+    private final Coercion coercion;
     private final @Nullable Consumer<String> variantMarkers;
     private final boolean coercing;
     private final boolean lossless;
@@ -65,6 +70,7 @@ public final class ValueEncoder {
     private final long minimum;
     private final long maximum;
     private final IsoTimestampParser timestampParser;
+    private ColumnConverter.@Nullable Recorder recorder;
 
     ValueEncoder(FieldMapping field, DocumentSink sink) {
         this(field, sink, Coercion.EXPLICIT);
@@ -76,6 +82,8 @@ public final class ValueEncoder {
         lossless = coercion == Coercion.LOSSLESS;
         acceptsJavaLiterals = coercion == Coercion.EXPLICIT && !field.typeName().endsWith("long");
         kind = field.isSearchable() ? field.kind() : FieldKind.UNINDEXED;
+        this.coercion = coercion;
+        indexedName = field.getIndexedName();
         longs = sink != null && kind.isNumeric() ? sink.getLongConsumer(field) : _ -> {};
         strings = sink == null || kind.isNumeric() || kind == FieldKind.UNINDEXED
                 ? (_, _, _) -> {}
@@ -113,6 +121,68 @@ public final class ValueEncoder {
         for (ValueEncoder multiField : multiFields) {
             multiField.declareSourcePath(sink, path);
         }
+    }
+
+    /** Adds this encoder and its multi-fields, and returns whether each can take its values from a {@link ColumnConverter}. */
+    boolean collectColumnEncoders(List<ValueEncoder> encoders) {
+        encoders.add(this);
+        boolean acceptsColumns = kind == FieldKind.UNINDEXED
+                || longs instanceof DocumentSink.NumberColumnConsumer
+                || strings instanceof DocumentSink.StringColumnConsumer;
+        return acceptsColumns
+                && variantMarkers == null
+                && expandingAnalyzer == null
+                && Arrays.stream(multiFields).allMatch(multiField -> multiField.collectColumnEncoders(encoders));
+    }
+
+    boolean isIndexed() {
+        return kind != FieldKind.UNINDEXED;
+    }
+
+    ColumnConverter.Recorder getRecorder() {
+        if (recorder == null) {
+            recorder = new ColumnConverter.Recorder(field, coercion);
+        }
+        return recorder;
+    }
+
+    /** Returns the length up to which the text of any value is indexed as it is, or -1. */
+    int getMaxVerbatimLength() {
+        return kind == FieldKind.TEXT
+                ? Integer.MAX_VALUE
+                : kind == FieldKind.KEYWORD && !normalized && constantValue == null ? ignoreAbove : -1;
+    }
+
+    /** Returns whether each of the JSON {@code integers} is indexed as it is. */
+    boolean keepsIntegers(long[] integers) {
+        return kind == FieldKind.LONG
+                && (maximum == Long.MAX_VALUE || Arrays.stream(integers).allMatch(this::isInRange));
+    }
+
+    /**
+     * Returns the encodings of timestamps that differ only in their date and time, or null if they must be parsed one by one.
+     *
+     * @param first the text of the first timestamp
+     * @param localTimes non-negative seconds since 1970 in the timestamps' zone, times {@code 10^scale}
+     */
+    long @Nullable [] convertTimestamps(JsonScalar first, long[] localTimes, int scale) {
+        if ((kind != FieldKind.DATE && kind != FieldKind.DATE_NANOS)
+                || !isoTimestamps
+                || !timestampParser.parseTimestamp(first)) {
+            return null;
+        }
+        long unitsPerSecond = Digits.getPowerOfTen(scale);
+        long zoneSeconds = timestampParser.epochSecond - localTimes[0] / unitsPerSecond;
+        long[] instants = new long[localTimes.length];
+        for (int index = 0; index < instants.length; index++) {
+            long second = localTimes[index] / unitsPerSecond;
+            if (!holdsSecond(second + zoneSeconds)) {
+                return null;
+            }
+            long fraction = localTimes[index] - second * unitsPerSecond;
+            instants[index] = convertInstant(second + zoneSeconds, (int) (fraction * Digits.getPowerOfTen(9 - scale)));
+        }
+        return instants;
     }
 
     /** Returns a test of whether {@code field} can hold a scalar. It is not thread-safe. */
@@ -190,8 +260,12 @@ public final class ValueEncoder {
         }
     }
 
+    private boolean isInRange(long value) {
+        return value >= minimum && value <= maximum;
+    }
+
     private boolean encodeInteger(long value) {
-        if (value < minimum || value > maximum) {
+        if (!isInRange(value)) {
             return false;
         }
         longs.accept(value);
@@ -279,13 +353,19 @@ public final class ValueEncoder {
     }
 
     private boolean encodeInstant(long epochSecond, int nanosecond) {
-        if (kind == FieldKind.DATE) {
-            return Math.abs(epochSecond) < Long.MAX_VALUE / 1000
-                    && encodeInteger(epochSecond * 1000 + nanosecond / 1_000_000);
-        }
-        return epochSecond >= 0
-                && epochSecond < Long.MAX_VALUE / 1_000_000_000
-                && encodeInteger(epochSecond * 1_000_000_000 + nanosecond);
+        return holdsSecond(epochSecond) && encodeInteger(convertInstant(epochSecond, nanosecond));
+    }
+
+    private boolean holdsSecond(long epochSecond) {
+        return kind == FieldKind.DATE
+                ? Math.abs(epochSecond) < Long.MAX_VALUE / 1000
+                : epochSecond >= 0 && epochSecond < Long.MAX_VALUE / 1_000_000_000;
+    }
+
+    private long convertInstant(long epochSecond, int nanosecond) {
+        return kind == FieldKind.DATE
+                ? epochSecond * 1000 + nanosecond / 1_000_000
+                : epochSecond * 1_000_000_000 + nanosecond;
     }
 
     private boolean encodeBoolean(JsonScalar value) {

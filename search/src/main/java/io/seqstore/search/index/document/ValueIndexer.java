@@ -11,7 +11,9 @@ import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.NumericStrings;
+import java.util.List;
 import java.util.Objects;
+import java.util.function.IntSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Passes each scalar to the field that can hold it, reports the others as ignored, and bounds a document's values. */
@@ -43,6 +45,9 @@ final class ValueIndexer {
     private int ignoredReportCount;
     private long remainingValueBytes;
 
+    /** Null once {@link #remainingValueBytes} includes the part that depends on it. Few documents need that part. */
+    private @Nullable IntSupplier sourceLength;
+
     ValueIndexer(DynamicRules rules, TypeSelector types, DocumentSink sink) {
         this.rules = rules;
         this.types = types;
@@ -54,11 +59,39 @@ final class ValueIndexer {
         undecidedObjects = new ValueEncoder(KeyedFields.UNDECIDED_OBJECTS, sink);
     }
 
-    void startDocument(int sourceBytes) {
+    void startDocument(IntSupplier sourceLength) {
         lastKeyedNode = null;
         lastUndecidedObject = null;
         ignoredReportCount = 0;
-        remainingValueBytes = VALUE_BYTES_PER_SOURCE_BYTE * sourceBytes + EXTRA_VALUE_BYTES;
+        remainingValueBytes = EXTRA_VALUE_BYTES;
+        this.sourceLength = sourceLength;
+    }
+
+    /** Returns whether no document can reach its limit that passes each of {@code valueCount} values to {@code fieldCount} plain fields. */
+    static boolean isWithinAnyLimit(int fieldCount, int valueCount, int sourceBytes) {
+        return fieldCount * ((long) VALUE_OVERHEAD_BYTES * valueCount + sourceBytes) <= EXTRA_VALUE_BYTES;
+    }
+
+    /** Counts a value that the caller passes to {@code fieldCount} plain fields, unless that needs a look at the limit. */
+    boolean tryReserveValues(int fieldCount, int length) {
+        long bytes = (long) fieldCount * (VALUE_OVERHEAD_BYTES + length);
+        if (bytes > remainingValueBytes) {
+            return false;
+        }
+        remainingValueBytes -= bytes;
+        return true;
+    }
+
+    /** Returns whether a JSON null at {@code node} indexes nothing, whichever type a later value gives its path. */
+    boolean ignoresNull(PathNode node) {
+        if (node.encoder == null) {
+            return node.role != Role.DYNAMIC
+                    || !(rules.hasTemplateParameter("null_value")
+                            || rules.hasTemplateParameter("copy_to")
+                            || types.hasLaterMapping(node.path));
+        }
+        List<ValueEncoder> encoders = node.listPlainEncoders();
+        return encoders != null && encoders.stream().allMatch(encoder -> encoder.field.getNullValue() == null);
     }
 
     void finishDocument() {
@@ -285,6 +318,11 @@ final class ValueIndexer {
         remainingValueBytes -= VALUE_OVERHEAD_BYTES + encoder.measureValue(value, previousBytes);
         if (remainingValueBytes >= 0) {
             return encoder.encodeValue(value);
+        }
+        if (sourceLength != null) {
+            remainingValueBytes = previousBytes + VALUE_BYTES_PER_SOURCE_BYTE * sourceLength.getAsInt();
+            sourceLength = null;
+            return encodeWithinLimit(encoder, value);
         }
         return previousBytes < 0 || ignoredPaths.encodeValue(JsonScalar.ofString("_source"));
     }

@@ -7,6 +7,7 @@ import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.internal.hppc.LongIntHashMap;
 import org.apache.lucene.util.IntsRef;
 import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Groups the values of a text field into templates. A template is a norm and a set of terms with their positions. Those
@@ -14,6 +15,8 @@ import org.apache.lucene.util.SmallFloat;
  *
  * <p>Each value starts from a base: its norm in a new segment, or its former template in a merge. It then makes as many
  * classes of its direct terms constant as enough other values share with it. In one value, a term is never both.
+ *
+ * <p>In a new segment, equal values are passed as one with a weight.
  *
  * <p>A set of terms is identified by the sum of their hashes, so occurrences can arrive in any order. The hashes have a
  * random seed, and the {@link TextWriter} refuses templates that do not account for each term's occurrences.
@@ -33,14 +36,19 @@ public final class TemplateAssigner {
     /** Stored with the level of a value, so that one load finds both. */
     private static final byte FIRST_VALUE_FLAG = 4;
 
-    final int valueCount;
+    /** The sum of the weights. */
+    final int totalWeight;
+
+    private final int valueCount;
+
+    /** Null if each is 1. */
+    private final int @Nullable [] weights;
 
     // The results: for each value, and for each template.
-    final int[] templates;
+    private final int[] templates;
     int[] bases = IntsRef.EMPTY_INTS;
     int[] valueCounts = IntsRef.EMPTY_INTS;
     final BitSet emptyTemplates = new BitSet();
-    int templateRunCount;
 
     private final long seed = ThreadLocalRandom.current().nextLong();
 
@@ -59,7 +67,9 @@ public final class TemplateAssigner {
     private int runCount;
     private boolean addingConstants;
 
-    public TemplateAssigner(int valueCount, int baseCount) {
+    public TemplateAssigner(int valueCount, int @Nullable [] weights, int totalWeight, int baseCount) {
+        this.weights = weights;
+        this.totalWeight = totalWeight;
         this.valueCount = valueCount;
         templates = new int[valueCount];
         levels = new byte[valueCount];
@@ -70,19 +80,15 @@ public final class TemplateAssigner {
 
     /** A term with a digit is a number, unless it is as common as the year of a timestamp. */
     public int classifyTerm(long occurrenceCount, byte[] bytes, int offset, int length) {
-        if (isRare(occurrenceCount)) {
+        if (occurrenceCount < MIN_VALUE_COUNT) {
             return RARE_CLASS;
         }
-        for (int index = offset; index < offset + length && occurrenceCount < valueCount; index++) {
+        for (int index = offset; index < offset + length && occurrenceCount < totalWeight; index++) {
             if (bytes[index] >= '0' && bytes[index] <= '9') {
                 return NUMBER_CLASS;
             }
         }
         return WORD_CLASS;
-    }
-
-    public static boolean isRare(long occurrenceCount) {
-        return occurrenceCount < MIN_VALUE_COUNT;
     }
 
     /** {@code termNumber} is any number that identifies the term. */
@@ -114,8 +120,8 @@ public final class TemplateAssigner {
     /** Call it once, after all bases and hashes are set. */
     public void assignTemplates() {
         findRuns();
-        if (valueCount >= MIN_VALUE_COUNT) {
-            byte[] counts = new byte[2 * Integer.highestOneBit(2 * runCount)];
+        if (totalWeight >= MIN_VALUE_COUNT) {
+            byte[] counts = new byte[2 * Integer.highestOneBit(2 * runCount + 1024)];
             selectLevel(NUMBER_CLASS, counts);
             Arrays.fill(counts, (byte) 0);
             selectLevel(WORD_CLASS, counts);
@@ -156,8 +162,18 @@ public final class TemplateAssigner {
         runStarts[runCount] = valueCount;
     }
 
+    private int getRunWeight(int run) {
+        if (weights == null) {
+            return runStarts[run + 1] - runStarts[run];
+        }
+        int weight = weights[runStarts[run]];
+        for (int value = runStarts[run] + 1; value < runStarts[run + 1]; value++) {
+            weight += weights[value];
+        }
+        return weight;
+    }
+
     private void storeTemplates(int[] templatesByNumber) {
-        int previousTemplate = -1;
         for (int run = 0; run < runCount; run++) {
             int start = runStarts[run];
             int end = runStarts[run + 1];
@@ -166,9 +182,7 @@ public final class TemplateAssigner {
                 templates[value] = template;
                 levels[value] = levels[start];
             }
-            valueCounts[template] += end - start;
-            templateRunCount += template == previousTemplate ? 0 : 1;
-            previousTemplate = template;
+            valueCounts[template] += getRunWeight(run);
         }
     }
 
@@ -180,6 +194,10 @@ public final class TemplateAssigner {
     /** Returns the highest class of the terms that become constant in {@code value}, or 0. */
     public int getLevel(int value) {
         return levels[value] & ~FIRST_VALUE_FLAG;
+    }
+
+    public int[] getTemplates() {
+        return templates;
     }
 
     public int getTemplate(int value) {
@@ -238,7 +256,7 @@ public final class TemplateAssigner {
             int value = runStarts[run];
             if (levels[value] == 0) {
                 int slot = (int) getKey(value, level) & mask;
-                counts[slot] = (byte) Math.min(MIN_VALUE_COUNT, counts[slot] + runStarts[run + 1] - value);
+                counts[slot] = (byte) Math.min(MIN_VALUE_COUNT, counts[slot] + getRunWeight(run));
             }
         }
         for (int run = 0; run < runCount; run++) {
@@ -254,7 +272,7 @@ public final class TemplateAssigner {
         long coveredLength = 0;
         for (int run = 0; run < runCount; run++) {
             int value = runStarts[run];
-            long length = (long) SmallFloat.byte4ToInt(baseNorms[templates[value]]) * (runStarts[run + 1] - value);
+            long length = (long) SmallFloat.byte4ToInt(baseNorms[templates[value]]) * getRunWeight(run);
             totalLength += length;
             coveredLength += levels[value] > 0 && sums[2 * value + levels[value] - 1] != 0 ? length : 0;
         }

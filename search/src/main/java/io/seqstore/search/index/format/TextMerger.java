@@ -80,7 +80,7 @@ final class TextMerger {
         int baseCount = firstBases[inputs.size()];
         valueCountsByBase = new int[baseCount];
         firstTemplatesByBase = new int[baseCount];
-        assigner = new TemplateAssigner(valueCount, baseCount);
+        assigner = new TemplateAssigner(valueCount, null, valueCount, baseCount);
     }
 
     FieldValues mergeValues(SegmentWriter writer) throws IOException {
@@ -91,7 +91,7 @@ final class TextMerger {
         linkTemplates();
         TextWriter textWriter = new TextWriter(writer, assigner, norms, norms.length);
         writeTerms(textWriter);
-        return textWriter.finishField();
+        return textWriter.finishField(assigner.getTemplates());
     }
 
     private void readBases() throws IOException {

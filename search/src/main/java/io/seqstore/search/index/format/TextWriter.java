@@ -42,7 +42,7 @@ public final class TextWriter {
         for (int template = 0; template < templateNorms.length; template++) {
             tokenCount += (long) SmallFloat.byte4ToInt(templateNorms[template]) * assigner.valueCounts[template];
         }
-        inlineFormat = InlineFormat.select(segmentDocumentCount, (int) (tokenCount / assigner.valueCount));
+        inlineFormat = InlineFormat.select(segmentDocumentCount, (int) (tokenCount / assigner.totalWeight));
         startPostings(documentNorms);
     }
 
@@ -79,7 +79,7 @@ public final class TextWriter {
     }
 
     /** Ends the terms, and passes the template of each value to the column writer. */
-    public FieldValues finishField() throws IOException {
+    public FieldValues finishField(int[] valueTemplates) throws IOException {
         int[] indexedCounts = assigner.valueCounts.clone();
         int nonEmptyCount = 0;
         for (int template = 0; template < templateNorms.length; template++) {
@@ -93,15 +93,15 @@ public final class TextWriter {
                 assigner.emptyTemplates.cardinality() < templateNorms.length,
                 inlineFormat);
         output.buffer.writeRawBytes(templateNorms, 0, templateNorms.length);
+        int valueCount = assigner.totalWeight;
+        boolean isScanned = templateNorms.length <= Long.SIZE
+                || OrdinalRuns.countRuns(valueTemplates, valueCount) <= valueCount / MIN_SCANNED_RUN_LENGTH;
         FieldEntry.GroupIndex index = writer.writeOrdinals(
-                consumer -> consumer.accept(assigner.templates, assigner.valueCount),
+                consumer -> consumer.accept(valueTemplates, valueCount),
                 indexedCounts,
                 indexedCounts.length,
-                assigner.valueCount,
-                assigner.templateRunCount <= assigner.valueCount / MIN_SCANNED_RUN_LENGTH
-                                || templateNorms.length <= Long.SIZE
-                        ? ColumnReader.GROUP_SHIFT
-                        : 0);
+                valueCount,
+                isScanned ? ColumnReader.GROUP_SHIFT : 0);
         return new FieldValues(writtenTerms, index, templates, null);
     }
 

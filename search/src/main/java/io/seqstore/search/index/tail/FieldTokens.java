@@ -5,22 +5,33 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One version of a text or keyword field. A keyword is a value of one token.
+ * One version of a text or keyword field. Each value names a text, which is a range of tokens. Each keyword is a text of one token.
  *
  * @param tokens term ids; a negative entry skips that many positions
- * @param valueEnds the end of each value in {@code tokens}, or null for keywords
+ * @param text null for keywords
  */
 @SuppressWarnings("ArrayRecordComponent")
 record FieldTokens(
-        CollectedField.Documents documents, CollectedField.TermIds terms, int[] tokens, int @Nullable [] valueEnds) {
+        CollectedField.Documents documents,
+        CollectedField.TermIds terms,
+        int[] tokens,
+        CollectedField.@Nullable Text text) {
     static FieldTokens of(CollectedField field) {
         return switch (field) {
             case CollectedField.Text text ->
-                new FieldTokens(text.documents(), text.terms(), text.tokens(), text.documentEnds());
+                new FieldTokens(text.documents(), text.terms(), text.texts().tokens(), text);
             case CollectedField.Keyword keyword ->
                 new FieldTokens(keyword.documents(), keyword.terms(), keyword.termIds(), null);
             case CollectedField.Numeric _ -> throw new IllegalArgumentException("a numeric field has no terms");
         };
+    }
+
+    int getTextCount() {
+        return text == null ? getValueCount() : text.texts().textCount();
+    }
+
+    int getTextIndex(int valueIndex) {
+        return text == null ? valueIndex : text.textIndices()[valueIndex];
     }
 
     int getValueCount() {
@@ -32,9 +43,9 @@ record FieldTokens(
         return documents.getDocument(getValueCount() - 1) + 1;
     }
 
-    /** Returns the index in {@link #tokens} at which a value begins, or at which the last one ends. */
-    int getValueStart(int valueIndex) {
-        return valueEnds == null || valueIndex == 0 ? valueIndex : valueEnds[valueIndex - 1];
+    /** Returns the index in {@link #tokens} at which a text begins, or at which the last one ends. */
+    int getTextStart(int textIndex) {
+        return text == null ? textIndex : text.texts().starts()[textIndex];
     }
 
     /** Returns the position after {@code token}, which is at {@code position}. */

@@ -111,9 +111,10 @@ final class InvertedField {
         int[] tokens = field.tokens();
         for (int valueIndex = firstValueIndex; valueIndex < field.getValueCount(); valueIndex++) {
             int document = field.documents().getDocument(valueIndex);
-            int end = field.getValueStart(valueIndex + 1);
+            int text = field.getTextIndex(valueIndex);
+            int end = field.getTextStart(text + 1);
             int position = 0;
-            for (int index = field.getValueStart(valueIndex); index < end; index++) {
+            for (int index = field.getTextStart(text); index < end; index++) {
                 if (tokens[index] >= 0) {
                     lists[tokens[index]].addOccurrence(OccurrenceList.encode(document, position));
                 }

@@ -31,9 +31,6 @@ final class SearchedField {
     private int measuredValueCount;
     private int measuredMaxNormLength;
 
-    /** Whether a measured token skips positions. A version of a text field is measured before it is searched. */
-    private boolean hasGaps;
-
     synchronized OccurrenceList.Prefix findPostings(FieldTokens version, BytesRef term) {
         TermScan scan = termScans.get(term);
         if (inverted != null || (scan == null && termScans.size() == MAX_SCANNED_TERM_COUNT)) {
@@ -44,7 +41,7 @@ final class SearchedField {
             scan = new TermScan(copy);
             termScans.put(copy, scan);
         }
-        return scan.findPostings(version, hasGaps);
+        return scan.findPostings(version);
     }
 
     synchronized OccurrenceList.Prefix findMatches(FieldTokens version, PhraseQuery phrase) {
@@ -88,11 +85,11 @@ final class SearchedField {
         int[] tokens = version.tokens();
         for (int value = measuredValueCount; value < valueCount; value++) {
             int length = 0;
-            int end = version.getValueStart(value + 1);
-            for (int index = version.getValueStart(value); index < end; index++) {
+            int text = version.getTextIndex(value);
+            int end = version.getTextStart(text + 1);
+            for (int index = version.getTextStart(text); index < end; index++) {
                 length += ~tokens[index] >>> (Integer.SIZE - 1);
             }
-            hasGaps |= length < end - version.getValueStart(value);
             lengths.norms[value] = Byte.toUnsignedLong(SmallFloat.intToByte4(Math.min(length, maxNormLength)));
             lengths.tokenTotals[value] = length + (value == 0 ? 0 : lengths.tokenTotals[value - 1]);
             lengths.nonEmptyTotals[value] =

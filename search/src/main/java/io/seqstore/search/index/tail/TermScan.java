@@ -2,6 +2,7 @@ package io.seqstore.search.index.tail;
 
 import com.carrotsearch.hppc.IntArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import org.apache.lucene.util.BytesRef;
 
 /** The postings of one term, found by reading the field's terms and tokens in order, each once. Not thread-safe. */
@@ -9,20 +10,23 @@ final class TermScan {
     private final BytesRef term;
     private final IntArrayList ids = new IntArrayList(1);
     private final OccurrenceList occurrences = new OccurrenceList();
+    private final BitSet matchingTexts = new BitSet(0);
     private int scannedIdCount;
+    private int scannedTextCount;
     private int scannedValueCount;
 
     TermScan(BytesRef term) {
         this.term = term;
     }
 
-    /** @param hasGaps whether any token skips positions */
-    OccurrenceList.Prefix findPostings(FieldTokens field, boolean hasGaps) {
+    OccurrenceList.Prefix findPostings(FieldTokens field) {
         if (field.getValueCount() > scannedValueCount) {
             scanTerms(field);
             if (!ids.isEmpty()) {
-                scanTokens(field, hasGaps);
+                scanTexts(field);
+                scanValues(field);
             }
+            scannedTextCount = field.getTextCount();
             scannedValueCount = field.getValueCount();
         }
         return occurrences.getPrefix(field.getDocumentLimit());
@@ -42,23 +46,39 @@ final class TermScan {
         scannedIdCount = idCount;
     }
 
-    /** Positions are counted only within the values that have the term. */
-    private void scanTokens(FieldTokens field, boolean hasGaps) {
-        int[] tokens = field.tokens();
-        int end = field.getValueStart(field.getValueCount());
-        int valueIndex = scannedValueCount;
-        int countedIndex = field.getValueStart(valueIndex);
-        int position = 0;
-        for (int index = findToken(tokens, countedIndex, end); index < end; index = findToken(tokens, index + 1, end)) {
-            while (field.getValueStart(valueIndex + 1) <= index) {
-                countedIndex = field.getValueStart(++valueIndex);
-                position = 0;
+    private void scanTexts(FieldTokens field) {
+        int text = scannedTextCount;
+        int end = field.getTextStart(field.getTextCount());
+        for (int index = findToken(field.tokens(), field.getTextStart(text), end);
+                index < end;
+                index = findToken(field.tokens(), field.getTextStart(++text), end)) {
+            while (field.getTextStart(text + 1) <= index) {
+                text++;
             }
-            while (hasGaps && countedIndex < index) {
-                position = FieldTokens.advancePosition(position, tokens[countedIndex++]);
+            matchingTexts.set(text);
+        }
+    }
+
+    /** Positions are counted only within the values that have the term. */
+    private void scanValues(FieldTokens field) {
+        int[] tokens = field.tokens();
+        for (int valueIndex = scannedValueCount; valueIndex < field.getValueCount(); valueIndex++) {
+            int text = field.getTextIndex(valueIndex);
+            if (!matchingTexts.get(text)) {
+                continue;
             }
             int document = field.documents().getDocument(valueIndex);
-            occurrences.addOccurrence(OccurrenceList.encode(document, position + index - countedIndex));
+            int end = field.getTextStart(text + 1);
+            int countedIndex = field.getTextStart(text);
+            int position = 0;
+            for (int index = findToken(tokens, countedIndex, end);
+                    index < end;
+                    index = findToken(tokens, index + 1, end)) {
+                while (countedIndex < index) {
+                    position = FieldTokens.advancePosition(position, tokens[countedIndex++]);
+                }
+                occurrences.addOccurrence(OccurrenceList.encode(document, position));
+            }
         }
     }
 

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.apache.lucene.analysis.TokenStream;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.junit.jupiter.api.Test;
@@ -53,7 +54,31 @@ class WordTokenizerTest {
         assertThat(acceptedCount).isGreaterThan(50_000);
     }
 
-    /** TextFieldBuilder relies on this to process long text in parts. */
+    @Test
+    void matchesAnalyzerOnPagesOfAdjacentTexts() throws IOException {
+        Random random = new Random(3);
+        List<String> texts = Stream.generate(() -> createText(random, CLASS_EXAMPLES + "Éア接"))
+                .limit(30_000)
+                .toList();
+        int[] bounds = new int[2 * texts.size()];
+        for (int index = 0, offset = 0; index < texts.size(); index++) {
+            bounds[2 * index] = offset;
+            offset += texts.get(index).getBytes(UTF_8).length;
+            bounds[2 * index + 1] = offset;
+        }
+        byte[] bytes = (String.join("", texts) + "x".repeat(DocumentSink.PADDING_BYTES)).getBytes(UTF_8);
+        int maxCount = 0;
+        for (int first = 0, count; first < texts.size(); first += Math.max(1, count)) {
+            count = tokenizer.tokenizeTexts(bytes, bounds, first, texts.size() - first);
+            for (int index = 0; index < count; index++) {
+                assertEquals(analyzeText(texts.get(first + index)), listTokens(index));
+            }
+            maxCount = Math.max(maxCount, count);
+        }
+        assertThat(maxCount).isGreaterThan(10);
+    }
+
+    /** TextTokens relies on this to process long text in parts. */
     @Test
     void analyzerTokensDoNotDependOnTextBeforeSpace() throws IOException {
         Random random = new Random(2);
@@ -82,16 +107,21 @@ class WordTokenizerTest {
     /** Returns whether the tokenizer accepted the text. */
     private boolean compareTokens(String text) throws IOException {
         byte[] bytes = ("x" + text + "x".repeat(DocumentSink.PADDING_BYTES)).getBytes(UTF_8);
-        int count = tokenizer.tokenizeText(bytes, 1, bytes.length - 1 - DocumentSink.PADDING_BYTES);
+        int[] bounds = {1, bytes.length - DocumentSink.PADDING_BYTES};
+        boolean isAccepted = tokenizer.tokenizeTexts(bytes, bounds, 0, 1) == 1;
+        if (isAccepted) {
+            assertEquals(analyzeText(text), listTokens(0), text);
+        }
+        return isAccepted;
+    }
+
+    private List<String> listTokens(int text) {
         List<String> tokens = new ArrayList<>();
-        for (int index = 0; index < count; index++) {
+        for (int index = text == 0 ? 0 : tokenizer.tokenEnds[text - 1]; index < tokenizer.tokenEnds[text]; index++) {
             int start = tokenizer.boundaries[2 * index];
             tokens.add(new String(tokenizer.text, start, tokenizer.boundaries[2 * index + 1] - start, UTF_8));
         }
-        if (count >= 0) {
-            assertEquals(analyzeText(text), tokens, text);
-        }
-        return count >= 0;
+        return tokens;
     }
 
     private static List<String> analyzeText(String text) throws IOException {

@@ -301,7 +301,7 @@ class SegmentRoundTripTest {
     private static WrittenField writeText(
             List<BytesRef> terms, IntFunction<long[]> occurrencesByOrdinal, int documentCount) throws IOException {
         return writeSegment(writer -> {
-            TemplateAssigner assigner = new TemplateAssigner(1, 1);
+            TemplateAssigner assigner = new TemplateAssigner(1, null, 1, 1);
             assigner.assignTemplates();
             TextWriter textWriter = new TextWriter(writer, assigner, new byte[documentCount], documentCount);
             for (int ordinal = 0; ordinal < terms.size(); ordinal++) {
@@ -312,7 +312,7 @@ class SegmentRoundTripTest {
                         padded, 0, term.length, new LongsRef(occurrences, 0, occurrences.length), new LongsRef(), 0);
             }
             return textWriter
-                    .finishField()
+                    .finishField(assigner.getTemplates())
                     .createEntry(
                             "field", FieldLayout.TEXT, writer.getColumnWriter().finishColumn(), Column.EMPTY, 1, 0);
         });

@@ -18,6 +18,7 @@ final class BuildBuffers {
         final WordTokenizer tokenizer = new WordTokenizer();
         final DictionaryIds.Scratch dictionary = new DictionaryIds.Scratch();
         final long[] lookupKeys = new long[2 * TermTable.MAX_LOOKUP_COUNT];
+        final int[] lookupIndices = new int[TermTable.MAX_LOOKUP_COUNT];
     }
 
     final ArrayPool<byte[]> bytes;

@@ -137,31 +137,51 @@ final class TermTable {
         }
     }
 
-    /** The first loop has no branch and no store to a loaded address, so its cache misses overlap. It skips long terms. */
+    /** Long terms and misses need branches, which would serialize cache misses. So earlier loops load what they will read. */
     private void resolveKeys(byte[] text, int[] bounds, int first, int count, int[] ids, int idsOffset) {
         long[] keys = buffers.scratch.lookupKeys;
+        int[] unresolved = buffers.scratch.lookupIndices;
         long[] slots = cache;
-        for (int group = 0; group < count; group += Long.SIZE) {
-            long unresolved = 0;
-            for (int index = group; index < Math.min(count, group + Long.SIZE); index++) {
-                long tag = keys[2 * index + 1];
-                int slot = getSlot(slots, keys[2 * index], tag);
-                long entry = slots[slot + 1];
-                long difference = (slots[slot] ^ keys[2 * index])
-                        | ((entry >>> ID_BITS) ^ tag)
-                        | (((tag & LONG_TERM_TAG) + 1) >>> 4);
-                ids[idsOffset + index] = (int) entry & ID_MASK;
-                unresolved |= ((difference | -difference) >>> 63) << index;
-            }
-            for (; unresolved != 0; unresolved &= unresolved - 1) {
-                int index = group + Long.numberOfTrailingZeros(unresolved);
-                int start = bounds[2 * (first + index)];
-                long head = keys[2 * index];
-                long tag = keys[2 * index + 1];
-                ids[idsOffset + index] = resolveTerm(
-                        text, start, bounds[2 * (first + index) + 1] - start, getSlot(slots, head, tag), head, tag);
-            }
+        loadSlots(keys, count, ids, idsOffset);
+        int unresolvedCount = 0;
+        for (int index = 0; index < count; index++) {
+            long tag = keys[2 * index + 1];
+            int slot = ids[idsOffset + index];
+            long entry = slots[slot + 1];
+            long difference =
+                    (slots[slot] ^ keys[2 * index]) | ((entry >>> ID_BITS) ^ tag) | (((tag & LONG_TERM_TAG) + 1) >>> 4);
+            ids[idsOffset + index] = (int) entry & ID_MASK;
+            unresolved[unresolvedCount] = index;
+            unresolvedCount += (int) ((difference | -difference) >>> 63);
         }
+        long sum = 0;
+        for (int number = 0; number < unresolvedCount; number++) {
+            int index = unresolved[number];
+            // A short term is never compared, so it loads the first id.
+            int longMask = (int) -(((keys[2 * index + 1] & LONG_TERM_TAG) + 1) >>> 4);
+            sum += bytes[offsets[ids[idsOffset + index] & longMask]];
+        }
+        buffers.prefetchSink = sum;
+        for (int number = 0; number < unresolvedCount; number++) {
+            int index = unresolved[number];
+            int start = bounds[2 * (first + index)];
+            long head = keys[2 * index];
+            long tag = keys[2 * index + 1];
+            ids[idsOffset + index] = resolveTerm(
+                    text, start, bounds[2 * (first + index) + 1] - start, getSlot(slots, head, tag), head, tag);
+        }
+    }
+
+    private void loadSlots(long[] keys, int count, int[] target, int targetOffset) {
+        long[] slots = cache;
+        for (int index = 0; index < count; index++) {
+            target[targetOffset + index] = getSlot(slots, keys[2 * index], keys[2 * index + 1]);
+        }
+        long sum = 0;
+        for (int index = 0; index < count; index++) {
+            sum += slots[target[targetOffset + index]];
+        }
+        buffers.prefetchSink = sum;
     }
 
     private static long hashLongTerm(byte[] text, int offset, int length) {

@@ -8,6 +8,8 @@ import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceAppender;
+import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldCatalog;
@@ -38,6 +40,7 @@ public final class MemoryOperationSource implements OperationSource {
     private int fieldLimit = FIELD_LIMIT;
     private int fieldReadCount;
     private boolean hasQuorum = true;
+    private boolean hasColumns = true;
     private Runnable decisionListener = () -> {};
     private long maxAvailableMappingVersion = Long.MAX_VALUE;
 
@@ -58,6 +61,11 @@ public final class MemoryOperationSource implements OperationSource {
     public void setDynamicFields(DynamicFields fields) {
         List<Mapping> versions = List.copyOf(mappings);
         catalog = new FieldCatalog(versions.getLast(), () -> versions, fields, fieldLimit);
+    }
+
+    /** With false, batches have only rows, as below feature level 3. */
+    public void setColumns(boolean enabled) {
+        hasColumns = enabled;
     }
 
     /** Without a quorum, no field is decided. */
@@ -122,12 +130,17 @@ public final class MemoryOperationSource implements OperationSource {
         }
         int mappingVersion = remaining.getFirst().mappingVersion;
         BatchBuilder builder = new BatchBuilder(1, mappingVersion);
-        for (Entry entry : remaining) {
-            if (entry.mappingVersion != mappingVersion) {
-                break;
-            }
+        List<Entry> batch = remaining.stream()
+                .takeWhile(entry -> entry.mappingVersion == mappingVersion)
+                .toList();
+        SourceAppender sources = hasColumns ? SourceAppender.ofColumns(0, null) : new SourceBlocks.Builder();
+        for (Entry entry : batch) {
             byte[] bytes = entry.source.getBytes(UTF_8);
-            builder.addOperation(entry.operation, builder.addSource(bytes, 0, bytes.length));
+            sources.addSource(bytes, 0, bytes.length);
+        }
+        int sourceIndex = builder.addBlocks(sources.build());
+        for (Entry entry : batch) {
+            builder.addOperation(entry.operation, sourceIndex++);
         }
         return List.of(builder.build());
     }

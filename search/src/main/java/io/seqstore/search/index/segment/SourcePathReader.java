@@ -77,12 +77,23 @@ final class SourcePathReader {
                     return;
                 }
             }
-            int operationIndex = seqNos[index] < batch.getFirstSeqNo() ? -1 : batch.findOperationIndex(seqNos[index]);
+            int operationIndex = findOperationIndex(batch, seqNos[index]);
             if (operationIndex >= 0) {
                 int row = loadRow(batch, batch.getSourceIndex(operationIndex));
                 visitRow(columns, row, index, visitor);
             }
         }
+    }
+
+    /** Returns -1 if the batch lacks the operation. One without gaps needs no search. */
+    private static int findOperationIndex(Batch batch, long seqNo) {
+        long offset = seqNo - batch.getFirstSeqNo();
+        if (offset < 0) {
+            return -1;
+        }
+        return offset < batch.getOperationCount() && batch.getSeqNo((int) offset) == seqNo
+                ? (int) offset
+                : batch.findOperationIndex(seqNo);
     }
 
     private void readFromSources(long[] seqNos, ValueVisitor visitor) {

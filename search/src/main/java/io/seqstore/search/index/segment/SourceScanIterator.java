@@ -21,6 +21,7 @@ final class SourceScanIterator extends TwoPhaseIterator {
 
     private final HashedKeyword keyword;
     private final ByteRunAutomaton automaton;
+    private final ShiftAutomaton firstStates;
     private final FixedBitSet windowMatches = new FixedBitSet(MAX_WINDOW_SIZE);
     private int windowStart;
     private int windowEnd;
@@ -29,6 +30,7 @@ final class SourceScanIterator extends TwoPhaseIterator {
         super(DocIdSetIterator.all(keyword.leaf.maxDoc()));
         this.keyword = keyword;
         this.automaton = automaton;
+        firstStates = new ShiftAutomaton(automaton);
     }
 
     @Override
@@ -43,7 +45,10 @@ final class SourceScanIterator extends TwoPhaseIterator {
             keyword.leaf.segment.restoredKeywords.recordScan(keyword.field, windowEnd - windowStart);
             Cancellation.recordWork((long) BYTES_PER_VALUE * (windowEnd - windowStart));
             keyword.readRange(windowStart, windowEnd, (match, value) -> {
-                if (automaton.run(value.bytes, value.offset, value.length)) {
+                ShiftAutomaton.Result result = firstStates.matchValue(value);
+                if (result == ShiftAutomaton.Result.ACCEPTED
+                        || (result == ShiftAutomaton.Result.UNKNOWN
+                                && automaton.run(value.bytes, value.offset, value.length))) {
                     windowMatches.set(match - windowStart);
                 }
             });

@@ -21,12 +21,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -44,6 +46,7 @@ final class SegmentExchange {
     static final String REPLACED_ERROR_TYPE = "segment_replaced_exception";
 
     private static final int CHUNK_BYTES = 448 << 10;
+    private static final int MAX_PENDING_CHUNKS = 4;
     private static final Duration TIMEOUT = Duration.ofSeconds(2);
     private static final Duration PART_RETRY_DELAY = Duration.ofSeconds(3);
 
@@ -99,15 +102,15 @@ final class SegmentExchange {
 
     /** Blocks until the file is copied. Throws a status 503 error if the peer does not deliver it. */
     void fetchFile(Peer peer, SegmentFile file, OutputStream target) throws IOException {
+        ArrayDeque<CompletableFuture<WireReader>> responses = new ArrayDeque<>();
+        int requestedBytes = 0;
         for (int offset = 0; offset < file.sizeBytes(); offset += CHUNK_BYTES) {
-            int chunkOffset = offset;
+            while (requestedBytes < file.sizeBytes() && responses.size() < MAX_PENDING_CHUNKS) {
+                responses.add(requestChunk(peer, file, requestedBytes));
+                requestedBytes += CHUNK_BYTES;
+            }
             int length = Math.min(CHUNK_BYTES, file.sizeBytes() - offset);
-            WireReader chunk = awaitResponse(
-                    peer,
-                    Content.CHUNK,
-                    writer -> writer.writeString(file.info().fileName())
-                            .writeVarInt(chunkOffset)
-                            .writeVarInt(length));
+            WireReader chunk = awaitResponse(peer, Content.CHUNK, responses.remove());
             target.write(chunk.getBuffer(), chunk.skipBytes(length), length);
         }
     }
@@ -126,7 +129,8 @@ final class SegmentExchange {
             @Override
             public IndexedRange buildRange(RangeRequest range) {
                 try {
-                    return IndexedRange.readFrom(awaitResponse(peer, Content.PART, range::writeTo));
+                    return IndexedRange.readFrom(awaitResponse(
+                            peer, Content.PART, sendRequest(peer, Content.PART, TIMEOUT, range::writeTo)));
                 } catch (StoreException e) {
                     decliningNodes.put(peer.nodeName, true);
                     throw e;
@@ -140,9 +144,22 @@ final class SegmentExchange {
         };
     }
 
-    private WireReader awaitResponse(Peer peer, Content content, Consumer<WireWriter> arguments) {
+    private CompletableFuture<WireReader> requestChunk(Peer peer, SegmentFile file, int offset) {
+        return sendRequest(
+                peer,
+                Content.CHUNK,
+                TIMEOUT.multipliedBy(MAX_PENDING_CHUNKS),
+                writer -> writer.writeString(file.info().fileName())
+                        .writeVarInt(offset)
+                        .writeVarInt(Math.min(CHUNK_BYTES, file.sizeBytes() - offset)));
+    }
+
+    /** The timeout starts now, so that a chunk is not late because of those before it. */
+    private static WireReader awaitResponse(Peer peer, Content content, CompletableFuture<WireReader> response) {
         try {
-            return sendRequest(peer, content, TIMEOUT, arguments).join();
+            return response.copy()
+                    .orTimeout(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
         } catch (CompletionException e) {
             StoreException error = StoreException.from(e);
             throw error.getType().equals(REPLACED_ERROR_TYPE)

@@ -31,6 +31,11 @@ public final class HealthPolicy {
 
     private static final double MIN_BUSY_SHARE = 0.8;
 
+    /** Above this share of pauses, as a moving average over the window, a slow ping may be the fault of its sender. */
+    private static final double MAX_PAUSED_SHARE = 0.15;
+
+    private static final double PAUSE_WINDOW_MILLIS = 3_000;
+
     /** A longer gap between two samples is a pause of this process, and says nothing about the disk. */
     private static final long MAX_STEP_MILLIS = 1_000;
 
@@ -65,6 +70,8 @@ public final class HealthPolicy {
     private @Nullable NodeSample previousSample;
     private @Nullable NodeSample cpuIntervalStart;
     private boolean cpuBound;
+    private double pausedShare;
+    private Set<String> impairedPeers = Set.of();
     private long lastKeepAliveMillis = Long.MIN_VALUE / 2;
     private long logStallMillis;
 
@@ -91,8 +98,7 @@ public final class HealthPolicy {
         long nowMillis = sample.nowMillis();
         updateCpuBound(sample);
         updateLogStall(sample);
-        boolean paused = previousSample != null
-                && nowMillis - previousSample.nowMillis() > SAMPLE_INTERVAL_MILLIS + Timeouts.LAG_MILLIS;
+        boolean paused = updatePausedShare(nowMillis);
         previousSample = sample;
         // One congested link can be a fault of its peer.
         NodeLoad load = new NodeLoad(sample.backlogPercent(), sample.congestedLinkCount() > 1, cpuBound, paused);
@@ -115,6 +121,22 @@ public final class HealthPolicy {
                 pingTargets,
                 keepAlivesDue ? keepAlives.listTargetNodes() : List.of(),
                 keepAlivesDue ? keepAlives.listSilentReplicaNodes(nowMillis) : List.of());
+    }
+
+    /** Returns whether to report a pause. A late sample shows how long this process could not have answered a ping. */
+    private boolean updatePausedShare(long nowMillis) {
+        long elapsedMillis = previousSample == null ? 0 : nowMillis - previousSample.nowMillis();
+        long delayMillis = Math.max(0, elapsedMillis - SAMPLE_INTERVAL_MILLIS);
+        pausedShare = (pausedShare * PAUSE_WINDOW_MILLIS + (double) delayMillis)
+                / (PAUSE_WINDOW_MILLIS + (double) elapsedMillis);
+        return delayMillis > Timeouts.LAG_MILLIS || pausedShare >= MAX_PAUSED_SHARE;
+    }
+
+    private boolean isNetworkAtFault(long nowMillis) {
+        return !impairedPeers.isEmpty()
+                && loadsByNode.entrySet().stream()
+                        .filter(entry -> entry.getKey().equals(localNode) || impairedPeers.contains(entry.getKey()))
+                        .noneMatch(entry -> entry.getValue().mayDelayPings(nowMillis));
     }
 
     private void updateCpuBound(NodeSample sample) {
@@ -191,7 +213,8 @@ public final class HealthPolicy {
 
     private HealthVerdict createVerdict(long nowMillis) {
         Map<String, Long> roundTripsMillis = new HashMap<>();
-        Set<String> impairedPeers = new HashSet<>();
+        Set<String> previousImpairedPeers = impairedPeers;
+        impairedPeers = new HashSet<>();
         Set<String> silentPeers = new HashSet<>();
         linksByNode.forEach((nodeName, link) -> {
             if (link.isMeasured()) {
@@ -200,7 +223,12 @@ public final class HealthPolicy {
             if (link.isSilent(nowMillis)) {
                 silentPeers.add(nodeName);
             }
-            if (link.isImpaired()) {
+            // A process that is itself paused much of the time cannot find another slow, so equally slow nodes blame
+            // none.
+            if (link.isImpaired()
+                    && (pausedShare < MAX_PAUSED_SHARE
+                            || link.isSilent(nowMillis)
+                            || previousImpairedPeers.contains(nodeName))) {
                 impairedPeers.add(nodeName);
             }
         });
@@ -215,6 +243,7 @@ public final class HealthPolicy {
                 silentPeers,
                 keepAlives.isIsolated(nowMillis),
                 roundTripsMillis,
-                impairedPeers);
+                impairedPeers,
+                isNetworkAtFault(nowMillis));
     }
 }

@@ -16,6 +16,7 @@ import java.util.Set;
  * @param isolated most of the nodes that send keep-alives to this node are silent, although they are live
  * @param roundTripsMillis the recent mean round trip to each node whose link is being measured, which includes {@code impairedPeers}
  * @param impairedPeers the nodes whose pings have been slow or failed for seconds
+ * @param networkAtFault neither load nor pauses of a process explain the impaired links
  */
 public record HealthVerdict(
         boolean overloaded,
@@ -24,25 +25,34 @@ public record HealthVerdict(
         Set<String> silentPeers,
         boolean isolated,
         Map<String, Long> roundTripsMillis,
-        Set<String> impairedPeers) {
+        Set<String> impairedPeers,
+        boolean networkAtFault) {
     public static final HealthVerdict NORMAL =
-            new HealthVerdict(false, false, Set.of(), Set.of(), false, Map.of(), Set.of());
+            new HealthVerdict(false, false, Set.of(), Set.of(), false, Map.of(), Set.of(), false);
 
     /** Jitter can put one of two equal links above {@link Timeouts#LAG_MILLIS}, but not this far above the other. */
     private static final int MIN_ROUND_TRIP_RATIO = 3;
 
     public HealthVerdict withOverload() {
-        return new HealthVerdict(true, loaded, loadedPeers, silentPeers, isolated, roundTripsMillis, impairedPeers);
+        return new HealthVerdict(
+                true, loaded, loadedPeers, silentPeers, isolated, roundTripsMillis, impairedPeers, networkAtFault);
     }
 
     public HealthVerdict withIsolated(boolean newIsolated) {
         return new HealthVerdict(
-                overloaded, loaded, loadedPeers, silentPeers, newIsolated, roundTripsMillis, impairedPeers);
+                overloaded,
+                loaded,
+                loadedPeers,
+                silentPeers,
+                newIsolated,
+                roundTripsMillis,
+                impairedPeers,
+                networkAtFault);
     }
 
     public HealthVerdict withLinks(Map<String, Long> newRoundTripsMillis, Set<String> newImpairedPeers) {
         return new HealthVerdict(
-                overloaded, loaded, loadedPeers, silentPeers, isolated, newRoundTripsMillis, newImpairedPeers);
+                overloaded, loaded, loadedPeers, silentPeers, isolated, newRoundTripsMillis, newImpairedPeers, true);
     }
 
     /** Returns whether load explains delays on the node of a peer, its slow fsyncs included. */
@@ -58,6 +68,7 @@ public record HealthVerdict(
     /** Returns whether a primary without pending writes may decide differently than under {@code previous}. Load concerns only lag. */
     public boolean changesLinksOf(HealthVerdict previous) {
         return isolated != previous.isolated
+                || networkAtFault != previous.networkAtFault
                 || !impairedPeers.equals(previous.impairedPeers)
                 || (!impairedPeers.isEmpty() && !roundTripsMillis.equals(previous.roundTripsMillis));
     }

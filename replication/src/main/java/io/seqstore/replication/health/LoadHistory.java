@@ -20,11 +20,13 @@ final class LoadHistory {
     private long backlogEndMillis = Long.MIN_VALUE;
     private long congestionEndMillis = Long.MIN_VALUE;
     private long cpuBoundEndMillis = Long.MIN_VALUE;
+    private long pauseEndMillis = Long.MIN_VALUE;
     private boolean backlogSustained;
 
     void recordLoad(NodeLoad load, long nowMillis) {
         congestionEndMillis = load.congested() ? nowMillis + QUEUE_HOLD_MILLIS : congestionEndMillis;
         cpuBoundEndMillis = load.cpuBound() ? nowMillis + CPU_HOLD_MILLIS : cpuBoundEndMillis;
+        pauseEndMillis = load.paused() ? nowMillis + QUEUE_HOLD_MILLIS : pauseEndMillis;
         if (load.backlogPercent() >= MIN_BACKLOG_PERCENT) {
             backlogStartMillis = nowMillis < backlogEndMillis ? backlogStartMillis : nowMillis;
             backlogEndMillis = nowMillis + QUEUE_HOLD_MILLIS;
@@ -44,7 +46,14 @@ final class LoadHistory {
         return nowMillis < cpuBoundEndMillis || isBacklogged(nowMillis);
     }
 
+    /** Returns whether the node's process may have delayed recent pings. */
+    boolean mayDelayPings(long nowMillis) {
+        return nowMillis < pauseEndMillis || isLoaded(nowMillis);
+    }
+
     boolean isExpired(long nowMillis) {
-        return nowMillis >= Math.max(cpuBoundEndMillis, Math.max(backlogEndMillis, congestionEndMillis));
+        return nowMillis
+                >= Math.max(
+                        Math.max(cpuBoundEndMillis, pauseEndMillis), Math.max(backlogEndMillis, congestionEndMillis));
     }
 }

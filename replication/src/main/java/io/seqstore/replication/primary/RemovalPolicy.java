@@ -66,10 +66,10 @@ final class RemovalPolicy {
         return copy.getHost().getHealthVerdict().isLinkImpaired(peer.identity.nodeName());
     }
 
-    /** Returns whether the links to several copies, including every in-sync replica, are impaired, which implicates the primary. */
+    /** Returns whether the links to several copies, including every in-sync replica, are impaired, which implicates the primary's network. */
     static boolean areAllLinksImpaired(CopyContext copy) {
         Set<String> impairedPeers = copy.getHost().getHealthVerdict().impairedPeers();
-        return !impairedPeers.isEmpty()
+        return copy.getHost().getHealthVerdict().networkAtFault()
                 && streamReplicaNodes(copy).findAny().isPresent()
                 && copy.getShard().assignedCopies().stream()
                                 .filter(assigned -> impairedPeers.contains(assigned.nodeName()))

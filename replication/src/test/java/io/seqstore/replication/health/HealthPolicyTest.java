@@ -100,13 +100,37 @@ class HealthPolicyTest {
             policy.watchNodes(List.of("other"), nowMillis);
             for (long roundTripMillis : List.of(20L, 160L)) {
                 for (int pingNumber = 0; pingNumber < 16; pingNumber++) {
+                    evaluateAfter(150);
                     policy.recordPing("other", roundTripMillis);
-                    answerPings(1, 400);
+                    policy.recordPing("peer", 400);
+                    evaluateAfter(250);
                     assertThat(decision.pingTargets()).containsOnly("peer", "other");
                 }
                 assertThat(getVerdict().roundTripsMillis()).isEqualTo(Map.of("peer", 400L, "other", roundTripMillis));
                 assertThat(getVerdict().impairedPeers()).containsExactly("peer");
             }
+        }
+
+        @Test
+        void pausedProcessFindsNoSlowLinkButKeepsTheKnownOnes() {
+            for (boolean known : new boolean[] {false, true}) {
+                for (int pingNumber = 0; pingNumber < 10; pingNumber++) {
+                    policy.recordPing("peer", 700);
+                    evaluateAfter(700);
+                }
+                assertThat(getVerdict().isLinkImpaired("peer")).isEqualTo(known);
+                assertThat(getVerdict().networkAtFault()).isFalse();
+                answerPings(30, 400);
+                assertThat(getVerdict().networkAtFault()).isTrue();
+            }
+        }
+
+        @Test
+        void pausesOfThePeerAreNoFaultOfTheNetwork() {
+            peerLoads.put("peer", new NodeLoad(0, false, false, true));
+            answerPings(10, 400);
+            assertThat(getVerdict().impairedPeers()).containsExactly("peer");
+            assertThat(getVerdict().networkAtFault()).isFalse();
         }
 
         @Test
@@ -128,8 +152,12 @@ class HealthPolicyTest {
 
         private void answerPings(int pingCount, long roundTripMillis) {
             for (int pingNumber = 0; pingNumber < pingCount; pingNumber++) {
+                long answerMillis = nowMillis + roundTripMillis;
+                while (answerMillis - nowMillis > 250) {
+                    evaluateAfter(250);
+                }
                 policy.recordPing("peer", roundTripMillis);
-                evaluateAfter(roundTripMillis);
+                evaluateAfter(answerMillis - nowMillis);
             }
         }
     }

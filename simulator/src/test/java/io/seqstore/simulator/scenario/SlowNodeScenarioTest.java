@@ -10,12 +10,15 @@ import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Three nodes with three primaries each, of which some are paused for 0.9 s of each second. */
 class SlowNodeScenarioTest extends Scenario {
     private static final long REBALANCE_DELAY_MILLIS = 10_000;
 
     private List<ShardId> writtenShards;
+    private long pauseMillis = 900;
     private boolean pausing = true;
 
     @Override
@@ -67,6 +70,17 @@ class SlowNodeScenarioTest extends Scenario {
         assertThat(countTermChanges()).isZero();
     }
 
+    @ParameterizedTest
+    @CsvSource({"600, 333", "700, 250", "800, 400", "900, 333"})
+    void noPrimaryMovesIfAllNodesArePausedAtDifferentTimes(long durationMillis, long offsetMillis) {
+        pauseMillis = durationMillis;
+        cluster.getNodes()
+                .forEach(node ->
+                        pauseRepeatedly(node, offsetMillis * cluster.getNodes().indexOf(node)));
+        scheduler.runFor(40_000);
+        assertThat(countTermChanges()).isZero();
+    }
+
     @Test
     void oneBrokenLinkMovesNoPrimary() {
         network.blockLink(primary.getName(), replicaA.getName());
@@ -85,7 +99,7 @@ class SlowNodeScenarioTest extends Scenario {
         scheduler.scheduleEvent(delayMillis, () -> {
             if (pausing) {
                 node.getProcess().setPaused(true);
-                scheduler.scheduleEvent(900, () -> node.getProcess().setPaused(false));
+                scheduler.scheduleEvent(pauseMillis, () -> node.getProcess().setPaused(false));
                 pauseRepeatedly(node, 1_000);
             }
         });

@@ -16,11 +16,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes one table as a column block, in the format of the package documentation. The caller verifies the result. */
 public final class ColumnBlockWriter {
-    // A get decodes one page per column, so these bound its work. Templates decode only as far as the value that is
-    // asked for.
+    // A get decodes one page per column, so these bound its work.
     private static final int TARGET_PAGE_BYTES = 32 << 10;
     private static final int MAX_PAGE_STRING_COUNT = 256;
+
+    /** A page of templates is decoded only as far as the requested value, so it can be longer. */
     private static final int TEMPLATE_PAGE_FACTOR = 2;
+
+    /** A page of dictionary entries is decoded whole. */
+    private static final int MAX_TEMPLATE_ENTRY_COUNT = 64;
 
     /** Fewer bytes share the directory's frame, where they cost no zstd call of their own. */
     private static final int MAX_INLINE_BYTES = 4 << 10;
@@ -120,7 +124,7 @@ public final class ColumnBlockWriter {
             case NUMBER, TIMESTAMP -> writeNumbers(column);
             case DICTIONARY -> writeDictionary(column, dependency, isCorrelated);
             case HEX -> writeHexPages(column.getStrings());
-            case TEXT -> writeStrings(column.getStrings(), MAX_INLINE_BYTES);
+            case TEXT -> writeStrings(column.getStrings(), MAX_INLINE_BYTES, Integer.MAX_VALUE);
         }
     }
 
@@ -149,7 +153,7 @@ public final class ColumnBlockWriter {
             writeInlineStrings(entries);
             return;
         }
-        writeStrings(entries, isCorrelated ? MAX_INLINE_CORRELATED_BYTES : MAX_INLINE_BYTES);
+        writeStrings(entries, isCorrelated ? MAX_INLINE_CORRELATED_BYTES : MAX_INLINE_BYTES, MAX_TEMPLATE_ENTRY_COUNT);
         if (dependency != null) {
             structure.writeVarInt(dependency.keyColumn() + 1).writeVarInt(dependency.ordinalsByKey().length);
             writeInlineIntegers(dependency.ordinalsByKey());
@@ -162,7 +166,7 @@ public final class ColumnBlockWriter {
                 (start, end) -> integers.writePage(column.getOrdinals(), start, end - start, pages));
     }
 
-    private void writeStrings(ByteStrings strings, int maxInlineBytes) {
+    private void writeStrings(ByteStrings strings, int maxInlineBytes, int maxTemplateCapacity) {
         int byteCount = strings.countBytes();
         if (byteCount <= Math.min(maxInlineBytes, MAX_DIRECTORY_TEXT_BYTES - text.getLength())) {
             writeInlineStrings(strings);
@@ -172,7 +176,8 @@ public final class ColumnBlockWriter {
             writeHexPages(strings);
             return;
         }
-        EncodedMessages messages = byteCount < MIN_TEMPLATE_BYTES ? null : encodeTemplates(strings);
+        int capacity = Math.min(TEMPLATE_PAGE_FACTOR * selectPageCapacity(strings), maxTemplateCapacity);
+        EncodedMessages messages = byteCount < MIN_TEMPLATE_BYTES ? null : encodeTemplates(strings, capacity);
         if (messages == null) {
             structure.writeEnum(Encoding.FRAMES);
             writePages(
@@ -183,7 +188,6 @@ public final class ColumnBlockWriter {
         }
         structure.writeEnum(Encoding.TEMPLATES);
         copyPages(List.of(new StoredPage(new WireReader(messages.dictionary()), 1)));
-        int capacity = TEMPLATE_PAGE_FACTOR * selectPageCapacity(strings);
         writePages(strings.getCount(), capacity, (start, _) -> {
             byte[] page = messages.pages().get(start / capacity);
             pages.writeRawBytes(page, 0, page.length);
@@ -215,7 +219,7 @@ public final class ColumnBlockWriter {
         return Integer.highestOneBit(Math.clamp(capacity, 1, MAX_PAGE_STRING_COUNT));
     }
 
-    private @Nullable EncodedMessages encodeTemplates(ByteStrings strings) {
+    private @Nullable EncodedMessages encodeTemplates(ByteStrings strings, int capacity) {
         if (templateEncoder == null) {
             return null;
         }
@@ -225,7 +229,6 @@ public final class ColumnBlockWriter {
         for (int index = 0; index < valueEnds.length; index++) {
             valueEnds[index] = adjacent.getEnd(index);
         }
-        int capacity = TEMPLATE_PAGE_FACTOR * selectPageCapacity(strings);
         int[] pageEnds = new int[Math.ceilDiv(valueEnds.length, capacity)];
         for (int page = 0; page < pageEnds.length; page++) {
             pageEnds[page] = Math.min(valueEnds.length, (page + 1) * capacity);
@@ -270,7 +273,7 @@ public final class ColumnBlockWriter {
         StringPages sample = new StringPages(
                 selected.stream().mapToInt(StoredPage::valueCount).sum(), new byte[0]);
         selected.forEach(frame -> sample.addFramePage(frame.openBytes(), frame.valueCount()));
-        return encodeTemplates(sample.build()) != null;
+        return encodeTemplates(sample.build(), MAX_PAGE_STRING_COUNT) != null;
     }
 
     private List<StoredPage> compressValues(Column column) {

@@ -1,20 +1,13 @@
 package io.seqstore.common.column;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.time.Instant;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Random;
-import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 
 /** Generates sources from random schemas, whose fields repeat, count, correlate and change as those of logs do. A character is a byte. */
-public final class SourceFuzzer {
+public final class SourceFuzzer extends ValueFuzzer {
     private static final String[] KEYS = {
         "a", "b", "c", "a.b", "b.c", "", "\\u0061", encodeUtf8("é"), "\\u00E9", "q\\\"\\n", "k1", "k2", "k3"
     };
@@ -23,55 +16,12 @@ public final class SourceFuzzer {
             ("0 -0 -0.0 1.50 1e3 1E+03 -1.0e-07 0.000 true false null 9223372036854775807"
                             + " -9223372036854775808 18446744073709551616 999999999999999999 123456789012345678901234567890123456789")
                     .split(" ");
-    private static final String[] LITERALS = {
-        "",
-        "",
-        " ",
-        "-",
-        ":",
-        ".",
-        ",",
-        "0x",
-        "x",
-        "T",
-        "Z",
-        "e",
-        "F",
-        "_",
-        "\\\"",
-        "\\\\",
-        "\\n",
-        "\\/",
-        "\\u0030",
-        "{[",
-        "]}",
-        "\\ud83d\\ude00",
-        encodeUtf8("日本語"),
-        " connection closed by peer ",
-        " was opened for the user ",
-        "2027-02-29 10:00:00",
-        "2024-02-29T23:59:60",
-        "2024-02-29T24:00:00",
-        "1969-12-31T23:59:59",
-        "1970-01-01T00:00:00",
-        "0000-00-00 00:00:00",
-        "2261-12-31T23:59:59.999999999",
-        "2262-12-31T23:59:59.999999999"
-    };
-
-    private final Random random;
 
     /** Fields that derive from this value change together. */
     private int tenant;
 
-    private int lastNumber;
-
     public SourceFuzzer(long seed) {
-        random = new Random(seed);
-    }
-
-    private static String encodeUtf8(String text) {
-        return new String(text.getBytes(UTF_8), ISO_8859_1);
+        super(seed);
     }
 
     public List<String> generateJson() {
@@ -176,72 +126,5 @@ public final class SourceFuzzer {
             int digitCount = isVarying ? random.nextInt(maxDigitCount + 1) : maxDigitCount;
             return digitCount == 0 ? "" : '.' + createWord("0012345678900", digitCount);
         };
-    }
-
-    private Supplier<String> createNumber() {
-        AtomicLong counter = new AtomicLong(random.nextLong() >>> random.nextInt(1, 64));
-        int bits = random.nextInt(1, 64);
-        return switch (random.nextInt(5)) {
-            case 0 -> () -> "" + counter.addAndGet(random.nextInt(bits) - 3);
-            case 1 -> () -> "" + (random.nextLong() >> bits);
-            case 2 ->
-                () -> "" + counter.updateAndGet(last -> random.nextInt(4) == 0 ? random.nextLong() >>> bits : last);
-            case 3 -> () -> "" + (random.nextInt(8) == 0 ? random.nextInt(9999) : lastNumber);
-            default ->
-                () -> {
-                    lastNumber = random.nextInt(1 << random.nextInt(31));
-                    return "" + lastNumber;
-                };
-        };
-    }
-
-    private Supplier<String> createPiece() {
-        int length = 1 + random.nextInt(random.nextBoolean() ? 8 : 40);
-        String literal = chooseElement(LITERALS);
-        boolean isAlternative = random.nextBoolean();
-        AtomicLong clock = new AtomicLong(random.nextLong(9_300_000_000L));
-        Supplier<String> variable = switch (random.nextInt(10)) {
-            case 0, 1 -> createNumber();
-            case 2 -> () -> createWord("0123456789", length);
-            case 3 -> () -> createWord("0001", random.nextInt(length + 1));
-            case 4 -> () -> createWord(isAlternative ? "0123456789ABCDEF" : "0123456789abcdef", length);
-            case 5 -> () -> createWord("019afgzAFGZ/:@`", length);
-            case 6 ->
-                () -> {
-                    String uuid = new UUID(random.nextLong(), random.nextLong()).toString();
-                    return isAlternative ? uuid.toUpperCase(Locale.ROOT) : uuid;
-                };
-            case 7 ->
-                () -> {
-                    String seconds = Instant.ofEpochSecond(clock.addAndGet(random.nextInt(1 << length % 20)))
-                            .toString()
-                            .substring(0, 19);
-                    String timestamp = seconds + '.' + createWord("0123456789", length % 12);
-                    return isAlternative ? timestamp.replace('T', ' ').replace('.', ',') : timestamp;
-                };
-            case 8 -> () -> chooseElement(LITERALS);
-            default -> () -> "" + length;
-        };
-        return () -> literal + variable.get();
-    }
-
-    private String createWord(String alphabet, int length) {
-        StringBuilder word = new StringBuilder();
-        while (word.length() < length) {
-            word.append(alphabet.charAt(random.nextInt(alphabet.length())));
-        }
-        return word.toString();
-    }
-
-    private String chooseElement(String[] elements) {
-        return elements[random.nextInt(elements.length)];
-    }
-
-    private static <T> List<T> createList(int size, Supplier<T> generator) {
-        List<T> elements = new ArrayList<>();
-        while (elements.size() < size) {
-            elements.add(generator.get());
-        }
-        return elements;
     }
 }

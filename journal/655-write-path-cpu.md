@@ -34,13 +34,15 @@ Variants in one row ran at the same time on the same cores, unless stated.
 | Option | Result |
 |---|---|
 | `O_DIRECT` | [Slower](543-commits-on-the-shard-loop.md) with the end marker |
-| `-XX:G1HeapRegionSize=8m` | At 56,000 documents/s and 4 GB: 31 marking cycles against 28, pauses of 3.2 s in total against 4.0, and 1.6 µs of collection against 1.9. Arrays of over 4 MB still start the cycles. Too little on so noisy a machine. |
-| `-XX:MinHeapFreeRatio=70` | The guess was that cycles run back to back because G1 commits only twice the live data. It committed 2.0 GB instead of 1.5, for 14 cycles against 13. |
+| `-XX:G1HeapRegionSize=8m` | At 56,000 documents/s and 4 GB: 31 marking cycles against 28, pauses of 3.2 s in total against 4.0, and 1.6 µs of collection against 1.9. Arrays of over 4 MB still start the cycles. Too little on so noisy a machine. In `dense` with the new indexing: 14 cycles against 25, but 1.5 µs against 1.4. |
+| `-XX:MinHeapFreeRatio=70` | The guess was that cycles run back to back because G1 commits only twice the live data. It committed 2.0 GB instead of 1.5, for 14 cycles against 13. In `dense` with the new indexing it had 9 cycles against 25 and 0.6 µs against 1.4, but committed all 4 GB, and other load disturbed that run. Worth repeating on a quiet machine. |
 | A hash table of action lines | Parsing them is 0.9 µs in `500-indices`. Not built. |
 | Pooled frames and batches | Copies are under 3% of a shard loop in `dense`, and a batch outlives its frame. Not built. |
 | One request per pair of nodes | Requests already share a socket write, and their own cost was 4% of the loop in [544](544-bulks-with-client-ids.md). Not built. |
 
 ## What remains
+
+In `dense`, with column batches, the shard loops take 2.0 to 2.2 µs, the log's thread 0.4, and the HTTP sockets, which now also render, 1.1. That is no less than before the changes, in runs on a busier machine.
 
 With client ids, making a batch stable is a quarter of the loop: the id table, and waking the indexer. The rest is flat. Only fewer batches per copy can halve it, by the second
 protocol path of [544](544-bulks-with-client-ids.md), or by letting small tenants share a shard.

@@ -16,10 +16,12 @@ import io.seqstore.node.indexing.plan.Observation.Demand;
 import io.seqstore.node.indexing.plan.Observation.FieldTypes;
 import io.seqstore.node.indexing.plan.Observation.Role;
 import io.seqstore.node.indexing.plan.Plan;
+import io.seqstore.node.indexing.plan.Priority;
 import io.seqstore.node.indexing.plan.Task;
 import io.seqstore.node.indexing.plan.VoidRange;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.search.index.ImportPlan;
+import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.SegmentListing;
 import io.seqstore.search.index.ShardIndex;
@@ -398,7 +400,12 @@ final class CopyPipeline implements DerivedData {
     }
 
     private Runnable loadIndex() throws IOException {
-        OpenIndex loaded = lifecycle.loadIndex(pipeline.pool, pipeline.settings.bufferBytes());
+        OpenIndex loaded = lifecycle.loadIndex(
+                pipeline.pool,
+                new IndexResources(
+                        pipeline.settings.bufferBytes(),
+                        pipeline.pool.getExecutor(Priority.REQUESTED),
+                        pipeline.tails::addRetainedBytes));
         return () -> {
             lifecycle.installIndex(loaded);
             long stableSeqNo = source.history().getStableCheckpoint();

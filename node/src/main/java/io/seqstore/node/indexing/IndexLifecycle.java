@@ -1,7 +1,6 @@
 package io.seqstore.node.indexing;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.node.indexing.plan.Priority;
 import io.seqstore.search.index.IndexResources;
 import io.seqstore.search.index.ShardIndex;
 import io.seqstore.storage.HistoryLease;
@@ -49,12 +48,11 @@ final class IndexLifecycle {
     }
 
     /** Reads the last commit. The caller passes the result to {@link #installIndex}. */
-    OpenIndex loadIndex(IndexingPool pool, long bufferBytes) throws IOException {
+    OpenIndex loadIndex(IndexingPool pool, IndexResources resources) throws IOException {
         // Opening replaces the files in which release 0.1.0 recorded the shard's fields.
         source.fieldTypes().requireUpgradedFields(source.indexId());
         // A closed predecessor's opening, which deletes files, must not overlap with this one.
         synchronized (pool.getDirectoryLock(directory)) {
-            IndexResources resources = new IndexResources(bufferBytes, pool.getExecutor(Priority.REQUESTED));
             return OpenIndex.open(directory, source, resources, prepareOpening());
         }
     }

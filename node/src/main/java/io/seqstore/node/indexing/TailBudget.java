@@ -5,11 +5,15 @@ import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The heap of the open tails of a node's copies. While they exceed the limit, those of at least average size are sealed. Thread-safe. */
+/**
+ * The heap of the open tails of a node's copies. While they exceed the limit, those of at least average size are sealed. Queued
+ * searches and scrolls retain tails that have been sealed. While those exceed the limit, no tail is kept. Thread-safe.
+ */
 final class TailBudget<C> {
     private final long limitBytes;
     private final Map<C, Long> bytesByCopy = new HashMap<>();
     private long totalBytes;
+    private long retainedBytes;
 
     TailBudget(long limitBytes) {
         this.limitBytes = limitBytes;
@@ -19,7 +23,13 @@ final class TailBudget<C> {
     synchronized boolean recordTail(C copy, long tailBytes) {
         Long previousBytes = tailBytes > 0 ? bytesByCopy.put(copy, tailBytes) : bytesByCopy.remove(copy);
         totalBytes += tailBytes - (previousBytes == null ? 0 : previousBytes);
-        return tailBytes == 0 || totalBytes <= limitBytes || tailBytes * bytesByCopy.size() < totalBytes;
+        return tailBytes == 0
+                || (retainedBytes <= limitBytes
+                        && (totalBytes <= limitBytes || tailBytes * bytesByCopy.size() < totalBytes));
+    }
+
+    synchronized void addRetainedBytes(long byteCount) {
+        retainedBytes += byteCount;
     }
 
     /** Returns the copy with the largest tail, or null if the tails are within the limit. */

@@ -18,4 +18,14 @@ class TailBudgetTest {
         assertThat(budget.recordTail("large", 0)).isTrue();
         assertThat(budget.findCopyToSeal()).isNull();
     }
+
+    @Test
+    void keepsNoTailWhileViewsRetainTooManySealedOnes() {
+        TailBudget<String> budget = new TailBudget<>(100);
+        budget.addRetainedBytes(101);
+        assertThat(budget.recordTail("small", 1)).isFalse();
+
+        budget.addRetainedBytes(-101);
+        assertThat(budget.recordTail("small", 1)).isTrue();
+    }
 }

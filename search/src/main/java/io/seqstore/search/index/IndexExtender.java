@@ -141,7 +141,7 @@ final class IndexExtender {
         OpenTail filled = previous;
         while (filled == null || !filled.appendOperations(getVisibleSeqNo(), toSeqNo)) {
             IOUtils.close(filled);
-            filled = new OpenTail(firstSeqNo, source, verifier, rangeIndexer.getBufferBytes());
+            filled = new OpenTail(firstSeqNo, source, verifier, rangeIndexer.getResources());
         }
         return filled;
     }

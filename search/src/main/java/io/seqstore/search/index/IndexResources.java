@@ -1,15 +1,21 @@
 package io.seqstore.search.index;
 
 import java.util.concurrent.Executor;
+import java.util.function.LongConsumer;
 
 /**
  * What a {@link ShardIndex} may use.
  *
  * @param bufferBytes the heap for one segment under construction
  * @param helpers runs parts of a large backlog in parallel; the caller itself runs each part that has not started
+ * @param retainedTailBytes receives each change of the heap that open views retain for tails that have been replaced
  */
-public record IndexResources(long bufferBytes, Executor helpers) {
+public record IndexResources(long bufferBytes, Executor helpers, LongConsumer retainedTailBytes) {
     private static final long MAX_SEGMENT_BYTES = 256 << 20;
+
+    public IndexResources(long bufferBytes, Executor helpers) {
+        this(bufferBytes, helpers, _ -> {});
+    }
 
     /** Returns the size limit of a merged segment. A merge needs a fraction of that size as heap. */
     long getMaxSegmentBytes() {

@@ -44,7 +44,7 @@ final class OpenTail implements Closeable {
     private final RefCount<SegmentBuilder> arrayReferences;
 
     private final long firstSeqNo;
-    private final long bufferBytes;
+    private final IndexResources resources;
     private final LongArrayList deletedSeqNos = new LongArrayList();
     private final String name =
             "tail-" + Long.toHexString(ThreadLocalRandom.current().nextLong());
@@ -56,16 +56,17 @@ final class OpenTail implements Closeable {
     private int operationCount;
     private Version version;
 
-    OpenTail(long firstSeqNo, OperationSource source, TypeVerifier verifier, long bufferBytes) {
+    OpenTail(long firstSeqNo, OperationSource source, TypeVerifier verifier, IndexResources resources) {
         this.firstSeqNo = firstSeqNo;
-        this.bufferBytes = bufferBytes;
+        this.resources = resources;
         this.source = source;
         this.verifier = verifier;
-        builder = SegmentBuilder.createReadable(bufferBytes);
+        builder = SegmentBuilder.createReadable(resources.bufferBytes());
         arrayReferences = new RefCount<>(builder) {
             @Override
             protected void release() {
                 get().releaseArrays();
+                resources.retainedTailBytes().accept(-version.heapBytes);
             }
         };
         version = new Version(null, firstSeqNo - 1, new long[0], 0);
@@ -116,6 +117,7 @@ final class OpenTail implements Closeable {
 
     @Override
     public void close() throws IOException {
+        resources.retainedTailBytes().accept(version.heapBytes);
         IOUtils.close(version.leaf, arrayReferences::decRef);
     }
 
@@ -145,7 +147,8 @@ final class OpenTail implements Closeable {
                     arrayReferences::decRef);
         }
         // What searches derive, and the unused part of the heap regions of large arrays, can take as much again.
-        version = new Version(leaf, lastSeqNo, allDeletions, (long) (builder.getMemoryRatio() * (double) bufferBytes));
+        version = new Version(
+                leaf, lastSeqNo, allDeletions, (long) (builder.getMemoryRatio() * (double) resources.bufferBytes()));
         IOUtils.close(previous.leaf);
     }
 

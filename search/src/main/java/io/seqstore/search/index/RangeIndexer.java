@@ -56,8 +56,8 @@ final class RangeIndexer {
         setBatchOperationCount((double) resources.bufferBytes() / INITIAL_BYTES_PER_OPERATION);
     }
 
-    long getBufferBytes() {
-        return resources.bufferBytes();
+    IndexResources getResources() {
+        return resources;
     }
 
     /** Returns the length below which a range is not divided further among threads. */

@@ -51,4 +51,21 @@ class SearchMemoryAccountingTest {
             assertThat(index.getTailBytes()).isBetween(30L * 1536, 200L << 10);
         }
     }
+
+    @Test
+    void countsASealedTailUntilItsLastViewCloses() throws IOException {
+        MemoryOperationSource history = new MemoryOperationSource("{}");
+        AtomicLong retainedBytes = new AtomicLong();
+        IndexResources resources = new IndexResources(64 << 20, Runnable::run, retainedBytes::addAndGet);
+        try (ShardIndex index = new ShardIndex(directory, history, resources)) {
+            index.appendOperations(history.appendOperation("first", "{\"text\":\"a\"}"));
+            long tailBytes = index.getTailBytes();
+            try (SearchView _ = index.acquireView()) {
+                index.appendOperations(history.appendOperation("second", "{\"text\":\"b\"}"), _ -> false);
+                assertThat(index.getTailBytes()).isZero();
+                assertThat(retainedBytes.get()).isPositive().isGreaterThanOrEqualTo(tailBytes);
+            }
+            assertThat(retainedBytes).hasValue(0);
+        }
+    }
 }

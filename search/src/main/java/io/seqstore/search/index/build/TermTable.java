@@ -75,7 +75,7 @@ final class TermTable {
     }
 
     /** Returns whether nearly all of many lookups have added a term. */
-    boolean isRarelyHit() {
+    private boolean isRarelyHit() {
         return termCount > 256 && lookupCount - termCount < termCount / 16;
     }
 

@@ -9,9 +9,11 @@ import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * dictionary columns share a text, so it is analyzed and inverted once.
  */
 final class TextFieldBuilder extends FieldBuilder {
-    /** A longer string is not looked up, unless it is in a dictionary. */
+    /** A longer string is not compared with the next one. */
     private static final int MAX_REMEMBERED_BYTES = 256;
 
     private final TextTokens texts;
@@ -30,6 +32,11 @@ final class TextFieldBuilder extends FieldBuilder {
 
     /** The last value, if its text is the last one and belongs to it alone. */
     private int extendedValue = -1;
+
+    // The last string that was passed on its own, and its text. Metadata such as a pod name repeats it.
+    private final BytesRefBuilder lastString = new BytesRefBuilder();
+    private @Nullable Analyzer lastAnalyzer;
+    private int lastText;
 
     /** A field without norms scores as if every text had one token. */
     private int maxNormLength = Integer.MAX_VALUE;
@@ -49,14 +56,11 @@ final class TextFieldBuilder extends FieldBuilder {
     private final class Consumer implements StringColumnConsumer {
         private final Analyzer analyzer;
         private final int positionGap;
-        private final KnownTexts knownTexts;
         private final int[] bounds = new int[2];
-        private final int[] text = new int[1];
 
         Consumer(Analyzer analyzer, int positionGap) {
             this.analyzer = analyzer;
             this.positionGap = positionGap;
-            knownTexts = knownTextsByAnalyzer.computeIfAbsent(analyzer, KnownTexts::new);
         }
 
         @Override
@@ -65,21 +69,27 @@ final class TextFieldBuilder extends FieldBuilder {
                 extendValue(bytes, offset, length);
                 return;
             }
+            int index = reserveValues(0, 1, null, 0);
+            if (analyzer.equals(lastAnalyzer)
+                    && Arrays.equals(lastString.bytes(), 0, lastString.length(), bytes, offset, offset + length)) {
+                values[index] = lastText;
+                return;
+            }
             bounds[0] = offset;
             bounds[1] = offset + length;
-            if (length > MAX_REMEMBERED_BYTES || knownTexts.strings.isRarelyHit()) {
-                appendTexts(bytes, bounds, 0, 1, reserveValues(0, 1, null, 0));
-            } else {
-                knownTexts.resolveEntries(bytes, bounds, 1, text);
-                int index = reserveValues(0, 1, null, 0);
-                values[index] = text[0];
-            }
+            appendTexts(bytes, bounds, 0, 1, index);
+            lastAnalyzer = length <= MAX_REMEMBERED_BYTES ? analyzer : null;
+            lastString.copyBytes(bytes, offset, Math.min(length, MAX_REMEMBERED_BYTES));
+            lastText = values[index];
         }
 
         @Override
         public RunAppender bindColumn(StringValues column) {
             int[] ordinals = column.ordinals();
-            DictionaryIds ids = ordinals == null ? null : new DictionaryIds(column, buffers, knownTexts);
+            DictionaryIds ids = ordinals == null
+                    ? null
+                    : new DictionaryIds(
+                            column, buffers, knownTextsByAnalyzer.computeIfAbsent(analyzer, KnownTexts::new));
             return (start, count, rows, currentRow) -> {
                 int next = start;
                 while (next < start + count) {
@@ -123,6 +133,7 @@ final class TextFieldBuilder extends FieldBuilder {
                 texts.copyText(values[extendedValue]);
                 values[extendedValue] = texts.getTextCount() - 1;
             }
+            lastAnalyzer = null;
             texts.extendLastText(analyzer, positionGap, bytes, offset, offset + length);
         }
     }

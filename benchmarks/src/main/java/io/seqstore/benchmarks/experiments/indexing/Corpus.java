@@ -7,6 +7,7 @@ import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceAppender;
 import io.seqstore.search.index.OperationSource;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
@@ -20,9 +21,9 @@ import java.util.List;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
-/** An append-only history of compressed batches in memory. */
+/** An append-only history of column batches in memory. */
 final class Corpus implements OperationSource {
-    private static final int BATCH_OPERATIONS = 250;
+    private static final int BATCH_OPERATIONS = 1000;
 
     private final List<Batch> batches = new ArrayList<>();
     private final Mapping mapping;
@@ -37,8 +38,13 @@ final class Corpus implements OperationSource {
     private void addBatch(List<String> sources) {
         BatchBuilder builder = new BatchBuilder(1, 0);
         RequestId requestId = new RequestId(0, documentCount);
+        SourceAppender appender = SourceAppender.ofColumns(0, null);
         for (String source : sources) {
             byte[] bytes = source.getBytes(UTF_8);
+            appender.addSource(bytes, 0, bytes.length);
+        }
+        int firstSourceIndex = builder.addBlocks(appender.build());
+        for (int index = 0; index < sources.size(); index++) {
             Operation operation = new Operation(
                     documentCount++,
                     OperationType.INDEX,
@@ -48,7 +54,7 @@ final class Corpus implements OperationSource {
                     Operation.NO_SEQ_NO,
                     requestId,
                     builder.getOperationCount());
-            builder.addOperation(operation, builder.addSource(bytes, 0, bytes.length));
+            builder.addOperation(operation, firstSourceIndex + index);
         }
         batches.add(builder.build());
     }

@@ -223,7 +223,14 @@ class OperationParserTest {
 
     /** Returns each value that reaches the sink, apart from sequence numbers, as "field=value". */
     private static List<String> parseSources(String mapping, List<String> sources) {
+        List<String> values = parseSources(mapping, sources, false);
+        assertThat(parseSources(mapping, sources, true)).isEqualTo(values);
+        return values;
+    }
+
+    private static List<String> parseSources(String mapping, List<String> sources, boolean hasColumns) {
         MemoryOperationSource history = new MemoryOperationSource(mapping);
+        history.setColumns(hasColumns);
         sources.forEach(source -> history.appendOperation("id" + history.getMaxSeqNo(), source));
         RecordingSink sink = new RecordingSink(new ArrayList<>());
         new OperationCursor(history, 0, history.getMaxSeqNo())

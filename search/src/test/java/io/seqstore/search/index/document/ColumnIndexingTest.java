@@ -48,7 +48,7 @@ final class ColumnIndexingTest {
         }
     }
 
-    /** The bound values come first and last, so the copies reach the limit earlier only if those are counted exactly. */
+    /** The limit falls among the bound values of the last field, so every earlier value must be counted exactly. */
     @Test
     void reachesTheLimitOfADocumentAtTheSameValue() {
         String mapping = """
@@ -63,8 +63,10 @@ final class ColumnIndexingTest {
                                                 .mapToObj(index -> "\"\\u0061" + index + "\",")
                                                 .collect(Collectors.joining())))
                 .toList();
-        assertThat(compareFields(mapping, sources, new Random(1)).get("_ignored#keyword"))
-                .anyMatch(value -> value.endsWith("_source"));
+        for (int seed = 0; seed < 12; seed++) {
+            assertThat(compareFields(mapping, sources, new Random(seed * 7919L)).get("_ignored#keyword"))
+                    .anyMatch(value -> value.endsWith("_source"));
+        }
     }
 
     private static Map<String, NavigableSet<String>> compareFields(

@@ -20,6 +20,10 @@ Thread priorities were not ported. The cache of a snapshot's field list was not 
 The planner sealed a tail after it had been published and found too large. A refresh of 32 shards with documents of 11,000 fields, or one document of 150,000, exhausted a heap of 256 MB (`ManyFieldsIT`).
 The task that fills a tail now asks the node's `TailBudget`, and writes the segment itself if the answer is no. Only the running tasks can exceed the budget.
 
+That was not all. At 110,000 documents/s and 20 searches/s on three nodes with one core and 1 GB each, a restart of one made both others run out of memory within 40 s: the views of 300 queued searches retained 27 tails
+that had long been sealed. A sealed tail now counts until its last view closes, and while such tails exceed the limit, every refresh writes a segment. One run with that survived. Scrolls retain tails in the same way.
+What a search derives for one version of a tail, such as the ordinals of a keyword, is still only estimated, once per tail.
+
 ## Substrings on a hashed keyword are slower than in release 0.3.0
 
 One million container logs without a mapping, `_count` with a new `*abcd*` on `message.keyword` each time. The figures are CPU of the search threads in ms, from one run of 0.3.0 and two of this build, on a busy machine.

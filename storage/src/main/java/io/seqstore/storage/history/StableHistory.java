@@ -59,10 +59,8 @@ public final class StableHistory {
     /** Appends the next stable batch.  */
     public synchronized void addBatch(Batch batch) {
         int operationCount = batch.getOperationCount();
-        if (batch.hasOnlyGeneratedIds()
-                && batch.isAppendOnly()
-                && batch.getRequestIds().size() == 1) {
-            addRequest(batch, 0, operationCount, true);
+        if (batch.hasOnlyGeneratedIds() && batch.isAppendOnly()) {
+            addGeneratedRequests(batch);
             liveDocumentCount += operationCount;
         } else {
             addOperations(batch);
@@ -71,6 +69,17 @@ public final class StableHistory {
         received = received.addBatch(batch);
         unwrittenBatches.addLast(batch);
         updateHeapBytes();
+    }
+
+    /** Takes no time per operation, of which the sealed batch of a catch-up has 200,000. */
+    private void addGeneratedRequests(Batch batch) {
+        for (int startIndex = 0, endIndex = 0; startIndex < batch.getOperationCount(); startIndex = endIndex) {
+            while (endIndex < batch.getOperationCount()
+                    && batch.getRequestId(endIndex).equals(batch.getRequestId(startIndex))) {
+                endIndex += batch.getRunLength(endIndex);
+            }
+            addRequest(batch, startIndex, endIndex, true);
+        }
     }
 
     private void addOperations(Batch batch) {
@@ -108,7 +117,7 @@ public final class StableHistory {
                 && batch.hasGeneratedId(index)
                 && batch.getItemIndex(index) == index - startIndex
                 && batch.getVersion(index) == 1) {
-            index++;
+            index += batch.getRunLength(index);
         }
         activeTable.putEntry(
                 IdKey.ofRequest(batch.getRequestId(startIndex)),

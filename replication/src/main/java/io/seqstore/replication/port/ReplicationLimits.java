@@ -22,6 +22,14 @@ public record ReplicationLimits(
 
     private static final int MEBIBYTE = 1 << 20;
 
+    /**
+     * Returns how many of a copy's windows one batch of a catch-up may take. A longer one is cut, which can encode it again. All of
+     * them together then take as much heap as the queued writes of a primary.
+     */
+    public int getMaxBatchWindowCount() {
+        return Math.clamp(maxQueuedWriteBytes / catchUpBudgetBytes, 4, 16);
+    }
+
     /** Divides a node's resources among its {@code hostCount} hosts. */
     public static ReplicationLimits ofDefaults(long heapBytes, int hostCount) {
         int catchUpBudgetBytes = Math.clamp(heapBytes / 32, 4 * MEBIBYTE, 16 * MEBIBYTE);

@@ -19,12 +19,6 @@ final class HistoryStream {
     /** What a message counts against the window besides its batches. */
     private static final int MESSAGE_OVERHEAD_BYTES = 64;
 
-    /**
-     * A sealed batch is sent as it is if it takes at most this many windows, and is otherwise cut, which encodes it again. The
-     * windows of a node total at most 1/32 of its heap.
-     */
-    private static final int MAX_BATCH_WINDOWS = 6;
-
     private final CopyContext copy;
     private final CopyLog log;
     private final Target target;
@@ -93,7 +87,9 @@ final class HistoryStream {
                         fromSeqNo,
                         Math.min(toSeqNo, log.getGlobalCheckpoint()),
                         maxBytes,
-                        Math.max(SourceBlocks.TARGET_BLOCK_BYTES, MAX_BATCH_WINDOWS * windowBytes));
+                        Math.max(
+                                SourceBlocks.TARGET_BLOCK_BYTES,
+                                copy.getLimits().getMaxBatchWindowCount() * windowBytes));
             }
         }
     }

@@ -42,6 +42,6 @@ A process whose samples are late by 15% of the time now finds no new link impair
 The removals came after about 4 s, and the handoff 0.1 s later, but the paused node needed 1.8 s to resign. The remaining slow requests were coordinated by the paused node: see [677](677-returning-nodes.md).
 
 Under such pauses the node is also declared absent now and then, which resets its peers' pings. Its replicas are then admitted again, and delay writes by up to 1 s for about 3 s, until they are removed again. That is not fixed.
-A later run on a saturated machine, at 30,000 documents/s, had a search p50 of 89 ms against 29: searches were slow for 13 s, although the primaries had left after 5 s.
+A later run on a saturated machine, at 30,000 documents/s, had a search p50 of 89 ms against 29: searches were slow for 13 s, although the node had been declared absent, and lost its primaries, after 5 s.
 
 **Test.** `SlowNodeScenarioTest`.

@@ -39,6 +39,19 @@ One run each at 40,000 documents/s, with the cache and column blocks, on a machi
 
 The warm-up took 3.4 s on the shared core. Two runs at 70,000 documents/s were discarded, because the cluster was overloaded before the fault.
 
+## Against the targets
+
+That pair of runs meets the target of twice the p99 of the absence, but at under half of the peak. The last runs of `scripts/compare`, at 45,000 documents/s with every change, missed every target by far. They shared their cores with a
+test suite that alone kept them about 90% busy, so they show only what happens without spare processor time:
+
+| p99, ms | Steady | During the event |
+|---|---|---|
+| `rack-return`, bulks | 136 | 2,276 |
+| `rolling-restart`, searches | 179 | 48,917 |
+
+No answer was wrong and no request failed. Bulks again waited in `prepare` on the returned node, for 15 s. Its warm-up took 5 to 9 s there and competed with them, so it now ends at the first real bulk.
+Searches already took 1.5 s in the first second after a node stopped, when its replicas took over. `disk-replacement` was not run. An earlier `rolling-restart`, at 75,000 documents/s, exhausted a heap of 2 GB: the views of queued searches retained sealed tails.
+
 ## Many copies
 
 With 450 copies per node, 45,000 documents/s and 30 s of absence, the first copy was in sync 0.5 s after the node listened, half after 0.9 s, and the last after 6.4 and 9.3 s. With 12 copies, a similar number of operations took 1.4 s.
@@ -49,4 +62,4 @@ Generated ids now stay on a shard for a turn, so most copies have missed nothing
 | Returning | Compiler 2.5; indexing for the copies that were already in sync 1.9; shard thread 0.5 |
 | Primary | Slicing sealed batches at the absent copy's checkpoint 1.3; sealing 1.2; compiler 1.0 |
 
-So a node now reports no copy as search-ready while others replay, for at most 10 s. The deferral of [240](240-latency-during-catch-up.md) stays for copies that missed writes: smaller windows and fewer replays at a time were both worse there.
+So a node now reports no copy as search-ready while others replay, for at most 10 s. The deferral of [240](240-latency-during-catch-up.md) stays for copies that missed writes: smaller windows and fewer replays at a time were both worse there. The case was not measured again.

@@ -75,6 +75,7 @@ public final class Server implements AutoCloseable {
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final Node node;
+    private final BulkWarmup bulkWarmup = new BulkWarmup();
     private final HttpServices services;
     private final LifecycleService lifecycle;
     private final SnapshotService snapshots;
@@ -98,7 +99,7 @@ public final class Server implements AutoCloseable {
 
     private Server(Node node, NodeSecurity security) throws IOException {
         this.node = node;
-        BulkWarmup.startWarmup(node.getStorage().getRecoveredCopies().values().stream()
+        bulkWarmup.startWarmup(node.getStorage().getRecoveredCopies().values().stream()
                 .map(StoredCopy::getHistory)
                 .toList());
         Settings settings = node.getSettings();
@@ -151,7 +152,8 @@ public final class Server implements AutoCloseable {
                         node.getSearchService()::refreshShards,
                         services.writeResources().workers(),
                         pipelineWorkers,
-                        services.limits().maxDocumentBytes())
+                        services.limits().maxDocumentBytes(),
+                        bulkWarmup::stopWarmup)
                 .register(router);
         new GetEndpoints(
                         metadataAccess,

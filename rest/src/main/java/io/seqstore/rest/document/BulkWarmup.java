@@ -35,10 +35,10 @@ public final class BulkWarmup {
     private static final int MEMORY_BYTES = 16 << 20;
     private static final byte[] ACTION_LINE = "{\"create\":{}}\n".getBytes(UTF_8);
 
-    private BulkWarmup() {}
+    private volatile boolean stopped;
 
     /** Returns at once. */
-    public static void startWarmup(List<History> histories) {
+    public void startWarmup(List<History> histories) {
         Thread.ofPlatform().name("bulk-warmup").daemon().start(() -> {
             try {
                 runWarmup(histories);
@@ -48,7 +48,12 @@ public final class BulkWarmup {
         });
     }
 
-    private static void runWarmup(List<History> histories) {
+    /** Real bulks warm the code up as well, and need the processor. */
+    public void stopWarmup() {
+        stopped = true;
+    }
+
+    private void runWarmup(List<History> histories) {
         if (histories.stream().mapToLong(History::getLiveDocumentCount).sum() < MIN_DOCUMENT_COUNT) {
             return;
         }
@@ -57,7 +62,7 @@ public final class BulkWarmup {
                 .max(Comparator.comparingLong(History::getLiveDocumentCount))
                 .orElseThrow();
         byte[] bulk = createBulk(history.readOverlappingBatches(0, history.getStableCheckpoint(), BULK_BYTES));
-        for (int bulkNumber = 0; bulkNumber < BULK_COUNT && bulk.length > 0; bulkNumber++) {
+        for (int bulkNumber = 0; bulkNumber < BULK_COUNT && bulk.length > 0 && !stopped; bulkNumber++) {
             encodeBulk(bulk);
         }
         LOG.info(

@@ -32,6 +32,7 @@ public final class WriteEndpoints {
     private final RequestWriter.Services services;
     private final FairWorkers workers;
     private final int maxDocumentBytes;
+    private final Runnable bulkListener;
 
     /** @param refresher makes the acknowledged writes of some shards visible to searches */
     public WriteEndpoints(
@@ -40,10 +41,12 @@ public final class WriteEndpoints {
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
             FairWorkers workers,
             Executor pipelineWorkers,
-            int maxDocumentBytes) {
+            int maxDocumentBytes,
+            Runnable bulkListener) {
         services = new RequestWriter.Services(catalog, writeService, refresher, workers, pipelineWorkers);
         this.workers = workers;
         this.maxDocumentBytes = maxDocumentBytes;
+        this.bulkListener = bulkListener;
     }
 
     public void register(Router router) {
@@ -83,6 +86,7 @@ public final class WriteEndpoints {
     }
 
     private CompletableFuture<RestResponse> writeBulk(RestRequest request) {
+        bulkListener.run();
         long startNanos = System.nanoTime();
         RequestWriter writer = new RequestWriter(services, request, /* isBulk= */ true);
         BulkParser parser = new BulkParser(request.getBody(), request::getParameter, maxDocumentBytes);

@@ -29,7 +29,8 @@ final class ColumnBuilder {
             default -> null;
         };
         if (column == null) {
-            column = buildDictionary(List.of(Column.ofStrings(values, false)), values.getCount());
+            column = buildDictionary(
+                    List.of(Column.ofStrings(values, false)), values.getCount(), /* isRequired= */ false);
         }
         return column != null ? column : Column.ofStrings(values, values.isHex());
     }
@@ -51,7 +52,11 @@ final class ColumnBuilder {
         List<Column> textParts = parts.stream()
                 .map(part -> part.isNumeric() ? Column.ofStrings(spellValues(List.of(part)), false) : part)
                 .toList();
-        column = buildDictionary(textParts, valueCount);
+        column = buildDictionary(textParts, valueCount, /* isRequired= */ false);
+        // The limit on a block's text counts each dictionary entry once, and the encoder's heap depends on that limit.
+        if (column == null && hasMostlyRepeatedBytes(textParts)) {
+            column = buildDictionary(textParts, valueCount, /* isRequired= */ true);
+        }
         if (column != null) {
             return column;
         }
@@ -79,8 +84,36 @@ final class ColumnBuilder {
         return NumericParser.scaleNumbers(numbers, scales, fractionDigits, format);
     }
 
-    /** Returns null if over half of the values are distinct, or if nearly all of the first eighth are. */
-    private static @Nullable Column buildDictionary(List<Column> parts, int valueCount) {
+    /** Returns whether {@link #spellValues} would take over twice the bytes of the strings that {@code parts} hold. */
+    private static boolean hasMostlyRepeatedBytes(List<Column> parts) {
+        long excessBytes = 0;
+        for (Column part : parts) {
+            excessBytes += countSpelledBytes(part) - 2L * part.getStrings().countBytes();
+        }
+        return excessBytes > 0;
+    }
+
+    /** The result is an upper bound for a numeric column. */
+    private static int countSpelledBytes(Column column) {
+        if (column.isNumeric()) {
+            return column.getValueCount() * Column.MAX_NUMERIC_TEXT_BYTES;
+        }
+        if (column.getType() != ValueType.DICTIONARY) {
+            return column.getStrings().countBytes();
+        }
+        int byteCount = 0;
+        for (int ordinal : column.getOrdinals()) {
+            byteCount += column.getStrings().getLength(ordinal);
+        }
+        return byteCount;
+    }
+
+    /**
+     * Returns null if over half of the values are distinct, or if nearly all of the first eighth are.
+     *
+     * @param isRequired whether to return a dictionary in any case
+     */
+    private static @Nullable Column buildDictionary(List<Column> parts, int valueCount, boolean isRequired) {
         int sampleCount = Math.max(MIN_SAMPLE_COUNT, valueCount / 8);
         ByteTable entries = new ByteTable(Math.min(sampleCount, MAX_INITIAL_ENTRY_COUNT));
         int[] ordinals = new int[valueCount];
@@ -99,14 +132,17 @@ final class ColumnBuilder {
                     internStrings(strings, start, end, entries, ordinals, offset);
                     offset += end - start;
                     start = end;
-                    if (2 * entries.getSize() > valueCount
-                            || (offset >= sampleCount && entries.getSize() > offset - offset / 8)) {
+                    if (!isRequired
+                            && (2 * entries.getSize() > valueCount
+                                    || (offset >= sampleCount && entries.getSize() > offset - offset / 8))) {
                         return null;
                     }
                 }
             }
         }
-        return 2 * entries.getSize() > valueCount ? null : Column.ofDictionary(ByteStrings.copyOf(entries), ordinals);
+        return !isRequired && 2 * entries.getSize() > valueCount
+                ? null
+                : Column.ofDictionary(ByteStrings.copyOf(entries), ordinals);
     }
 
     private static void internStrings(
@@ -136,15 +172,7 @@ final class ColumnBuilder {
         int valueCount = 0;
         for (Column part : parts) {
             valueCount += part.getValueCount();
-            if (part.getType() == ValueType.DICTIONARY) {
-                for (int ordinal : part.getOrdinals()) {
-                    capacity += part.getStrings().getLength(ordinal);
-                }
-            } else {
-                capacity += part.isNumeric()
-                        ? part.getValueCount() * Column.MAX_NUMERIC_TEXT_BYTES
-                        : part.getStrings().countBytes();
-            }
+            capacity += countSpelledBytes(part);
         }
         byte[] bytes = new byte[capacity];
         int[] bounds = new int[2 * valueCount];

@@ -148,6 +148,25 @@ class BatchSealerTest {
         }
     }
 
+    /** A block's limit counts a repeated value once, so a merge that expands them exceeds the encoder's heap. */
+    @Test
+    void repeatedLongValuesAfterDistinctOnesStayInADictionary() {
+        String stackTrace = " at Service.run(Service.java:42)".repeat(120);
+        // The distinct values are an eighth of all values, and then three quarters.
+        for (int distinctCount : new int[] {300, 6000}) {
+            List<String> sources = IntStream.range(0, distinctCount + 2000)
+                    .mapToObj(index -> index < distinctCount ? "request " + index : stackTrace)
+                    .map(message -> "{\"message\":\"" + message + "\"}")
+                    .toList();
+            SourceBlocks sealed =
+                    BatchSealer.sealBatches(stampRequests(sources, 300)).getSources();
+            assertThat(new TableReader().readTable(sealed, 0).table().countTextBytes())
+                    .isLessThan(200_000);
+            assertThat(sealed.getBlock(0).sourceCount()).isEqualTo(sources.size());
+            assertThat(readSources(sealed)).isEqualTo(sources);
+        }
+    }
+
     @Test
     void aGetLoadsFewBytesAndAComparisonNone() {
         AtomicLong loadedBytes = new AtomicLong();

@@ -19,3 +19,20 @@ The action `readonly` marks the index, or the next poll would restore a block th
 a step that needs final documents calls `WriteBlocks.waitUntilSettled`.
 
 **Test.** `WriteBlockScenarioTest` has three scripted cases and 100 seeds of partitions and restarts. Without the comparison of the checkpoint, 20 of these 103 fail. The seeds first compared with the highest slot at the acknowledgment, which that mutation passed; they now use the global checkpoint. `WriteLimitIT` counts documents at the acknowledgment under load.
+
+## Late writes to a data stream
+
+**Found by** an independent test: with a policy of `rollover` and `readonly`, a node that was paused for 7 s answered 160 lines with 403 after it resumed, and shippers discard such lines.
+A rollover followed at once by `_block/write`, without a pause, lost none of 8,140, because the window is then one request long.
+
+**Cause.** A write to a data stream carries no alias epoch, because a late write to an earlier backing index was harmless until that index could be blocked.
+
+| Option | Outcome |
+|---|---|
+| Raise the epoch at each rollover of a stream | Rejected. A node without a quorum could no longer write to any stream that has rolled over, and retries across a failover would get an unknown outcome. |
+| Raise it with the block | Rejected. A retry of a stored write would get an unknown outcome after a failover, instead of its result. |
+| After the refusal, the coordinator confirms the metadata and resolves the name again, once per request and index | Chosen. A stream whose write index is blocked costs one more attempt, and the refused attempt counts as failed items in the metrics. |
+
+A write whose index is deleted meanwhile already gets 503. A bulk with `resend_index` keeps its 403, because its lines may be in that index.
+
+**Test.** `WriteLimitIT.writeThatResolvedABackingIndexBeforeItsRolloverAndBlockReachesTheSuccessor`, which got 403 before.

@@ -9,6 +9,7 @@ import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.replication.primary.AliasFence;
+import io.seqstore.replication.primary.WriteBlock;
 import io.seqstore.replication.retry.UnappliedWriteException;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -107,6 +108,12 @@ public final class BulkResults {
                 .filter(index -> bulk.getGroup(index) != null
                         && AliasFence.isRefusal(getResponse(index).results(), getResultIndex(index)))
                 .toArray();
+    }
+
+    /** Returns the items that were not applied because their index has a write block. */
+    public IntStream findBlockRefusals() {
+        return IntStream.range(0, bulk.mayHaveFailures() ? getItemCount() : 0)
+                .filter(index -> getOutcome(index) == WriteOutcome.FAILED && WriteBlock.isRefusal(getFailure(index)));
     }
 
     /** Returns the items that were certainly not applied, because of overload or unavailability. */

@@ -8,6 +8,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The rules of {@code index.blocks.write}. A primary that has the setting stamps no operation. See journal/686-write-block.md. */
 public final class WriteBlock {
+    private static final int REFUSAL_STATUS = 403;
+    private static final String REFUSAL_TYPE = "cluster_block_exception";
+
     private WriteBlock() {}
 
     /**
@@ -25,10 +28,15 @@ public final class WriteBlock {
                         && status.globalCheckpoint() == status.maxSeqNo());
     }
 
+    /** Returns whether the block has refused an item, which was then not applied. */
+    public static boolean isRefusal(StoreException failure) {
+        return failure.getStatus() == REFUSAL_STATUS && failure.getType().equals(REFUSAL_TYPE);
+    }
+
     static StoreException createRefusal(IndexMetadata index) {
         return new StoreException(
-                403,
-                "cluster_block_exception",
+                REFUSAL_STATUS,
+                REFUSAL_TYPE,
                 "index [" + index.name() + "] blocked by: [FORBIDDEN/8/index write (api)];");
     }
 }

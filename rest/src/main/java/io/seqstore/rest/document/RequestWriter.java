@@ -25,11 +25,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the targets of one request's items, writes the items, and refreshes their shards if the request asks for it. */
@@ -54,6 +56,9 @@ final class RequestWriter {
 
     /** Later slices do not wait for these again. */
     private final Map<WriteTarget.Name, StoreException> timeoutFailures = new HashMap<>();
+
+    /** The backing indices after whose write block the request has fetched confirmed metadata. Their further refusals are final. */
+    private final Set<Long> blockedIndexIds = ConcurrentHashMap.newKeySet();
 
     private final String refresh;
     private final int minimumCopies;
@@ -145,9 +150,22 @@ final class RequestWriter {
         });
     }
 
-    /** Writes the items again that a primary refused because an alias had moved. Each round needs another move. */
+    /**
+     * Writes the items again that a primary refused because an alias had moved, or because of the write block of a backing index, whose
+     * data stream may have rolled over. Each round needs another move or another blocked index.
+     */
     private CompletableFuture<BulkResults> redirectRefusedItems(WriteItems items, BulkResults results) {
-        int[] itemIndices = results.findAliasRefusals();
+        int[] blockedItemIndices = results.findBlockRefusals()
+                .filter(index -> {
+                    WriteTarget target = items.getHeader(index).target();
+                    return target.isDataStream()
+                            && !blockedIndexIds.contains(target.getIndex().indexId());
+                })
+                .toArray();
+        int[] itemIndices = IntStream.concat(
+                        Arrays.stream(results.findAliasRefusals()), Arrays.stream(blockedItemIndices))
+                .sorted()
+                .toArray();
         if (itemIndices.length == 0) {
             return CompletableFuture.completedFuture(results);
         }
@@ -157,12 +175,15 @@ final class RequestWriter {
             return CompletableFuture.completedFuture(results);
         }
         return rewriteItems(
-                items,
-                results,
-                itemIndices,
-                fetchMetadataWithinTimeout()
-                        .whenComplete((_, failure) ->
-                                metadataFailure = failure == null ? null : StoreException.from(failure)));
+                items, results, itemIndices, fetchMetadataWithinTimeout().whenComplete((_, failure) -> {
+                    metadataFailure = failure == null ? null : StoreException.from(failure);
+                    if (failure == null) {
+                        for (int index : blockedItemIndices) {
+                            blockedIndexIds.add(
+                                    items.getHeader(index).target().getIndex().indexId());
+                        }
+                    }
+                }));
     }
 
     /** Each round resolves the targets and selects the shards again. The body stays charged to the request's memory budget. */
@@ -230,7 +251,7 @@ final class RequestWriter {
                 .orTimeout(resolutionTimeout.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof TimeoutException
-                                ? WriteTarget.createTimeoutError("a moved alias")
+                                ? WriteTarget.createTimeoutError("a moved alias or a blocked data stream")
                                 : failure));
     }
 

@@ -220,6 +220,10 @@ final class WriteTarget {
         return getIndex().settings().getFinalPipeline();
     }
 
+    boolean isDataStream() {
+        return isDataStream;
+    }
+
     long getAliasEpoch() {
         return aliasEpoch;
     }

@@ -131,6 +131,30 @@ class WriteLimitIT {
     }
 
     @Test
+    void writeThatResolvedABackingIndexBeforeItsRolloverAndBlockReachesTheSuccessor() {
+        first.sendRequest(
+                "PUT /_index_template/late {'index_patterns':'late','data_stream':{},'template':{'settings':{'number_of_replicas':3}}}");
+        // It creates and resolves the stream, and then waits for a fourth copy.
+        CompletableFuture<JsonResponse> write = CompletableFuture.supplyAsync(
+                () -> first.client().post("/late/_doc?wait_for_active_shards=all&timeout=2m", "{}"),
+                Thread::startVirtualThread);
+        Polling.waitUntil(
+                "the stream exists",
+                () -> first.client().get("/_data_stream/late").isSuccessful());
+        String oldIndexName =
+                first.sendRequest("POST /late/_rollover").path("old_index").asText();
+        first.checkResponse("PUT /" + oldIndexName + "/_block/write", 200, "{'acknowledged':true}");
+
+        first.sendRequest("PUT /late/_settings {'number_of_replicas':2}");
+
+        assertThat(write.join().status()).isEqualTo(201);
+        assertThat(first.countDocuments("late")).isOne();
+        assertThat(first.countDocuments(oldIndexName)).isZero();
+        first.sendRequest("PUT /late/_block/write");
+        first.checkError("POST /late/_doc {}", 403, "blocked by: [FORBIDDEN/8/index write (api)];");
+    }
+
+    @Test
     void rateLimitHoldsAcrossAllNodes() {
         first.checkError("PUT /limited {'settings':{'write.rate_limit':0}}", 400, "index.write.rate_limit");
         first.sendRequest("PUT /limited {'settings':{'number_of_shards':3,'write.rate_limit':'3kb'}}");

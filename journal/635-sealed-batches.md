@@ -43,8 +43,19 @@ Reading history for a catch-up, reference corpus:
 | Slices of 2 MiB, cut at block boundaries | 0.04–0.08 |
 | The same, of batches converted from rows, whose blocks end inside requests | 3.3 |
 
-`scripts/compare --scenarios catch-up` with one core per node, on a machine at twice its capacity, one run each: 1.4M operations on 45 shards took 1.65 s from the join, and
-1.2 s in 0.3.0. Neither received a file byte.
+`scripts/compare --scenarios catch-up`, with one core per node on a machine at one to five times its capacity. Seconds from the join until 1.4M operations on 45 shards are in sync; no run received a file byte.
+
+| Build | This build | 0.3.0 |
+|---|---|---|
+| Coordinators send rows | 1.65 | 1.20 |
+| Coordinators send columns | 2.41 | 1.31 |
+| Also indexing requests by runs, and 16 shares per batch instead of 6 | 3.74 | 2.35 |
+
+**Catch-up was slower in all three pairs, and the last two changes show no gain above the noise.** The builds differ in the admission of copies and in indexing too, and no profile was taken. Two
+suspects are the cut of the first batch by a cold JVM, and sealing and indexing on the returning node's only core.
+
+`overwrite` made 35,000 documents/s against 72,000 in 0.3.0, in one pair with a warm-up of 15 s. Sealing and compaction took 17% of the threads' time and the compilers 37%, so they explain only a part. Postponing sealing while a third of a
+copy is obsolete would save at most 8%; it was not built. With 1,000 active copies per node and 2 GB of heap, 300 to 320 MB were live.
 
 ## What went wrong
 

@@ -68,7 +68,8 @@ class AssignmentScenarioTest extends Scenario {
         waitForMetadata(primary);
         indexDocument("a");
         indexDocument("a");
-        scheduler.runFor(1_000);
+        // The primary logs a new retention floor after up to two probe intervals and two lazy writes (1,200 ms).
+        scheduler.runFor(3_000);
         primary.getProcess().compactCopy(shardId);
         assertThat(getShard().findAssignedCopy(retiring.getName()).retiring()).isTrue();
 

@@ -25,6 +25,7 @@ import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.raft.Raft;
+import io.seqstore.controller.raft.StoredRaftLogs;
 import io.seqstore.controller.server.FailureDetector;
 import io.seqstore.controller.state.Command;
 import io.seqstore.storage.io.LocalDisk;
@@ -39,6 +40,7 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Base64;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -127,14 +129,17 @@ class ControllerClusterTest {
     @Test
     void oneIntactDiskOfThreeRestoresTheMetadata() throws IOException {
         cluster.setRejoinTimeout("500ms");
-        String leader = cluster.findLeader();
-        List<String> followers = cluster.findFollowers();
         cluster.killMembers("a", "b", "c");
-        eraseDisk(followers.getFirst());
-        eraseDisk(followers.getLast());
-        cluster.startMembers(followers.getFirst(), followers.getLast());
+        // The leader can change until the kill, so the stored logs select the member that has every committed entry.
+        List<String> names = Stream.of("a", "b", "c")
+                .sorted(Comparator.comparing(name -> StoredRaftLogs.readLastEntry(
+                        name, directory.resolve(name), directory.resolve("runtime-" + name))))
+                .toList();
+        eraseDisk(names.get(0));
+        eraseDisk(names.get(1));
+        cluster.startMembers(names.get(0), names.get(1));
         assertNoMetadataIsServed();
-        cluster.startMembers(leader);
+        cluster.startMembers(names.getLast());
         assertThat(putEntry("last", "1").getEntries("test")).hasSize(2);
     }
 

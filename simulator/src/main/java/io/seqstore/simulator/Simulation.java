@@ -1,5 +1,6 @@
 package io.seqstore.simulator;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.controller.raft.RaftSettings;
 import io.seqstore.controller.state.Command;
@@ -21,8 +22,13 @@ public final class Simulation {
 
     /** Runs {@code seed} and returns the states that it reached, or throws {@link InvariantViolation}. */
     public static Coverage runSeed(long seed, @Nullable Consumer<String> traceSink) {
+        return runSeed(seed, Release.CURRENT.maxFeatureLevel(), traceSink);
+    }
+
+    static Coverage runSeed(long seed, int storageFeatureLevel, @Nullable Consumer<String> traceSink) {
         Scheduler scheduler = new Scheduler(seed, traceSink);
         SimulatedCluster cluster = SimulatedCluster.start(drawSpec(scheduler), drawControllers(scheduler), scheduler);
+        cluster.setStorageFeatureLevel(storageFeatureLevel);
         cluster.getNetwork().setDelayingLazyMessages(seed % 2 == 1);
         if (seed % 16 == 12) {
             cluster.startHealthMonitors();

@@ -14,7 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -25,16 +25,18 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClientChecker {
     private static final int UNKNOWN_OUTCOME_STATUS = 503;
-    /** Overload or a moved alias, and a write block. */
-    private static final Set<Integer> REFUSAL_STATUSES = Set.of(429, 403);
+    private static final int OVERLOAD_STATUS = 429;
+    private static final int WRITE_BLOCK_STATUS = 403;
 
     private final ShardModel model;
     private final Coverage coverage;
+    private final BooleanSupplier isWriteBlocked;
     private final Map<String, Long> observedSeqNosById = new HashMap<>();
 
-    public ClientChecker(ShardModel model, Coverage coverage) {
+    public ClientChecker(ShardModel model, Coverage coverage, BooleanSupplier isWriteBlocked) {
         this.model = model;
         this.coverage = coverage;
+        this.isWriteBlocked = isWriteBlocked;
     }
 
     /** Returns the check for the results of a write that begins now. */
@@ -108,8 +110,10 @@ public final class ClientChecker {
         long seqNo = results.getSeqNo(index);
         if (outcome == WriteOutcome.FAILED && results.getFailure(index).getStatus() == UNKNOWN_OUTCOME_STATUS) {
             coverage.countState(Coverage.State.RETRY_WITH_UNKNOWN_OUTCOME);
-        } else if (outcome == WriteOutcome.FAILED
-                && REFUSAL_STATUSES.contains(results.getFailure(index).getStatus())) {
+        } else if (outcome == WriteOutcome.FAILED && results.getFailure(index).getStatus() == OVERLOAD_STATUS) {
+            model.recordNotApplied(key);
+        } else if (outcome == WriteOutcome.FAILED && results.getFailure(index).getStatus() == WRITE_BLOCK_STATUS) {
+            checkRule(isWriteBlocked.getAsBoolean(), "an index without a write block refused a write with 403", item);
             model.recordNotApplied(key);
         } else if (hasStored(results, index)) {
             coverage.countState(Coverage.State.ACKNOWLEDGED_WRITE);

@@ -135,7 +135,16 @@ public final class SimulatedClient {
 
     private ClientChecker getChecker(ShardId shardId) {
         return checkers.computeIfAbsent(
-                cluster.getModel(shardId), model -> new ClientChecker(model, cluster.getCoverage()));
+                cluster.getModel(shardId),
+                model -> new ClientChecker(model, cluster.getCoverage(), () -> isWriteBlocked(shardId)));
+    }
+
+    private boolean isWriteBlocked(ShardId shardId) {
+        return cluster.getController()
+                .getMetadata()
+                .getIndex(shardId.indexId())
+                .settings()
+                .isWriteBlocked();
     }
 
     private final class Coordinator implements WriteRetry.Driver {

@@ -2,6 +2,7 @@ package io.seqstore.simulator.cluster;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -36,6 +37,7 @@ public final class SimulatedCluster {
     private final Map<HistoryKey, ShardModel> models = new HashMap<>();
     private List<ShardId> shardIds = List.of();
     private boolean healthMonitorsEnabled;
+    private int storageFeatureLevel = Release.CURRENT.maxFeatureLevel();
     private StageListener stageListener = (_, _, _, _) -> {};
 
     private record HistoryKey(ShardId shardId, long historyId) {}
@@ -156,6 +158,15 @@ public final class SimulatedCluster {
 
     boolean hasHealthMonitors() {
         return healthMonitorsEnabled;
+    }
+
+    /** Selects the disk formats of every node. Call it before the first write. */
+    public void setStorageFeatureLevel(int featureLevel) {
+        storageFeatureLevel = featureLevel;
+    }
+
+    int getStorageFeatureLevel() {
+        return storageFeatureLevel;
     }
 
     public boolean hasIndex() {

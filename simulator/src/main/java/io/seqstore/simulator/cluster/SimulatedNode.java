@@ -3,7 +3,6 @@ package io.seqstore.simulator.cluster;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
@@ -88,7 +87,7 @@ public final class SimulatedNode {
         scheduler.traceEvent(name, "starts");
         try {
             NodeStorage storage = NodeStorage.open(disk, SimulatedPorts.DATA_DIRECTORY, createStorageConfig());
-            storage.setFeatureLevel(Release.CURRENT::maxFeatureLevel);
+            storage.setFeatureLevel(cluster::getStorageFeatureLevel);
             storage.setSealedBatchSource(
                     new SimulatedSealedBatchSource(cluster, this, new SplittableRandom(startCount)));
             process = new NodeProcess(cluster, this, storage, Long.toHexString(storage.getDiskId()), disk);

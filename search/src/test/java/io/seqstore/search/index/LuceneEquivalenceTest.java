@@ -55,9 +55,17 @@ class LuceneEquivalenceTest {
     void matchesIndexWriter(
             long seed, int refreshCount, int maxBatchSize, int overwritePercent, @TempDir Path directory)
             throws IOException {
+        compareSegments(seed, refreshCount, maxBatchSize, overwritePercent, false, directory.resolve("rows"));
+        compareSegments(seed, refreshCount, maxBatchSize, overwritePercent, true, directory.resolve("columns"));
+    }
+
+    private static void compareSegments(
+            long seed, int refreshCount, int maxBatchSize, int overwritePercent, boolean hasColumns, Path directory)
+            throws IOException {
         Random random = new Random(seed);
         RandomDocuments documents = new RandomDocuments(random);
         MemoryOperationSource history = new MemoryOperationSource(RandomDocuments.MAPPING);
+        history.setColumns(hasColumns);
         try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(32 << 20, Runnable::run))) {
             for (int refresh = 0; refresh < refreshCount; refresh++) {
                 for (int remaining = maxBatchSize - random.nextInt(maxBatchSize * 3 / 4); remaining > 0; remaining--) {
@@ -122,7 +130,9 @@ class LuceneEquivalenceTest {
         }
     }
 
+    /** Parses rows, so that the expected index does not depend on the column indexer. */
     private static DirectoryReader indexWithLucene(MemoryOperationSource history, long maxSeqNo) throws IOException {
+        history.setColumns(false);
         LuceneDocumentSink sink = new LuceneDocumentSink(new ByteBuffersDirectory(), 256 << 20);
         sink.getWriter().getConfig().setMergePolicy(new LogDocMergePolicy());
         OperationParser parser = new OperationParser(

@@ -166,6 +166,7 @@ class SegmentSharingTest {
             assertThatThrownBy(() -> replica.getSharing().importSegments(listSegments(primary, replica), failingSource))
                     .hasMessage("disconnected");
             assertThat(replica.getIndexedSeqNo()).isEqualTo(-1);
+            assertThat(directory.resolve("replica").toFile().list()).containsExactlyElementsOf(fetchedFileNames);
 
             importSegments(primary, replica);
             assertThat(fetchedFileNames).doesNotHaveDuplicates().hasSize(2);

@@ -44,8 +44,7 @@ class TypeVerifierTest {
             assertThat(countSevens(index, "known")).isZero();
             assertUndecided(index, "late");
             assertUndecided(index, "late.keyword");
-            assertThat(index.hasUnsettledDocuments() && history.canDecideFields())
-                    .isFalse();
+            assertThat(index.hasUnsettledDocuments()).isTrue();
 
             decideField("late", "long");
             history.setQuorum(true);

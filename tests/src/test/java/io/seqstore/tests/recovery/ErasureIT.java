@@ -81,20 +81,20 @@ class ErasureIT {
             for (int number = 0; number < 2000; number++) {
                 // Document 7 is deleted, and the second creation of document 8 is rejected.
                 boolean isSecret = number == 7 || number == 1999;
-                body.append("{\"create\":{\"_id\":\"%d\"}}\n{\"user\":\"%s\"}\n"
+                body.append("{\"create\":{\"_id\":\"document-%d\"}}\n{\"user\":\"%s\"}\n"
                         .formatted(number == 1999 ? 8 : number, isSecret ? SECRET : "user-" + number % 100));
             }
             client.post("/logs/_bulk", body.toString()).requireSuccess();
             client.post("/logs/_flush").requireSuccess();
             assertThat(findFilesWithSecret(cluster)).anyMatch(ErasureIT::isSegment);
-            client.delete("/logs/_doc/7").requireSuccess();
+            assertThat(isBulkInLog(cluster)).isTrue();
+            client.delete("/logs/_doc/document-7").requireSuccess();
 
-            waitUntil("no segment or log holds the source", () -> {
+            waitUntil("no file holds the source", () -> {
                 client.post("/logs/_forcemerge").requireSuccess();
-                return findFilesWithSecret(cluster).stream()
-                        .noneMatch(file -> isSegment(file) || file.toString().endsWith(".wal"));
+                return findFilesWithSecret(cluster).isEmpty() && !isBulkInLog(cluster);
             });
-            assertThat(client.get("/logs/_doc/8").text()).contains("user-8");
+            assertThat(client.get("/logs/_doc/document-8").text()).contains("user-8");
         }
     }
 
@@ -172,6 +172,23 @@ class ErasureIT {
                         .toList());
     }
 
+    /** The log holds the sources of a bulk as compressed columns, and its ids as plain text. */
+    private static boolean isBulkInLog(TestCluster cluster) {
+        return retryUntilSuccess(
+                "all log files are read",
+                () -> listFiles(cluster, "node-1", ".*").stream()
+                        .anyMatch(file -> file.toString().endsWith(".wal")
+                                && readText(file).contains("document-1")));
+    }
+
+    private static String readText(Path file) {
+        try {
+            return Files.readString(file, ISO_8859_1);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
     private static boolean isSegment(Path file) {
         return file.toString().endsWith(".seg") && file.getParent().getParent().endsWith("copies");
     }
@@ -195,7 +212,7 @@ class ErasureIT {
 
     private static boolean containsSecret(Path file) {
         try {
-            return Files.readString(file, ISO_8859_1).contains(SECRET) || (isSegment(file) && decodesToSecret(file));
+            return readText(file).contains(SECRET) || (isSegment(file) && decodesToSecret(file));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -7,8 +7,16 @@ import org.apache.lucene.util.BytesRef;
 
 /** The postings of one term, found by reading the field's terms and tokens in order, each once. Not thread-safe. */
 final class TermScan {
+    private static final int FILTER_WORD_COUNT = 64;
+
     private final BytesRef term;
+
+    /** Ascending. A frequent term gets another id whenever the builder's cache has evicted it. */
     private final IntArrayList ids = new IntArrayList(1);
+
+    /** Has a bit for the low bits of each of {@link #ids}, so that few other tokens reach the binary search. */
+    private final long[] idFilter = new long[FILTER_WORD_COUNT];
+
     private final OccurrenceList occurrences = new OccurrenceList();
     private final BitSet matchingTexts = new BitSet(0);
     private int scannedIdCount;
@@ -41,6 +49,7 @@ final class TermScan {
                     && Arrays.equals(
                             bytes, offsets[id], offsets[id + 1], term.bytes, term.offset, term.offset + term.length)) {
                 ids.add(id);
+                idFilter[getFilterWordIndex(id)] |= 1L << id;
             }
         }
         scannedIdCount = idCount;
@@ -84,14 +93,25 @@ final class TermScan {
 
     /** Returns the next index of the term, or {@code end}. */
     private int findToken(int[] tokens, int start, int end) {
-        int firstId = ids.get(0);
-        int idRange = ids.get(ids.size() - 1) - firstId;
+        int index = findCandidate(tokens, start, end);
+        while (index < end && Arrays.binarySearch(ids.buffer, 0, ids.size(), tokens[index]) < 0) {
+            index = findCandidate(tokens, index + 1, end);
+        }
+        return index;
+    }
+
+    /** Returns the next index of a token that passes {@link #idFilter}, or {@code end}. */
+    private int findCandidate(int[] tokens, int start, int end) {
         for (int index = start; index < end; index++) {
-            if (Integer.compareUnsigned(tokens[index] - firstId, idRange) <= 0
-                    && Arrays.binarySearch(ids.buffer, 0, ids.size(), tokens[index]) >= 0) {
+            int token = tokens[index];
+            if ((idFilter[getFilterWordIndex(token)] & (1L << token)) != 0) {
                 return index;
             }
         }
         return end;
+    }
+
+    private static int getFilterWordIndex(int id) {
+        return (id >>> 6) & (FILTER_WORD_COUNT - 1);
     }
 }

@@ -167,7 +167,7 @@ public final class Segment implements DataFile {
 
         @Override
         public synchronized byte[] loadBytes(int offset, int length) {
-            if (offset != cachedOffset) {
+            if (offset != cachedOffset || length != cachedBytes.length) {
                 cachedBytes = readData(batchOffset + offset, length);
                 cachedOffset = offset;
             }

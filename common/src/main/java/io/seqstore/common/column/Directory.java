@@ -5,7 +5,6 @@ import io.seqstore.common.column.StringPages.Encoding;
 import io.seqstore.common.column.bytes.Frames;
 import io.seqstore.common.wire.WireReader;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -86,7 +85,7 @@ final class Directory {
         checkpoints = new int[Math.ceilDiv(rowCount, CHECKPOINT_ROW_COUNT)][];
         for (int row = 0; row < rowCount; row += CHECKPOINT_ROW_COUNT) {
             checkpoints[row / CHECKPOINT_ROW_COUNT] = valueCounts.clone();
-            addValueCounts(row, Math.min(rowCount, row + CHECKPOINT_ROW_COUNT), valueCounts);
+            schema.addValueCounts(skeletonIndices, row, Math.min(rowCount, row + CHECKPOINT_ROW_COUNT), valueCounts);
         }
         columns = new ColumnLayout[valueCounts.length];
         for (int index = 0; index < columns.length; index++) {
@@ -115,11 +114,19 @@ final class Directory {
         return count;
     }
 
-    /** Returns, for each column, the index of its first value in or after {@code row}. */
-    int[] findValueIndices(int row) {
-        int[] valueIndices = checkpoints[row / CHECKPOINT_ROW_COUNT].clone();
-        addValueCounts(row - row % CHECKPOINT_ROW_COUNT, row, valueIndices);
-        return valueIndices;
+    /**
+     * Sets {@code valueIndices} to the index of each column's first value in or after {@code row}.
+     *
+     * @param knownRow the row that they describe now, or -1
+     */
+    void moveValueIndices(int[] valueIndices, int knownRow, int row) {
+        int checkpointRow = row - row % CHECKPOINT_ROW_COUNT;
+        if (knownRow >= checkpointRow && knownRow <= row) {
+            schema.addValueCounts(skeletonIndices, knownRow, row, valueIndices);
+        } else {
+            System.arraycopy(checkpoints[row / CHECKPOINT_ROW_COUNT], 0, valueIndices, 0, valueIndices.length);
+            schema.addValueCounts(skeletonIndices, checkpointRow, row, valueIndices);
+        }
     }
 
     int getPageBytes() {
@@ -128,11 +135,6 @@ final class Directory {
 
     long getHeapBytes() {
         return heapBytes;
-    }
-
-    private void addValueCounts(int startRow, int endRow, int[] valueCounts) {
-        int[] added = schema.countValues(Arrays.copyOfRange(skeletonIndices, startRow, endRow), endRow - startRow);
-        Arrays.setAll(valueCounts, column -> valueCounts[column] + added[column]);
     }
 
     private void readNumbers(WireReader structure, ColumnLayout column) {

@@ -109,21 +109,34 @@ public final class Schema {
 
     /** Returns the number of values in each column for the rows before {@code endRow}. */
     int[] countValues(int[] skeletonIndices, int endRow) {
-        int[] rowCounts = new int[skeletons.length];
+        int[] valueCounts = new int[columnCodes.length];
+        addValueCounts(skeletonIndices, 0, endRow, valueCounts);
+        return valueCounts;
+    }
+
+    /** Adds the number of values in each column for the rows from {@code startRow} to before {@code endRow}. */
+    void addValueCounts(int[] skeletonIndices, int startRow, int endRow, int[] valueCounts) {
         if (skeletons.length == 1) {
-            rowCounts[0] = endRow;
+            addSlots(0, endRow - startRow, valueCounts);
+        } else if (endRow - startRow <= skeletons.length) {
+            for (int row = startRow; row < endRow; row++) {
+                addSlots(skeletonIndices[row], 1, valueCounts);
+            }
         } else {
-            for (int row = 0; row < endRow; row++) {
+            int[] rowCounts = new int[skeletons.length];
+            for (int row = startRow; row < endRow; row++) {
                 rowCounts[skeletonIndices[row]]++;
             }
-        }
-        int[] valueCounts = new int[columnCodes.length];
-        for (int skeleton = 0; skeleton < skeletons.length; skeleton++) {
-            for (int slot = 0; rowCounts[skeleton] != 0 && slot < getSlotCount(skeleton); slot++) {
-                valueCounts[getColumnIndex(skeleton, slot)] += rowCounts[skeleton];
+            for (int skeleton = 0; skeleton < skeletons.length; skeleton++) {
+                addSlots(skeleton, rowCounts[skeleton], valueCounts);
             }
         }
-        return valueCounts;
+    }
+
+    private void addSlots(int skeleton, int rowCount, int[] valueCounts) {
+        for (int slot = 0; rowCount != 0 && slot < getSlotCount(skeleton); slot++) {
+            valueCounts[getColumnIndex(skeleton, slot)] += rowCount;
+        }
     }
 
     void writeTo(WireWriter structure, WireWriter text) {

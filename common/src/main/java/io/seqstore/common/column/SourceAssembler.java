@@ -43,7 +43,7 @@ public final class SourceAssembler {
     private boolean[] isRowColumn;
 
     /** For each other column, the index of the first value of {@link #nextRow}. */
-    private int[] valueIndices;
+    private final int[] valueIndices;
 
     /** -1 after a failure. */
     private int nextRow;
@@ -65,14 +65,17 @@ public final class SourceAssembler {
     /** Returns the length of the source. */
     public int assembleSource(int row) {
         int skeleton = directory.skeletonIndices[row];
+        int[] fragments = directory.schema.skeletons[skeleton];
+        int slotCount = fragments.length - 1;
+        if (slotCount == 0 && row != nextRow) {
+            return directory.schema.literals.copyString(fragments[0], buffer, 0);
+        }
         if (row != nextRow) {
-            valueIndices = directory.findValueIndices(row);
+            directory.moveValueIndices(valueIndices, nextRow, row);
         } else if (row > 0 && spansBySkeleton.length == 0) {
             findSpans();
         }
         nextRow = -1;
-        int[] fragments = directory.schema.skeletons[skeleton];
-        int slotCount = fragments.length - 1;
         int offset = spansBySkeleton.length == 0 || spansBySkeleton[skeleton].length == 0
                 ? writeSlots(row, fragments, 0, slotCount, 0)
                 : writeSlotsAndSpans(row, fragments, spansBySkeleton[skeleton]);

@@ -48,6 +48,16 @@ class ColumnBlockTest {
         return rows;
     }
 
+    /** Mixes consecutive rows with short and long steps in both directions. */
+    private static void assertSparseReads(SourceBlocks blocks, List<String> sources, int seed) {
+        Random random = new Random(seed);
+        SourceReader reader = new SourceReader();
+        for (int step = 0, index = 0; step < 200; step++) {
+            index = Math.floorMod(index + random.nextInt(-1, 2 << random.nextInt(11)), sources.size());
+            assertThat(readSource(reader, blocks, index)).as("seed=%d", seed).isEqualTo(sources.get(index));
+        }
+    }
+
     @Test
     void restoresFuzzedSourcesInAnyOrder() {
         for (int seed = 0; seed < 400; seed++) {
@@ -68,6 +78,7 @@ class ColumnBlockTest {
                         .as("seed=%d", seed)
                         .isEqualTo(sources.get(index));
             }
+            assertSparseReads(blocks, sources, seed);
         }
     }
 
@@ -90,6 +101,7 @@ class ColumnBlockTest {
             assertThat(readSources(writeBlock(sources, false)))
                     .as("seed=%d", seed)
                     .isEqualTo(sources);
+            assertSparseReads(writeBlock(sources, false), sources, seed);
         }
     }
 

@@ -1,8 +1,10 @@
 package io.seqstore.common.batch;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.util.BitSet;
 
 /**
  * The index operations in the stable history of a shard, including those that compaction has dropped. Every copy derives them
@@ -47,36 +49,54 @@ public record ReceivedCounts(long documentCount, long sourceBytes) {
 
     private static ReceivedCounts countBatch(Batch batch) {
         SourceBlocks sources = batch.getSources();
-        int operationCount = batch.getOperationCount();
-        SourceReader reader = new SourceReader();
-        long documentCount = 0;
-        long sourceBytes = 0;
         // Each operation has a source of its own, which is empty for a delete. Further ones belong to refused items or
         // other slices.
-        boolean ownsAllSources = sources.getSourceCount() == operationCount;
-        for (int index = 0; index < operationCount; index++) {
+        boolean ownsAllSources = sources.getSourceCount() == batch.getOperationCount();
+        BitSet excludedSources = new BitSet();
+        excludedSources.set(0, ownsAllSources ? 0 : sources.getSourceCount());
+        long documentCount = 0;
+        for (int index = 0; index < batch.getOperationCount(); index++) {
             if (batch.getType(index) == OperationType.INDEX) {
                 documentCount++;
-                sourceBytes += ownsAllSources ? 0 : reader.seek(batch, index).getLength();
+                if (!ownsAllSources) {
+                    excludedSources.clear(batch.getSourceIndex(index));
+                }
             }
         }
-        return new ReceivedCounts(documentCount, ownsAllSources ? sumSourceBytes(sources, reader) : sourceBytes);
+        return new ReceivedCounts(documentCount, sumSourceBytes(sources, excludedSources));
     }
 
-    /** A column block states the bytes of its sources. The stated length of a row block includes their lengths. */
-    private static long sumSourceBytes(SourceBlocks sources, SourceReader reader) {
+    /** The stated length of a row block includes the lengths of its sources, so it must be read. */
+    private static long sumSourceBytes(SourceBlocks sources, BitSet excludedSources) {
+        SourceReader reader = new SourceReader();
         long sourceBytes = 0;
-        for (int blockIndex = 0, sourceIndex = 0; sourceIndex < sources.getSourceCount(); blockIndex++) {
+        for (int blockIndex = 0, startIndex = 0; startIndex < sources.getSourceCount(); blockIndex++) {
             Block block = sources.getBlock(blockIndex);
-            int endIndex = sourceIndex + block.sourceCount();
+            int endIndex = startIndex + block.sourceCount();
             if (block.columns() != null) {
-                sourceBytes += block.rawLength();
-                sourceIndex = endIndex;
+                sourceBytes += block.rawLength() - sumRowBytes(block, excludedSources.get(startIndex, endIndex));
+            } else {
+                for (int index = startIndex; index < endIndex; index++) {
+                    sourceBytes += excludedSources.get(index)
+                            ? 0
+                            : reader.seek(sources, index).getLength();
+                }
             }
-            for (; sourceIndex < endIndex; sourceIndex++) {
-                sourceBytes += reader.seek(sources, sourceIndex).getLength();
-            }
+            startIndex = endIndex;
         }
         return sourceBytes;
+    }
+
+    /** It runs on the shard's thread. The excluded rows are usually deletes, which are empty and need no page. */
+    private static long sumRowBytes(Block columnBlock, BitSet rows) {
+        if (rows.isEmpty()) {
+            return 0;
+        }
+        SourceAssembler assembler = new SourceAssembler(columnBlock.openColumns(/* isCached= */ false));
+        long rowBytes = 0;
+        for (int row = rows.nextSetBit(0); row >= 0; row = rows.nextSetBit(row + 1)) {
+            rowBytes += assembler.assembleSource(row);
+        }
+        return rowBytes;
     }
 }

@@ -3,9 +3,13 @@ package io.seqstore.common.batch;
 import static io.seqstore.common.batch.ColumnBatches.countBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReceivedCountsTest {
     private static final List<String> SOURCES = ColumnBatches.generateLogs(3_000, 1);
@@ -39,6 +43,33 @@ class ReceivedCountsTest {
         builder.addOperation(new Operation(1, OperationType.DELETE, "a", null, 2, 0, requestId, 2), 2);
 
         assertThat(ReceivedCounts.ZERO.addBatch(builder.build())).isEqualTo(new ReceivedCounts(1, 7));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "{\"refused\":1}"})
+    void decodeNoPageOfAcceptedColumnSources(String refusedSource) {
+        List<String> sources = new ArrayList<>(SOURCES);
+        sources.add(1_000, refusedSource);
+        RequestId requestId = RequestId.generate(1_800_000_000_000L, new Random(1), 0, 1);
+        BatchBuilder builder = new BatchBuilder(1, 0);
+        builder.addBlocks(ColumnBatches.encodeColumns(sources));
+        for (int seqNo = 0; seqNo < SOURCES.size(); seqNo++) {
+            int itemIndex = seqNo < 1_000 ? seqNo : seqNo + 1;
+            builder.addOperation(
+                    new Operation(seqNo, OperationType.INDEX, null, null, 1, Operation.NO_SEQ_NO, requestId, itemIndex),
+                    itemIndex);
+        }
+        byte[] encoded = builder.build().getBuffer();
+        List<Integer> loadedLengths = new ArrayList<>();
+        Batch batch = Batch.wrapMetadata(encoded, 0, encoded.length, (offset, length) -> {
+            loadedLengths.add(length);
+            return Arrays.copyOfRange(encoded, offset, offset + length);
+        });
+
+        assertThat(ReceivedCounts.ZERO.addBatch(batch)).isEqualTo(EXPECTED);
+        assertThat(loadedLengths)
+                .as("the directory, and the page of the refused value")
+                .hasSizeBetween(1, 2);
     }
 
     @Test

@@ -20,9 +20,6 @@ public final class ColumnBlockWriter {
     private static final int TARGET_PAGE_BYTES = 32 << 10;
     private static final int MAX_PAGE_STRING_COUNT = 256;
 
-    /** A page of templates is decoded only as far as the requested value, so it can be longer. */
-    private static final int TEMPLATE_PAGE_FACTOR = 2;
-
     /** A page of dictionary entries is decoded whole. */
     private static final int MAX_TEMPLATE_ENTRY_COUNT = 64;
 
@@ -176,7 +173,7 @@ public final class ColumnBlockWriter {
             writeHexPages(strings);
             return;
         }
-        int capacity = Math.min(TEMPLATE_PAGE_FACTOR * selectPageCapacity(strings), maxTemplateCapacity);
+        int capacity = Math.min(selectPageCapacity(strings), maxTemplateCapacity);
         EncodedMessages messages = byteCount < MIN_TEMPLATE_BYTES ? null : encodeTemplates(strings, capacity);
         if (messages == null) {
             structure.writeEnum(Encoding.FRAMES);

@@ -60,13 +60,13 @@ Gains are estimates from the rows above, in µs per document for `dense` and con
 | 3 | **Set up a search once per node and index,** and cache the top hits of a finished segment. A search costs 18 ms in `dense` and 10 ms on container logs; about half is parsing, weights and views for 45 shards, and fan-out. | 0.8 | 1.4 |
 | 4 | **Verify by columns.** Give each page a digest of its values, so that sealing neither decompresses a page that it copies nor assembles JSON. Only the merged skeletons need a new proof (entry 630). | 0.5 | 0.3 |
 | 5 | **Seal and index in one pass,** with the sealed columns as doc values: one decoding, one dictionary per column, one transfer and one commit. On container logs, the sealer's templates can also be the index's. | 1.2 | 1.8 |
-| 6 | **Cheaper requests.** Skip zstd's verification by decompression only if item 4 covers it before the log is released (0.25). Keep dictionaries and skeletons across the requests of a turn (0.3; 0.5). Skip a repeated span in the splitter (0; 0.3). | 0.5 | 0.8 |
+| 6 | **Cheaper requests.** Keep dictionaries and skeletons across the requests of a turn (0.3; 0.5). Skip a repeated span in the splitter (0; 0.3). The verification stays, since it precedes the acknowledgment. | 0.3 | 0.8 |
 | 7 | **One thread from socket to fsync, and pooled bodies** (entry 655). HTTP, transport, protocol and WAL are 3.4 ms per bulk of 1,000 in `dense` and 5 ms on container logs, in many small frames. | 1.2 | 2.0 |
 | 8 | **Keep waiting batches and tails out of the young generation,** in pooled slabs. | 0.4 | 0.7 |
 | 9 | **Fewer heartbeats:** Raft, the control lane and the health monitor take 1.7% of a core per node. | 0.2 | 0.6 |
 | 10 | Leave a primary for a replica only if the replica has spare CPU, or no tail to build. | 3 under overload | |
 
-With sealing counted once and in full, `dense` is at about 15 µs and container logs at 18.5. Items 2 to 9 would give about 8.7 and 10: **the absolute targets of 8 and 9.7 need all of them.** Against the 16.6 and 23.4 of 0.3.0
-on this machine, the first with its merge level, that is 1.9 and 2.3 times. The costs per bulk, per search and per second alone are 8.7 µs on container logs, so a better codec or indexer cannot reach that target.
+With sealing counted once and in full, `dense` is at about 15 µs and container logs at 18.5. Items 2 to 9 would give about 9 and 10: **all of them together would still just miss the absolute targets of 8 and 9.7.** Against the 16.6 and 23.4 of 0.3.0
+on this machine, the first with its merge level, that is 1.9 and 2.3 times. HTTP, transport, protocol, WAL, searches and heartbeats alone are 8.7 µs on container logs, so a better codec or indexer cannot reach that target.
 
 Measure with an index of over 15M documents too, and count the sealing that follows the last write, 20 s after it.

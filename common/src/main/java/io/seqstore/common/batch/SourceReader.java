@@ -1,9 +1,11 @@
 package io.seqstore.common.batch;
 
+import io.seqstore.common.column.PageBuffers;
 import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import java.util.Arrays;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +18,7 @@ public final class SourceReader {
     private @Nullable Block currentBlock;
     private byte[] buffer = decompressionBuffer;
     private @Nullable SourceAssembler assembler;
+    private @Nullable PageBuffers pageBuffers;
     private int offset;
     private int length;
 
@@ -61,7 +64,8 @@ public final class SourceReader {
     @SuppressWarnings("ReferenceEquality") // The cache key is the block instance.
     private void assembleSource(Block block, int row) {
         if (block != currentBlock || assembler == null) {
-            assembler = new SourceAssembler(block.openColumns(/* isCached= */ true));
+            pageBuffers = Objects.requireNonNullElseGet(pageBuffers, PageBuffers::new);
+            assembler = new SourceAssembler(block.openColumns(/* isCached= */ true), pageBuffers);
             buffer = assembler.getBuffer();
             currentBlock = block;
         }

@@ -1,7 +1,10 @@
 package io.seqstore.common.column;
 
+import static java.util.Objects.requireNonNullElseGet;
+
 import io.seqstore.common.Checksums;
 import io.seqstore.common.column.Directory.ColumnLayout;
+import io.seqstore.common.column.PageBuffers.ColumnBuffers;
 import io.seqstore.common.column.StringPages.Encoding;
 import io.seqstore.common.column.message.MessageDecoder;
 import io.seqstore.common.column.message.MessageDictionary;
@@ -116,16 +119,18 @@ public final class ColumnBlock {
     private Column readColumn(ColumnLayout column) {
         return switch (column.type) {
             case NONE -> Column.ofCount(column.valueCount);
-            case NUMBER, TIMESTAMP -> readNumbers(column, 0, column.integerPages.getPageCount());
+            case NUMBER, TIMESTAMP -> readNumbers(column, 0, column.integerPages.getPageCount(), new long[0]);
             case DICTIONARY -> Column.ofDictionary(readAllStrings(column), readAllOrdinals(column));
             case HEX, TEXT -> Column.ofStrings(readAllStrings(column), column.type == ValueType.HEX);
         };
     }
 
-    Column readNumbers(ColumnLayout column, int startPage, int endPage) {
+    /** The result overwrites and shares {@code buffer}, if that is long enough, and then has its length. */
+    Column readNumbers(ColumnLayout column, int startPage, int endPage, long[] buffer) {
         PageIndex pages = column.integerPages;
-        long[] numbers = new long[pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage)];
-        byte[] fractionDigits = column.hasVaryingFractionDigits ? new byte[numbers.length] : null;
+        int count = pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage);
+        long[] numbers = buffer.length >= count ? buffer : new long[count];
+        byte[] fractionDigits = column.hasVaryingFractionDigits ? new byte[count] : null;
         int start = 0;
         for (StoredPage page : loadPages(pages, startPage, endPage)) {
             if (fractionDigits != null) {
@@ -140,8 +145,10 @@ public final class ColumnBlock {
         return Column.ofNumbers(numbers, column.scale, fractionDigits, column.timestampFormat);
     }
 
-    int[] readOrdinals(PageIndex pages, int startPage, int endPage) {
-        int[] ordinals = new int[pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage)];
+    /** Returns {@code buffer} if it is long enough. */
+    int[] readOrdinals(PageIndex pages, int startPage, int endPage, int[] buffer) {
+        int count = pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage);
+        int[] ordinals = buffer.length >= count ? buffer : new int[count];
         int start = 0;
         for (StoredPage page : loadPages(pages, startPage, endPage)) {
             integers.readPage(page.bytes, ordinals, start, page.valueCount);
@@ -181,7 +188,12 @@ public final class ColumnBlock {
     private ByteStrings readAllStrings(ColumnLayout column) {
         return column.stringEncoding == Encoding.INLINE
                 ? column.inlineStrings
-                : readStrings(column, 0, column.stringPages.getPageCount(), new TemplateReader(column), new byte[0]);
+                : readStrings(
+                        column,
+                        0,
+                        column.stringPages.getPageCount(),
+                        new TemplateReader(column, new ColumnBuffers()),
+                        new byte[0]);
     }
 
     private int[] readAllOrdinals(ColumnLayout column) {
@@ -190,7 +202,7 @@ public final class ColumnBlock {
         }
         PageIndex pages =
                 (column.keyColumn == Directory.NO_KEY ? column : directory.columns[column.keyColumn]).integerPages;
-        int[] ordinals = readOrdinals(pages, 0, pages.getPageCount());
+        int[] ordinals = readOrdinals(pages, 0, pages.getPageCount(), new int[0]);
         for (int index = 0; column.keyColumn != Directory.NO_KEY && index < ordinals.length; index++) {
             ordinals[index] = column.ordinalsByKey[ordinals[index]];
         }
@@ -200,19 +212,21 @@ public final class ColumnBlock {
     /** Opens the template pages of one column. It loads their dictionary on first use. */
     final class TemplateReader {
         private final ColumnLayout column;
+        private final ColumnBuffers buffers;
         private @Nullable MessageDictionary dictionary;
-        private @Nullable MessageDecoder decoder;
 
-        TemplateReader(ColumnLayout column) {
+        TemplateReader(ColumnLayout column, ColumnBuffers buffers) {
             this.column = column;
+            this.buffers = buffers;
         }
 
         MessageDecoder openPage(StoredPage page) {
-            if (dictionary == null || decoder == null) {
+            if (dictionary == null) {
                 WireReader stored = loadPages(column.templatePage, 0, 1).getFirst().bytes;
                 dictionary = TEMPLATES.decodePage(stored, column.templatePage.getChecksum(0), isCached);
-                decoder = new MessageDecoder();
             }
+            MessageDecoder decoder = requireNonNullElseGet(buffers.decoder, MessageDecoder::new);
+            buffers.decoder = decoder;
             decoder.openPage(
                     dictionary, page.bytes.getBuffer(), page.bytes.getPosition(), page.bytes.getRemainingBytes());
             return decoder;

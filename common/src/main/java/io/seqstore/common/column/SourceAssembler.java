@@ -3,10 +3,10 @@ package io.seqstore.common.column;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.column.Directory.ColumnLayout;
+import io.seqstore.common.column.PageBuffers.ColumnBuffers;
 import io.seqstore.common.column.StringPages.Encoding;
 import io.seqstore.common.column.bytes.Timestamps;
 import io.seqstore.common.column.bytes.Words;
-import io.seqstore.common.column.message.MessageDecoder;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * A damaged page fails only the rows that need it. Not thread-safe.
  */
 public final class SourceAssembler {
-    private static final int[] NO_ORDINALS = new int[0];
     private static final Column NO_NUMBERS = Column.ofCount(0);
 
     private static final int MIN_ROWS_PER_SKELETON = 16;
@@ -32,6 +31,7 @@ public final class SourceAssembler {
 
     private final ColumnBlock block;
     private final Directory directory;
+    private final PageBuffers pageBuffers;
     private final Timestamps timestamps = new Timestamps();
     private final @Nullable Cursor[] cursors;
     private final byte[] buffer;
@@ -49,7 +49,12 @@ public final class SourceAssembler {
     private int nextRow;
 
     public SourceAssembler(ColumnBlock block) {
+        this(block, new PageBuffers());
+    }
+
+    public SourceAssembler(ColumnBlock block, PageBuffers pageBuffers) {
         this.block = block;
+        this.pageBuffers = pageBuffers;
         directory = block.directory;
         cursors = new Cursor[directory.columns.length];
         valueIndices = new int[cursors.length];
@@ -135,7 +140,7 @@ public final class SourceAssembler {
     private Cursor getCursor(int columnIndex) {
         Cursor cursor = cursors[columnIndex];
         if (cursor == null) {
-            cursor = new Cursor(directory.columns[columnIndex]);
+            cursor = new Cursor(directory.columns[columnIndex], pageBuffers.getBuffers(columnIndex));
             cursors[columnIndex] = cursor;
         }
         return cursor;
@@ -145,23 +150,22 @@ public final class SourceAssembler {
     private final class Cursor {
         private final ColumnLayout layout;
         private final int method;
+        private final ColumnBuffers buffers;
         private final ColumnBlock.TemplateReader templates;
         private int startIndex;
         private int endIndex;
         private Column numbers = NO_NUMBERS;
-        private int[] ordinals = NO_ORDINALS;
         private ByteStrings strings;
-        private byte[] pageBuffer = new byte[0];
-        private @Nullable MessageDecoder decoder;
 
         /** The pages of a dictionary, of which all but the last have {@code 1 << entryPageShift} entries. */
         private final @Nullable ByteStrings[] entryPages;
 
         private final int entryPageShift;
 
-        Cursor(ColumnLayout layout) {
+        Cursor(ColumnLayout layout, ColumnBuffers buffers) {
+            this.buffers = buffers;
             this.layout = layout;
-            templates = block.new TemplateReader(layout);
+            templates = block.new TemplateReader(layout, buffers);
             strings = layout.inlineStrings;
             boolean isInline = layout.stringEncoding == Encoding.INLINE;
             method = switch (layout.type) {
@@ -187,10 +191,10 @@ public final class SourceAssembler {
                 case NUMBER -> numbers.writeNumber(index, target, offset);
                 case TIMESTAMP -> numbers.writeTimestamp(index, timestamps, target, offset);
                 case CONSTANT -> strings.copyString(0, target, offset);
-                case ENTRY -> strings.copyString(ordinals[index], target, offset);
-                case PAGED_ENTRY -> writePagedEntry(ordinals[index], target, offset);
+                case ENTRY -> strings.copyString(buffers.ordinals[index], target, offset);
+                case PAGED_ENTRY -> writePagedEntry(buffers.ordinals[index], target, offset);
                 case STRING -> strings.copyString(index, target, offset);
-                case TEMPLATE -> requireNonNull(decoder).writeValue(index, target, offset);
+                case TEMPLATE -> requireNonNull(buffers.decoder).writeValue(index, target, offset);
                 default -> offset;
             };
         }
@@ -199,7 +203,7 @@ public final class SourceAssembler {
             if (valueIndex < startIndex || valueIndex >= endIndex) {
                 loadPage(valueIndex);
             }
-            return ordinals[valueIndex - startIndex];
+            return buffers.ordinals[valueIndex - startIndex];
         }
 
         private int writePagedEntry(int ordinal, byte[] target, int offset) {
@@ -221,15 +225,17 @@ public final class SourceAssembler {
             PageIndex pages = method == STRING || method == TEMPLATE ? layout.stringPages : layout.integerPages;
             int page = pages.findPage(valueIndex);
             switch (method) {
-                case NUMBER, TIMESTAMP -> numbers = block.readNumbers(layout, page, page + 1);
+                case NUMBER, TIMESTAMP -> {
+                    numbers = block.readNumbers(layout, page, page + 1, buffers.numbers);
+                    buffers.numbers = numbers.getNumbers();
+                }
                 case STRING -> {
-                    strings = block.readStrings(layout, page, page + 1, templates, pageBuffer);
-                    pageBuffer = strings.getBytes();
+                    strings = block.readStrings(layout, page, page + 1, templates, buffers.text);
+                    buffers.text = strings.getBytes();
                 }
                 case TEMPLATE ->
-                    decoder = templates.openPage(
-                            block.loadPages(pages, page, page + 1).getFirst());
-                default -> ordinals = block.readOrdinals(pages, page, page + 1);
+                    templates.openPage(block.loadPages(pages, page, page + 1).getFirst());
+                default -> buffers.ordinals = block.readOrdinals(pages, page, page + 1, buffers.ordinals);
             }
             startIndex = pages.getFirstIndex(page);
             endIndex = pages.getFirstIndex(page + 1);
@@ -238,11 +244,12 @@ public final class SourceAssembler {
         private void mapKeyPage(int valueIndex) {
             Cursor key = getCursor(layout.keyColumn);
             key.readOrdinal(valueIndex);
-            if (ordinals.length < key.ordinals.length) {
-                ordinals = new int[key.ordinals.length];
+            int count = key.endIndex - key.startIndex;
+            if (buffers.ordinals.length < count) {
+                buffers.ordinals = new int[count];
             }
-            for (int index = 0; index < key.ordinals.length; index++) {
-                ordinals[index] = layout.ordinalsByKey[key.ordinals[index]];
+            for (int index = 0; index < count; index++) {
+                buffers.ordinals[index] = layout.ordinalsByKey[key.buffers.ordinals[index]];
             }
             startIndex = key.startIndex;
             endIndex = key.endIndex;

@@ -31,8 +31,14 @@ public final class MessageDecoder {
     private byte[] text = new byte[0];
     private int valueCount;
 
+    @SuppressWarnings("UnusedVariable") // See SymbolModels.prefetchArrays.
+    private long prefetchedSum;
+
     /** Copies a page whose checksum the caller has verified, and returns its number of values. */
     public int openPage(MessageDictionary pageDictionary, byte[] bytes, int offset, int length) {
+        if (!pageDictionary.equals(dictionary)) {
+            prefetchedSum = pageDictionary.graph.models().prefetchArrays();
+        }
         dictionary = pageDictionary;
         page = Words.fitBuffer(page, length);
         System.arraycopy(bytes, offset, page, 0, length);

@@ -29,10 +29,40 @@ record SymbolModels(int[] states, int[] guides, long[] lowerBounds, long[] bins,
     /** Without its sign bit, this is the first model. */
     static final int END_OF_VALUE = Integer.MIN_VALUE;
 
+    private static final int CACHE_LINE_BYTES = 64;
+
     int getHeapBytes() {
         return 112
                 + Integer.BYTES * (states.length + guides.length + transitions.length)
                 + 2 * Long.BYTES * bins.length;
+    }
+
+    /**
+     * Reads each cache line in order, which takes a fraction of the dependent cache misses of decoding a page with models that are
+     * not in the processor's cache. The caller stores the result, so that the compiler keeps the reads.
+     */
+    long prefetchArrays() {
+        return prefetchArray(states)
+                + prefetchArray(guides)
+                + prefetchArray(lowerBounds)
+                + prefetchArray(bins)
+                + prefetchArray(transitions);
+    }
+
+    private static long prefetchArray(int[] values) {
+        long sum = 0;
+        for (int index = 0; index < values.length; index += CACHE_LINE_BYTES / Integer.BYTES) {
+            sum += values[index];
+        }
+        return sum;
+    }
+
+    private static long prefetchArray(long[] values) {
+        long sum = 0;
+        for (int index = 0; index < values.length; index += CACHE_LINE_BYTES / Long.BYTES) {
+            sum += values[index];
+        }
+        return sum;
     }
 
     /** Reads the models of one graph. */

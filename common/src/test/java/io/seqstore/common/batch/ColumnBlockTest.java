@@ -28,6 +28,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ColumnBlockTest {
+    /** Its page buffers hold the values of earlier blocks. */
+    private final SourceReader sharedReader = new SourceReader();
+
     /** It bypasses the builder, whose fallback to rows would hide a bug of the codec. */
     private static SourceBlocks writeBlock(List<String> sources, boolean isSealed) {
         DocumentSplitter splitter = new DocumentSplitter(0);
@@ -49,12 +52,13 @@ class ColumnBlockTest {
     }
 
     /** Mixes consecutive rows with short and long steps in both directions. */
-    private static void assertSparseReads(SourceBlocks blocks, List<String> sources, int seed) {
+    private void assertSparseReads(SourceBlocks blocks, List<String> sources, int seed) {
         Random random = new Random(seed);
-        SourceReader reader = new SourceReader();
         for (int step = 0, index = 0; step < 200; step++) {
             index = Math.floorMod(index + random.nextInt(-1, 2 << random.nextInt(11)), sources.size());
-            assertThat(readSource(reader, blocks, index)).as("seed=%d", seed).isEqualTo(sources.get(index));
+            assertThat(readSource(sharedReader, blocks, index))
+                    .as("seed=%d", seed)
+                    .isEqualTo(sources.get(index));
         }
     }
 

@@ -71,7 +71,7 @@ final class QueryHandler {
                                 hits,
                                 task,
                                 response,
-                                runner.startRequest(context, task))));
+                                ShardRunner.startPhase(runner.scheduler(), context, task))));
     }
 
     /** Renders some of the node's hits, shards in parallel, and appends them and the timing to {@code response}. */

@@ -27,6 +27,9 @@ final class SearchContext {
 
     volatile boolean isPointInTime;
 
+    /** When the latest query arrived. Its fetch is queued as of this time, because the views stay open until then. */
+    volatile long queryArrivalNanos;
+
     /** The point in time that owns the views. This context holds one reference to it. */
     private final @Nullable SearchContext lender;
 

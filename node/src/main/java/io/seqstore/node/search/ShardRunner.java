@@ -62,7 +62,7 @@ record ShardRunner(
             queuePosition.close();
             throw e;
         }
-        RequestProgress progress = startRequest(context, task);
+        RequestProgress progress = startQuery(scheduler, context, task);
         CompletableFuture<WireWriter> response = CompletableFuture.completedFuture(payload)
                 .thenApplyAsync(
                         _ -> factory.createOperation(payload, task),
@@ -73,8 +73,14 @@ record ShardRunner(
                 message, request.contextId(), context, response.whenComplete((_, _) -> queuePosition.close()));
     }
 
-    RequestProgress startRequest(SearchContext context, SearchTask task) {
-        return new RequestProgress(scheduler.createRequest(context.shareKey, System.nanoTime(), task));
+    static RequestProgress startQuery(SearchScheduler scheduler, SearchContext context, SearchTask task) {
+        context.queryArrivalNanos = System.nanoTime();
+        return startPhase(scheduler, context, task);
+    }
+
+    /** Starts a phase of the latest query of {@code context}. */
+    static RequestProgress startPhase(SearchScheduler scheduler, SearchContext context, SearchTask task) {
+        return new RequestProgress(scheduler.createRequest(context.shareKey, context.queryArrivalNanos, task));
     }
 
     private CompletableFuture<WireWriter> runShards(

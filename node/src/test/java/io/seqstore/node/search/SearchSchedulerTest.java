@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -72,6 +73,31 @@ class SearchSchedulerTest {
             CompletableFuture.runAsync(() -> release.complete(true), createExecutor(scheduler, 2, createTask()));
             assertThat(blocked).succeedsWithin(Duration.ofSeconds(30));
         }
+    }
+
+    @Test
+    void fetchPrecedesQueriesThatArrivedAfterItsOwn() throws InterruptedException {
+        CompletableFuture<Boolean> release = new CompletableFuture<>();
+        List<String> phases = new CopyOnWriteArrayList<>();
+        try (SearchScheduler scheduler = createScheduler(1)) {
+            SearchContext first = new SearchContext(createTask(), "logs", null);
+            // The oldest request holds the slot, and would be preempted only after consuming over a minute.
+            scheduler
+                    .createRequest(
+                            "logs", System.nanoTime() - Duration.ofHours(1).toNanos(), createTask())
+                    .createExecutor(1)
+                    .execute(release::join);
+            var _ = ShardRunner.startQuery(scheduler, first, createTask());
+            Thread.sleep(1);
+            ShardRunner.startQuery(scheduler, new SearchContext(createTask(), "logs", null), createTask())
+                    .createExecutor(1)
+                    .execute(() -> phases.add("second query"));
+            ShardRunner.startPhase(scheduler, first, createTask())
+                    .createExecutor(1)
+                    .execute(() -> phases.add("first fetch"));
+            release.complete(true);
+        }
+        assertThat(phases).containsExactly("first fetch", "second query");
     }
 
     @Test

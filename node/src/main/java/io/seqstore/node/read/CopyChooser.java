@@ -9,6 +9,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -39,6 +40,9 @@ public final class CopyChooser {
 
     /** The requests to one node that wait in one of its fair queues. */
     public record NodeQueue(String nodeName, String shareKey) {}
+
+    /** @param primaryNodes the nodes that have a primary of the searched shards */
+    public record SearchScope(String shareKey, Set<String> primaryNodes) {}
 
     private record Copy(ShardId shardId, String nodeName) {}
 
@@ -82,10 +86,10 @@ public final class CopyChooser {
 
     /** As {@link #listCopies}, but the best copy among those of the first rank comes first. The caller searches that. */
     public List<String> chooseCopies(
-            ClusterMetadata metadata, ShardMetadata shard, Preference preference, String shareKey, long nowNanos) {
+            ClusterMetadata metadata, ShardMetadata shard, Preference preference, SearchScope scope, long nowNanos) {
         List<Candidate> candidates = listCandidates(metadata, shard, preference);
         if (candidates.size() > 1 && !preference.isStable()) {
-            candidates.addFirst(candidates.remove(chooseIndex(shard.shardId(), candidates, shareKey, nowNanos)));
+            candidates.addFirst(candidates.remove(chooseIndex(shard.shardId(), candidates, scope, nowNanos)));
         }
         return listNodeNames(candidates);
     }
@@ -113,18 +117,24 @@ public final class CopyChooser {
         return nodeNames;
     }
 
-    private synchronized int chooseIndex(ShardId shardId, List<Candidate> candidates, String shareKey, long nowNanos) {
+    private synchronized int chooseIndex(
+            ShardId shardId, List<Candidate> candidates, SearchScope scope, long nowNanos) {
+        NodeQueue defaultQueue = new NodeQueue(candidates.getFirst().nodeName, scope.shareKey);
         int bestIndex = 0;
-        double bestNanos = estimateWaitNanos(new NodeQueue(candidates.getFirst().nodeName, shareKey), 0, nowNanos);
+        double bestNanos = estimateWaitNanos(defaultQueue, 0, nowNanos);
         for (int index = 1;
                 index < candidates.size()
                         && bestNanos > SWITCH_MARGIN_NANOS
                         && candidates.get(index).rank == candidates.getFirst().rank;
                 index++) {
             String name = candidates.get(index).nodeName;
+            NodeQueue queue = new NodeQueue(name, scope.shareKey);
+            if (scope.primaryNodes.contains(name) && !isWorthSecondIndexer(defaultQueue, queue, nowNanos)) {
+                continue;
+            }
             Long chosenNanos = choiceNanos.get(new Copy(shardId, name));
             boolean isWarm = chosenNanos != null && nowNanos - chosenNanos < WARM_NANOS;
-            double waitNanos = estimateWaitNanos(new NodeQueue(name, shareKey), isWarm ? 0 : COLD_WAIT_NANOS, nowNanos);
+            double waitNanos = estimateWaitNanos(queue, isWarm ? 0 : COLD_WAIT_NANOS, nowNanos);
             if (bestNanos > SWITCH_FACTOR * waitNanos + SWITCH_MARGIN_NANOS) {
                 bestIndex = index;
                 bestNanos = waitNanos;
@@ -136,11 +146,23 @@ public final class CopyChooser {
         return bestIndex;
     }
 
+    /**
+     * A node that serves the search anyway adds no processor to it, and a searched replica repeats its primary's indexing.
+     * Moving a shard there because of a queue would lengthen the queues of all nodes, so only pauses count (journal/679).
+     */
+    private boolean isWorthSecondIndexer(NodeQueue from, NodeQueue to, long nowNanos) {
+        return getNetworkNanos(from, nowNanos) > SWITCH_FACTOR * (getNetworkNanos(to, nowNanos) + COLD_WAIT_NANOS);
+    }
+
+    private double getNetworkNanos(NodeQueue queue, long nowNanos) {
+        return networkWaits.getOrDefault(queue.nodeName, Wait.NONE).getNanos(nowNanos);
+    }
+
     /** Waits are known only from responses, so the unanswered requests keep a burst from going to one node. */
     private double estimateWaitNanos(NodeQueue queue, long indexingNanos, long nowNanos) {
         double waitNanos = MIN_WAIT_NANOS
                 + indexingNanos
-                + networkWaits.getOrDefault(queue.nodeName, Wait.NONE).getNanos(nowNanos)
+                + getNetworkNanos(queue, nowNanos)
                 + queueWaits.getOrDefault(queue, Wait.NONE).getNanos(nowNanos);
         return waitNanos * (1 + unansweredCounts.getOrDefault(queue, 0));
     }

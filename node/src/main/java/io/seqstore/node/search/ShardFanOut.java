@@ -18,6 +18,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -60,7 +61,7 @@ abstract class ShardFanOut {
     private final Map<ShardTarget, Attempts> attemptsByTarget = new HashMap<>();
     private final List<ShardTarget> unassignedTargets = new ArrayList<>();
     private final List<ShardFailure> failures = new ArrayList<>();
-    private String shareKey = "";
+    private CopyChooser.SearchScope scope = new CopyChooser.SearchScope("", Set.of());
 
     /** @param allowsFailures if false, the first final failure other than a timeout is thrown */
     ShardFanOut(
@@ -92,7 +93,15 @@ abstract class ShardFanOut {
 
     final void addTargets(Collection<ShardTarget> targets) {
         unassignedTargets.addAll(targets);
-        shareKey = ShardTarget.getShareKey(peers.getMetadata(), unassignedTargets);
+        ClusterMetadata metadata = peers.getMetadata();
+        Set<String> primaryNodes = new HashSet<>();
+        for (ShardTarget target : unassignedTargets) {
+            ShardMetadata shard = metadata.findShard(target.shardId());
+            if (shard != null && shard.primaryNode() != null) {
+                primaryNodes.add(shard.primaryNode());
+            }
+        }
+        scope = new CopyChooser.SearchScope(ShardTarget.getShareKey(metadata, unassignedTargets), primaryNodes);
     }
 
     /** Reads the views of an existing context. No other copy can replace those. */
@@ -138,7 +147,7 @@ abstract class ShardFanOut {
                             target, metadata.getIndex(target.shardId().indexId()))
                     || assignTarget(
                             target,
-                            chooser.chooseCopies(metadata, shard, preference, shareKey, nowNanos),
+                            chooser.chooseCopies(metadata, shard, preference, scope, nowNanos),
                             hasPaused,
                             assignments);
         });
@@ -221,7 +230,7 @@ abstract class ShardFanOut {
     private void sendRequest(String nodeName, NodeRequest request) {
         WireWriter writer = request.encode();
         writeRequest(nodeName, request.contextId(), writer);
-        CopyChooser.NodeQueue queue = new CopyChooser.NodeQueue(nodeName, shareKey);
+        CopyChooser.NodeQueue queue = new CopyChooser.NodeQueue(nodeName, scope.shareKey());
         chooser.recordRequest(queue);
         pending.sendRequest(
                 nodeName,
@@ -251,7 +260,7 @@ abstract class ShardFanOut {
                 readResponse(exchange.nodeName(), request.contextId(), List.copyOf(succeededTargets), reader);
         if (timing != null) {
             chooser.recordWaits(
-                    new CopyChooser.NodeQueue(exchange.nodeName(), shareKey),
+                    new CopyChooser.NodeQueue(exchange.nodeName(), scope.shareKey()),
                     exchange.roundTripNanos().get() - timing.totalNanos(),
                     timing.getQueueNanos(),
                     System.nanoTime());

@@ -14,6 +14,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.read.CopyChooser.NodeQueue;
+import io.seqstore.node.read.CopyChooser.SearchScope;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ class CopyChooserTest {
 
     private Set<String> silentNodes = Set.of();
     private Set<String> behindNodes = Set.of();
+    private Set<String> primaryNodes = Set.of("b");
     private NodeState primaryState = NodeState.LIVE;
     private Preference preference = Preference.DEFAULT;
     private final CopyChooser chooser = new CopyChooser(name -> silentNodes.contains(name));
@@ -56,7 +58,13 @@ class CopyChooserTest {
                 0, 1, "uuid", nodes, List.of(), List.of(), List.of(), List.of(shard), List.of(), List.of()));
         coordinator.removeExpiredEntries(nowMillis * MILLISECOND);
         return String.join(
-                "", coordinator.chooseCopies(metadata, shard, preference, SHARE_KEY, nowMillis * MILLISECOND));
+                "",
+                coordinator.chooseCopies(
+                        metadata,
+                        shard,
+                        preference,
+                        new SearchScope(SHARE_KEY, primaryNodes),
+                        nowMillis * MILLISECOND));
     }
 
     private void recordWaits(String nodeName, String shareKey, long networkMillis, long queueMillis) {
@@ -112,6 +120,22 @@ class CopyChooserTest {
         recordWaits("b", SHARE_KEY, 0, 1_800);
         recordWaits("c", SHARE_KEY, 0, 1_000);
         assertThat(chooseCopies(chooser, 0)).isEqualTo("bac");
+    }
+
+    @Test
+    void queueMovesAShardOnlyToANodeWithoutAPrimaryOfTheSearch() {
+        recordWaits("b", SHARE_KEY, 50, 400);
+        primaryNodes = Set.of("a", "b", "c");
+        assertThat(chooseCopies(chooser, 0)).isEqualTo("bac");
+        primaryNodes = Set.of("a", "b");
+        assertThat(chooseCopies(chooser, 0)).isEqualTo("cba");
+    }
+
+    @Test
+    void pausedNodeLosesItsSearchesToANodeWithAPrimaryOfTheSearch() {
+        primaryNodes = Set.of("a", "b", "c");
+        recordWaits("b", SHARE_KEY, 450, 0);
+        assertThat(chooseCopies(chooser, 0)).isEqualTo("abc");
     }
 
     private record Response(long endMillis, long queueMillis, int client, NodeQueue queue) {}

@@ -81,9 +81,14 @@ final class ArrayPool<A> {
         pinnedArrays.forEach(receiver);
     }
 
-    /** Releases every array, then drops the longest ones until at most {@code maxFreeBytes} remain. */
+    /** Releases every array, and keeps at most {@code maxFreeBytes} of them. */
     void releaseAll(long maxFreeBytes) {
         List.copyOf(usedArrays).forEach(this::releaseArray);
+        trimFreeArrays(maxFreeBytes);
+    }
+
+    /** Drops the longest free arrays until at most {@code maxFreeBytes} remain, which must not be negative. */
+    void trimFreeArrays(long maxFreeBytes) {
         for (int exponent = Integer.SIZE - 1; freeBytes > maxFreeBytes; exponent--) {
             while (freeBytes > maxFreeBytes && freeArrays.get(exponent).poll() != null) {
                 freeBytes -= (long) elementBytes << exponent;
@@ -93,6 +98,10 @@ final class ArrayPool<A> {
 
     long getUsedBytes() {
         return usedBytes;
+    }
+
+    long getFreeBytes() {
+        return freeBytes;
     }
 
     private static int getExponent(int length) {

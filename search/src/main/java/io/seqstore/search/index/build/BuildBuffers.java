@@ -3,6 +3,7 @@ package io.seqstore.search.index.build;
 import java.lang.ref.SoftReference;
 import java.util.Arrays;
 import java.util.Deque;
+import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.IntFunction;
 
@@ -30,11 +31,13 @@ final class BuildBuffers {
     /** Java has no prefetch instruction. A load does the job, if its result is stored so that it is not optimized away. */
     long prefetchSink;
 
+    private long memoryLimitBytes = Long.MAX_VALUE;
+
     private BuildBuffers(
             IntFunction<byte[]> byteAllocator, IntFunction<int[]> intAllocator, IntFunction<long[]> longAllocator) {
-        bytes = new ArrayPool<>(byteAllocator, Byte.BYTES);
-        ints = new ArrayPool<>(intAllocator, Integer.BYTES);
-        longs = new ArrayPool<>(longAllocator, Long.BYTES);
+        bytes = createPool(byteAllocator, Byte.BYTES);
+        ints = createPool(intAllocator, Integer.BYTES);
+        longs = createPool(longAllocator, Long.BYTES);
     }
 
     /** Creates buffers that hold only the arrays that they use, until {@link #releaseSharedArrays}. */
@@ -43,7 +46,14 @@ final class BuildBuffers {
                 SharedArrays.BYTES::acquireArray, SharedArrays.INTS::acquireArray, SharedArrays.LONGS::acquireArray);
     }
 
-    static BuildBuffers acquireBuffers() {
+    /** Free arrays are dropped where an allocation would take the buffers past {@code memoryLimitBytes}. */
+    static BuildBuffers acquireBuffers(long memoryLimitBytes) {
+        BuildBuffers buffers = pollOrCreateBuffers();
+        buffers.memoryLimitBytes = memoryLimitBytes;
+        return buffers;
+    }
+
+    private static BuildBuffers pollOrCreateBuffers() {
         for (SoftReference<BuildBuffers> reference; (reference = UNUSED.poll()) != null; ) {
             BuildBuffers buffers = reference.get();
             if (buffers != null) {
@@ -82,11 +92,32 @@ final class BuildBuffers {
         return bytes.getUsedBytes() + ints.getUsedBytes() + longs.getUsedBytes();
     }
 
+    long getFreeBytes() {
+        return bytes.getFreeBytes() + ints.getFreeBytes() + longs.getFreeBytes();
+    }
+
     /** Passes this object on to the next builder. Call it once per acquisition. */
-    void releaseAll(long maxRetainedBytes) {
-        bytes.releaseAll(maxRetainedBytes / 6);
-        ints.releaseAll(maxRetainedBytes / 3);
-        longs.releaseAll(maxRetainedBytes / 2);
+    void releaseAll() {
+        bytes.releaseAll(memoryLimitBytes / 6);
+        ints.releaseAll(memoryLimitBytes / 3);
+        longs.releaseAll(memoryLimitBytes / 2);
         UNUSED.push(new SoftReference<>(this));
+    }
+
+    private <A> ArrayPool<A> createPool(IntFunction<A> allocator, int elementBytes) {
+        return new ArrayPool<>(
+                length -> {
+                    trimFreeArrays(memoryLimitBytes - getUsedBytes() - (long) length * elementBytes);
+                    return allocator.apply(length);
+                },
+                elementBytes);
+    }
+
+    void trimFreeArrays(long maxFreeBytes) {
+        if (getFreeBytes() > maxFreeBytes) {
+            for (ArrayPool<?> pool : List.of(bytes, ints, longs)) {
+                pool.trimFreeArrays(Math.max(0, maxFreeBytes - getFreeBytes() + pool.getFreeBytes()));
+            }
+        }
     }
 }

@@ -39,7 +39,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     private SegmentBuilder(long memoryLimitBytes, boolean readable) {
         this.memoryLimitBytes = memoryLimitBytes;
         this.readable = readable;
-        buffers = readable ? BuildBuffers.createShared() : BuildBuffers.acquireBuffers();
+        buffers = readable ? BuildBuffers.createShared() : BuildBuffers.acquireBuffers(memoryLimitBytes);
     }
 
     /**
@@ -135,7 +135,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     @Override
     public void close() {
         if (!readable) {
-            buffers.releaseAll(memoryLimitBytes);
+            buffers.releaseAll();
         }
         if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.unlock();

@@ -135,18 +135,18 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [523 Shorter columns and entries, cold reads, and the CPU of the new index](523-index-size-and-cpu.md) | Only in commit 3c681986. |
 | [530 One indexing pipeline and one pull](530-indexing-pipeline.md) | Only in commit 3c681986. |
 | [531 The open tail](531-open-tail.md) | Only in commit 3c681986. |
-| [540 Deadlines instead of ticks](540-deadlines-instead-of-ticks.md) | Only in commit 3c681986. |
-| [541 Turns of generated ids](541-turns-of-generated-ids.md) | Only in commit 3c681986. |
+| [540 Deadlines instead of ticks](540-deadlines-instead-of-ticks.md) | A shard loop sleeps until its next deadline. |
+| [541 Turns of generated ids](541-turns-of-generated-ids.md) | A coordinator stays on one shard for a tenth of a shard's size, at most 16,384 documents, and prefers its smallest local primary. |
 | [542 Small writes on one thread](542-writes-on-one-thread.md) | Only in commit 3c681986. Not ported: it gains 3 µs. |
-| [543 Commits on the shard loop](543-commits-on-the-shard-loop.md) | Only in commit 3c681986. Not ported: it puts fsync on the shard loop. |
-| [544 Bulks with client ids](544-bulks-with-client-ids.md) | Only in commit 3c681986. |
+| [543 Commits on the shard loop](543-commits-on-the-shard-loop.md) | While fsyncs are short and rare, the shard loop syncs the log itself, and a standby thread runs the loop if one hangs. |
+| [544 Bulks with client ids](544-bulks-with-client-ids.md) | The target is missed: a bulk with client ids still costs per shard. |
 | [545 Single PUTs, and other shapes](545-single-puts.md) | Only in commit 3c681986. |
 | [550 One health policy](550-one-health-policy.md) | Only in commit 3c681986. Dropped: on 400 nodes it removed 278 healthy copies, and it deletes several fixes of 0.3.0. |
 | [551 One flow control](551-one-flow-control.md) | Only in commit 3c681986. Dropped together with [550](550-one-health-policy.md). |
 | [552 Fairness between indices](552-fairness-between-indices.md) | Only in commit 3c681986. Dropped together with [550](550-one-health-policy.md); its fair workers can be ported alone. |
 | [560 Mixed traffic, unreachable nodes and traces](560-mixed-traffic.md) | The load generator now produces the traffic under which 400 nodes were slow, and every search and bulk says where it spent its time. |
 | [561 Hedged searches](561-hedged-searches.md) | Only in commit 3c681986. Dropped: hedges gave no measured gain in p99. |
-| [562 Fair scheduling of searches](562-fair-search-scheduling.md) | Only in commit 3c681986. Fair scheduling is not ported yet. |
+| [562 Fair scheduling of searches](562-fair-search-scheduling.md) | The first sections describe commit 3c681986, and [the last](#the-port) what main has. |
 | [563 The CPU of the fan-out](563-fan-out-cost.md) | Only in commit 3c681986. Not ported yet. |
 | [571 An idle controller, and heartbeats that do not need the Raft thread](571-idle-controller-and-raft-heartbeats.md) | Only in commit 3c681986. Dropped: it rewrites the timing of Raft to gain 1% of a core. |
 | [572 Ratis on our own log, and what remains around MicroRaft](572-ratis-on-our-own-log.md) | Only in commit 3c681986. An experiment that changed nothing. |
@@ -170,6 +170,32 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [612 Microseconds in `search`, and NUL bytes in `ingest`](612-ordinary-log-files.md) | Order by microseconds, and lines around NUL bytes. |
 | [570 Search-ready copies, returning nodes and added nodes](570-search-ready-copies-and-new-nodes.md) | The metadata says which copies have a current search index, and moves, handoffs and `safe_to_stop` wait for it; a new index is spread as if an added node were as full as the others. |
 | [620 Scenarios for restarts and slow nodes](620-disturbance-scenarios.md) | Search readiness shortens the search tail of a rolling restart, but every target for restarts is still missed by far. |
+| [630 Column blocks](630-column-blocks.md) | Sealed sources take 45.5 bytes on the reference corpus and 8.8 on container logs, where rows take 124 and 81. |
+| [635 Sealed batches](635-sealed-batches.md) | A stored document takes 45 bytes on the reference corpus and 9 on container logs, where rows take 126 and 82. |
+| [636 Gets and overwrites on columns](636-gets-and-overwrites-on-columns.md) | With [column blocks](630-column-blocks.md) and [sealed batches](635-sealed-batches.md), `overwrite` ran at half the rate of release 0.3.0, and a get took two to ten times its decoding time. |
+| [640 Templates for a column of messages](640-message-templates.md) | Messages take 14.5 bytes on the reference corpus and 6.1 on container logs, where zstd pages take 39 and 21. |
+| [641 Percentiles: a hash table of bins, filled in batches](641-percentile-kernel.md) | Percentiles by service on 3M reference documents take 309 ms of CPU (301–323) instead of 1,037 (997–1,098) in release 0.3.0, and 246 instead of 321 on container logs, in three alternating runs of `scripts/measure-searches`. |
+| [643 Sealing expanded repeated text until the heap ran out](643-repeated-text-in-sealing.md) | A node with a heap of 256 MB exited with `OutOfMemoryError` after 15,000 documents, and again after its restart, because it sealed the same batches again. |
+| [645 Porting the index encodings and the indexing pipeline](645-port-of-the-indexing-pipeline.md) | The encodings and the pipeline of entries 520 to 531 replace `CopyIndexer`, offers and heap segments, whose last commit is e8392bad. |
+| [646 Search segments are built once](646-segments-built-once.md) | A turn of 200,000 generated ids becomes one segment, and full segments are not merged until a shard has 128. |
+| [647 New and returning copies pull the search index](647-returning-copies-pull-segments.md) | A moved copy is searchable in a fifth of the time and with a seventh of the CPU of release 0.3.0, and a returning copy pulls the segments that cover what it missed instead of indexing those operations. |
+| [650 Indexing column by column](650-indexing-columns.md) | A column block is indexed without JSON: each path is resolved once, each dictionary entry is converted and tokenized once, and values are appended in runs. |
+| [651 Text in pages, and texts that values share](651-text-in-pages.md) | Text is tokenized 8 KiB at a time with word-wide masks, and a text field stores a text number per document, so a repeated value is tokenized, hashed and inverted once. |
+| [652 Searches of tokens with templates](652-token-searches-on-templates.md) | Templates save 17 and 8 bytes per document, and their searches remain slower than those of release 0.3.0: in the mean 1.45 times on the reference corpus and 1.1 times on container logs. |
+| [653 Rare tokens: measured, and not yet hashed](653-rare-tokens.md) | Tokens with a digit that occur fewer than 8 times in a segment take three quarters of a text field. |
+| [655 CPU of the write path](655-write-path-cpu.md) | Fewer visits of each copy, and fewer wake-ups, make the shard loops about a fifth cheaper in `500-indices`, and a tenth in `scattered-ids`. |
+| [660 Profile of the column engine](660-profile-of-the-column-engine.md) | With column blocks, sealing and column indexing together, `dense` takes about as much CPU as in release 0.3.0, and container logs a fifth less. |
+| [665 Choice of a copy for a search](665-choice-of-a-copy.md) | Forty clients on one shard with three copies get 3.6 to 3.9 times the searches per second. |
+| [666 Omitting idle shards from a time range](666-omitting-idle-shards.md) | A design; nothing of it is built or measured. |
+| [675 One health policy, second attempt](675-one-health-policy.md) | Health is judged by `replication.health` from plain samples, and the load of a node now excuses only that node. |
+| [676 Primaries leave slow nodes](676-primaries-leave-slow-nodes.md) | The leader hands off the primaries of a node that two healthy peers find slow. |
+| [677 Clients and a returning node](677-returning-nodes.md) | A returning node is not ready until its copies are in sync, and compiles the encoding of bulks meanwhile. |
+| [678 The training run of the ahead-of-time cache](678-training-run.md) | The recorded node now does what a restarted production node does, in about the same time as before. |
+| [685 A catalog for 20,000 data streams](685-catalog-scale.md) | The steps of different data streams commute, no step or delta scans all indices, and a shared mapping is counted once. |
+| [686 The write block](686-write-block.md) | `_block/write` is acknowledged once the primary of each shard has the block and its global checkpoint equals its highest slot. |
+| [687 The write rate limit](687-write-rate-limit.md) | Each primary admits `index.write.rate_limit` divided by the number of shards. |
+| [688 Backpressure on those who cause it](688-backlog-charges.md) | A write is delayed for a node's indexing backlog only if its index holds that backlog, and the parser threads serve indices equally. |
+| [689 Exact usage](689-usage.md) | Each copy counts the index operations and source bytes that become stable, as it counts live documents. |
 
 ## Bugs of 0.3.0 and later
 

@@ -45,3 +45,5 @@ Under such pauses the node is also declared absent now and then, which resets it
 A later run on a saturated machine, at 30,000 documents/s, had a search p50 of 89 ms against 29: searches were slow for 13 s, although the node had been declared absent, and lost its primaries, after 5 s.
 
 **Test.** `SlowNodeScenarioTest`.
+
+**Still open.** With four runnable threads per core, `OverloadIT` saw the circular resignation again after its fix: two nodes each called both peers impaired within 0.6 s, and shards reached term 4. The promise check passed.

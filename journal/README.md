@@ -196,6 +196,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [687 The write rate limit](687-write-rate-limit.md) | Each primary admits `index.write.rate_limit` divided by the number of shards. |
 | [688 Backpressure on those who cause it](688-backlog-charges.md) | A write is delayed for a node's indexing backlog only if its index holds that backlog, and the parser threads serve indices equally. |
 | [689 Exact usage](689-usage.md) | Each copy counts the index operations and source bytes that become stable, as it counts live documents. |
+| [679 Restarts on the column engine](679-restarts-on-the-column-engine.md) | A restarted JVM only pulls segments, so its indexer is not compiled when it gets primaries. |
 
 ## Bugs of 0.3.0 and later
 

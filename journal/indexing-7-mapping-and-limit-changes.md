@@ -29,3 +29,10 @@ the cases of indexing-13. After them, a first version failed 11 of 300:
 | The `copy_to` target of a dynamic field answered during reindexing | It gets a 503. |
 
 Wrong guess: excluding members by the template of their operation alone needs no record, but drops the values of an object that existed before the template.
+
+## The open tail brought one case back
+
+A point in time that was opened after a raise of the limit answered 404, in one of six runs of the reproduction. Opening it waits until the index reports no unsettled segment,
+and each verification replaced that flag. The merger and a commit verify only the sealed segments, so they reset it while the tail was unsettled.
+Now only a verification that includes the tail resets it (`TypeVerifierTest.reportsAnUnsettledTailAfterTheSegmentsAloneAreVerified`).
+The cause was found by reading; the failed run was not traced.

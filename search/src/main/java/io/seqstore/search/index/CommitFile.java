@@ -38,7 +38,7 @@ final class CommitFile {
     static void writeSnapshot(
             IndexDirectory directory, IndexSnapshot snapshot, FieldCatalog catalog, TypeVerifier verifier)
             throws IOException {
-        var _ = verifier.verifySegments(snapshot, catalog);
+        var _ = verifier.verifySealedSegments(snapshot, catalog);
         WireWriter writer = new WireWriter()
                 .writeInt(FORMAT_VERSION)
                 .writeLong(snapshot.maxSeqNo)

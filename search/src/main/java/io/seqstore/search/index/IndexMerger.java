@@ -67,8 +67,8 @@ public final class IndexMerger {
     void reindexSegment() throws IOException {
         try (SnapshotStore.State state = store.acquireState();
                 SegmentReferences references = new SegmentReferences()) {
-            List<IndexLeaf> unsettled =
-                    verifier.verifySegments(state.sealed(), source.getCatalog()).unsettledSegments();
+            List<IndexLeaf> unsettled = verifier.verifySealedSegments(state.sealed(), source.getCatalog())
+                    .unsettledSegments();
             if (unsettled.isEmpty()) {
                 return;
             }

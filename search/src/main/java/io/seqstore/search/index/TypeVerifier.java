@@ -74,7 +74,15 @@ final class TypeVerifier {
         }
     }
 
+    /** {@code snapshot} must include the tail, because its result replaces {@link #hasFoundUnsettledSegment}. */
     synchronized ViewFields verifySegments(IndexSnapshot snapshot, FieldCatalog catalog) {
+        ViewFields fields = verifySealedSegments(snapshot, catalog);
+        foundUnsettledSegment = !fields.unsettledSegments().isEmpty();
+        return fields;
+    }
+
+    /** Never resets {@link #hasFoundUnsettledSegment}, because a tail outside {@code snapshot} may be unsettled. */
+    synchronized ViewFields verifySealedSegments(IndexSnapshot snapshot, FieldCatalog catalog) {
         DynamicFields fields = catalog.getDynamicFields();
         if (!fields.equals(knownFields) && !fields.includes(knownFields)) {
             states.clear();
@@ -108,7 +116,9 @@ final class TypeVerifier {
                 unknownNames.addAll(names);
             }
         }
-        foundUnsettledSegment = !unsettledSegments.isEmpty();
+        if (!unsettledSegments.isEmpty()) {
+            foundUnsettledSegment = true;
+        }
         return new ViewFields(catalog, snapshot.readers, untypedSegments, unsettledSegments, unknownNames, null);
     }
 

@@ -196,6 +196,26 @@ class TypeVerifierTest {
         }
     }
 
+    /** A point in time is opened once the index reports no unsettled document. */
+    @Test
+    void reportsAnUnsettledTailAfterTheSegmentsAloneAreVerified() throws IOException {
+        history.setFieldLimit(0);
+        try (ShardIndex index = openIndex()) {
+            index.indexOperations(history.appendOperation("sealed", "{}"));
+            index.appendOperations(history.appendOperation("in-tail", "{\"raised\":7}"));
+            history.setFieldLimit(10);
+            assertUndecided(index, "raised");
+
+            index.getMerger().reindexSegment();
+            assertThat(index.hasUnsettledDocuments()).as("after reindexSegment").isTrue();
+            index.commit();
+            assertThat(index.hasUnsettledDocuments()).as("after commit").isTrue();
+
+            reindexSegments(index);
+            assertThat(countSevens(index, "raised")).isOne();
+        }
+    }
+
     @Test
     void indexesTheTailAgainWhenAnotherShardDecidesItsNewFieldFirst() throws IOException {
         try (ShardIndex index = openIndex()) {

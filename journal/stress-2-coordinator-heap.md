@@ -12,3 +12,21 @@ keeps the compressed size. An attempt is encoded only when its connection can wr
 **Cost.** Large bodies are allocated for each request. Fewer incompressible bulks fit in the budget at once. Throughput was not measured.
 
 **Test.** `RequestMemoryIT.chargesWaitingBulksForTheirShardRequests`.
+
+## With the column engine
+
+The reproduction ran out of heap once more, on the first build with column bulks. That failure did not repeat, so its cause is not confirmed. In two heap dumps of the
+coordinator (256 MB), segment builders held 70 MB or more against an `indexing.memory_limit` of 51 MB, and about 32 MB of that were free arrays.
+A builder kept every array that it had outgrown, and its limit counted only those in use. It now drops free arrays before an allocation would exceed the limit (`BuildBuffersTest`).
+
+| Build | The coordinator's largest heap after a full collection, MB, per cluster |
+|---|---|
+| Before, alternating with the next row | 194, 205, 208 |
+| After | 172, 194, 163 |
+| After, five other clusters | 179, 163, 164, 206, 182 |
+| Release 0.3.0, earlier | 153, 166, 184, 160 |
+
+The machine was shared, and the ranges overlap. The effect on indexing speed was not measured.
+
+**Still open.** A term table doubles before the builder checks its limit (16 MB in a limit of 25 MB), an array of a power of two takes one more G1 region than its length,
+and the batch and column block that a builder reads (4 MB each here) are not charged.

@@ -75,6 +75,19 @@ before and after fixing both and the two limits above. The live heap is that of 
 
 Halving the live heap did not shorten the long pauses. In the log that was read, they mostly came while the heap was growing, and humongous allocations started a concurrent cycle every few seconds.
 
+### Views of earlier versions
+
+Each version of a tail kept its own ordinals, sorted terms and sorted multi-valued numbers for as long as a view had it, and no budget counted them. With a 512 MB heap and a tail of 26,000 documents,
+a node ran out of memory in both runs, after 225 to 250 scrolls that each followed a write and sorted or aggregated on eight keywords. Without the writes, and on release 0.3.0, all 450 scrolls opened.
+
+| Option | Result |
+|---|---|
+| Charge the arrays to the budget of the tails; not built | Sealing would stop new versions, but the open ones could still derive further fields. |
+| Soft references; not built | The arrays would fill the heap before the collector clears them. |
+| A superseded version refers to them weakly: chosen | All 450 scrolls open. A later page may compute the arrays again. The latest version keeps its own. |
+
+In `OpenTailTest`, 200 views took 420 MB before, and take under 40 MB now. The arrays of running searches are still not charged to `search.memory_limit`.
+
 ## Renewing views
 
 The renewals of a node already start together. Their timer, barriers and callbacks were 190 of 68,466 samples in `dashboards`, or 0.3 µs per document without the socket calls.

@@ -41,8 +41,8 @@ public final class TailLeaf extends IndexLeaf implements PhraseSource {
     /** Shared with the other versions. */
     private final Map<String, SearchedField> searchedFields;
 
-    private final Map<String, TailTerms> termsByField = new ConcurrentHashMap<>();
-    private final Map<String, TailColumn> numbersByField = new ConcurrentHashMap<>();
+    private final DerivedValues<TailTerms> termsByField = new DerivedValues<>();
+    private final DerivedValues<TailColumn> numbersByField = new DerivedValues<>();
 
     /**
      * @param fields has at least one document
@@ -64,6 +64,10 @@ public final class TailLeaf extends IndexLeaf implements PhraseSource {
                 previous != null && previous.fields.size() == fields.size() ? previous.fieldInfos : createFieldInfos();
         liveDocuments = findLiveDocuments(previous, deletedSeqNos);
         liveCount = liveDocuments == null ? info.documentCount() : liveDocuments.cardinality();
+        if (previous != null) {
+            previous.termsByField.releaseValues();
+            previous.numbersByField.releaseValues();
+        }
     }
 
     private FieldInfos createFieldInfos() {
@@ -180,7 +184,7 @@ public final class TailLeaf extends IndexLeaf implements PhraseSource {
     }
 
     private TailTerms getTerms(String name) {
-        return termsByField.computeIfAbsent(
+        return termsByField.getValue(
                 name,
                 _ -> new TailTerms(
                         Objects.requireNonNull(fields.get(name)),
@@ -193,8 +197,7 @@ public final class TailLeaf extends IndexLeaf implements PhraseSource {
 
     private TailColumn getColumn(String name) {
         return fields.get(name) instanceof CollectedField.Numeric numbers
-                ? numbersByField.computeIfAbsent(
-                        name, _ -> TailColumn.create(numbers.documents(), numbers.values(), false))
+                ? numbersByField.getValue(name, _ -> TailColumn.create(numbers.documents(), numbers.values(), false))
                 : getTerms(name).getColumn();
     }
 }

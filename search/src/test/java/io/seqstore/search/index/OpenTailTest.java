@@ -1,0 +1,72 @@
+package io.seqstore.search.index;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.lucene.index.DocValues;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.SortedNumericDocValues;
+import org.apache.lucene.index.SortedSetDocValues;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class OpenTailTest {
+    private static final int DOCUMENT_COUNT = 50_000;
+    private static final int VIEW_COUNT = 200;
+
+    private final MemoryOperationSource history = new MemoryOperationSource("""
+            {"properties": {"name": {"type": "keyword"}, "counts": {"type": "long"}}}""");
+
+    /** The ordinals and sorted terms of {@code name} would take 120 MB in all views, and the sorted {@code counts} 240 MB. */
+    @Test
+    void idleViewsOfEarlierVersionsRetainNoColumn(@TempDir Path directory) throws IOException {
+        List<SearchView> views = new ArrayList<>();
+        try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(256 << 20, Runnable::run))) {
+            index.appendOperations(appendDocuments(DOCUMENT_COUNT));
+            long initialBytes = measureLiveHeapBytes();
+            for (int version = 1; version <= VIEW_COUNT; version++) {
+                index.appendOperations(appendDocuments(1));
+                views.add(index.acquireView());
+                assertFirstDocument(views.getLast(), DOCUMENT_COUNT + version);
+            }
+            assertThat(index.getSealedSeqNo()).isEqualTo(-1);
+            assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(40 << 20);
+
+            for (int version = 1; version <= VIEW_COUNT; version++) {
+                assertFirstDocument(views.get(version - 1), DOCUMENT_COUNT + version);
+            }
+            assertThat(measureLiveHeapBytes() - initialBytes).isLessThan(40 << 20);
+            views.forEach(SearchView::close);
+        }
+    }
+
+    /** Each name sorts before the earlier ones, so every version has other ordinals. */
+    private long appendDocuments(int count) {
+        for (int remaining = count; remaining > 0; remaining--) {
+            long seqNo = history.getMaxSeqNo() + 1;
+            history.appendOperation("id" + seqNo, "{\"name\":\"" + (999_999 - seqNo) + "\",\"counts\":[2,1]}");
+        }
+        return history.getMaxSeqNo();
+    }
+
+    private static void assertFirstDocument(SearchView view, int documentCount) throws IOException {
+        LeafReader tail = view.getReader().leaves().getFirst().reader();
+        SortedSetDocValues names =
+                DocValues.getSortedSet(tail, view.getField("name").getMapping().getIndexedName());
+        assertThat(names.advanceExact(0)).isTrue();
+        assertThat(names.nextOrd()).isEqualTo(documentCount - 1);
+        assertThat(names.lookupOrd(documentCount - 1).utf8ToString()).isEqualTo("999999");
+        SortedNumericDocValues counts = view.getField("counts").getNumericValues(tail);
+        assertThat(counts.advanceExact(0)).isTrue();
+        assertThat(counts.nextValue()).isOne();
+    }
+
+    private static long measureLiveHeapBytes() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
+    }
+}

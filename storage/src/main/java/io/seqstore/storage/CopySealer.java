@@ -95,13 +95,6 @@ final class CopySealer {
                 observedCheckpoint = log.getGlobalCheckpoint();
                 activeMillis = nowMillis;
             }
-            if (policy.waitsForCompaction(
-                    history.getObsoleteOperationCount(),
-                    history.getLiveDocumentCount(),
-                    Math.abs(nowMillis - activeMillis))) {
-                waitStartMillis = NOT_WAITING;
-                return false;
-            }
             return runGuardedStep(nowMillis, /* isForced= */ false);
         } finally {
             segmentLock.unlock();

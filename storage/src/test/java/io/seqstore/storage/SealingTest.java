@@ -99,19 +99,6 @@ class SealingTest {
     }
 
     @Test
-    void overwrittenCopyIsSealedOnlyOnceItsWritesPause() throws IOException {
-        for (int index = 0; index < GROUP_OPERATION_COUNT; index++) {
-            primary.writeDocuments(20, "a", "b");
-        }
-        sealAt(primary, 0);
-        sealAt(primary, POLICY.idleMillis() - 1);
-        assertThat(primary.storage.getStatistics().encodedOperationCount()).isZero();
-
-        sealAt(primary, POLICY.idleMillis());
-        assertThat(getFiles(primary).sealedSeqNo()).isGreaterThanOrEqualTo(GROUP_OPERATION_COUNT - 1);
-    }
-
-    @Test
     void levelTwoSealsNothing() throws IOException {
         primary.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
         primary.writeStableBatches(50);

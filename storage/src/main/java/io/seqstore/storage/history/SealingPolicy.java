@@ -134,14 +134,6 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
                 : Action.WAIT;
     }
 
-    /**
-     * Returns whether sealing waits for a compaction, which is due from a third of obsolete operations on. It would drop most of
-     * what a copy with continuing overwrites seals now, and it seals the rest itself.
-     */
-    public boolean waitsForCompaction(long obsoleteCount, long liveCount, long millisSinceWrite) {
-        return obsoleteCount > 0 && 2 * obsoleteCount >= liveCount && millisSinceWrite < idleMillis;
-    }
-
     /** Encoding a batch above the limit would take too much memory. */
     private boolean isFinished(Batch batch) {
         return (batch.isSealed() && isLarge(Size.of(batch))) || batch.getEncodedLength() > limit.encodedBytes;

@@ -118,6 +118,9 @@ final class CopySealer {
     /** Answers another copy's request. Thread-safe. */
     Offer createOffer(Request request) {
         return guard.callGuarded(() -> {
+            if (request.isMerge()) {
+                return createMergeOffer(request);
+            }
             long sealedSeqNo = history.getFiles().sealedSeqNo();
             Batch batch = request.fromSeqNo() > sealedSeqNo ? null : history.findCeilingBatch(request.fromSeqNo());
             if (batch == null || batch.getLastSeqNo() > Math.min(sealedSeqNo, request.checkpoint())) {
@@ -126,12 +129,29 @@ final class CopySealer {
             if (batch.getFirstSeqNo() < request.fromSeqNo() || batch.getEncodedLength() > request.maxBytes()) {
                 return new Offer(batch.getLastSeqNo(), null);
             }
-            // A compaction may have replaced the batch since.
-            List<Batch> batches = history.readBatches(request.fromSeqNo(), batch.getLastSeqNo(), 1);
-            return batches.isEmpty()
-                    ? Offer.PENDING
-                    : new Offer(batches.getFirst().getLastSeqNo(), batches.getFirst());
+            return readOffer(request.fromSeqNo(), batch.getLastSeqNo());
         });
+    }
+
+    /** A copy that has settled without that batch will not produce it, so the requester does not wait. */
+    private Offer createMergeOffer(Request request) throws IOException {
+        // Read first: a copy settles after it has published its merge.
+        boolean isSettled = settledCheckpoint >= request.checkpoint();
+        Batch batch = history.findCeilingBatch(request.fromSeqNo());
+        if (batch != null
+                && batch.isSealed()
+                && batch.getFirstSeqNo() == request.fromSeqNo()
+                && batch.getLastSeqNo() == request.checkpoint()
+                && batch.getEncodedLength() <= request.maxBytes()) {
+            return readOffer(request.fromSeqNo(), request.checkpoint());
+        }
+        return isSettled ? Offer.NONE : Offer.PENDING;
+    }
+
+    /** A compaction may have replaced the batch since it was found. */
+    private Offer readOffer(long fromSeqNo, long toSeqNo) throws IOException {
+        List<Batch> batches = history.readBatches(fromSeqNo, toSeqNo, 1);
+        return batches.isEmpty() ? Offer.PENDING : new Offer(batches.getFirst().getLastSeqNo(), batches.getFirst());
     }
 
     private boolean runGuardedStep(long nowMillis, boolean isForced) {
@@ -236,11 +256,14 @@ final class CopySealer {
         private boolean writeGroup(Group current, Action action, SegmentAppender appender) throws IOException {
             guard.checkNotCancelled();
             boolean isFinished = current.state() == SealingPolicy.State.FINISHED;
-            Offer offer = action == Action.SEAL && !isFinished ? fetchOffer() : Offer.NONE;
+            Offer offer = isFinished ? Offer.NONE : fetchOffer(current, action);
             if (offer.lastSeqNo() < 0 && !isForced && !hasEncoderTimedOut()) {
                 return false;
             }
-            if (offer.batch() != null && holdsSameOperations(offer.batch())) {
+            // A merge that resulted in an unsealed batch would be due again at once.
+            if (offer.batch() != null
+                    && (action == Action.SEAL || offer.batch().isSealed())
+                    && holdsSameOperations(offer.batch())) {
                 appender.appendUnchanged(offer.batch());
                 lastSeqNo = offer.batch().getLastSeqNo();
                 context.adoptedOperationCount.add(offer.batch().getOperationCount());
@@ -263,9 +286,13 @@ final class CopySealer {
             return true;
         }
 
-        private Offer fetchOffer() {
-            Request request = new Request(lastSeqNo + 1, log.getGlobalCheckpoint(), (int)
-                    policy.limit().encodedBytes());
+        private Offer fetchOffer(Group current, Action action) {
+            boolean isMerge = action == Action.MERGE;
+            Request request = new Request(
+                    lastSeqNo + 1,
+                    isMerge ? current.lastSeqNo() : log.getGlobalCheckpoint(),
+                    (int) policy.limit().encodedBytes(),
+                    isMerge);
             Offer offer = context.sealedBatchSource.fetchOffer(log.getShardId(), request, guard::checkNotCancelled);
             if (offer.lastSeqNo() >= 0) {
                 waitStartMillis = NOT_WAITING;

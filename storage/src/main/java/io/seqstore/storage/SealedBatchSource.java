@@ -14,14 +14,18 @@ public interface SealedBatchSource {
      *
      * @param checkpoint the end of the requester's stable history
      * @param maxBytes the longest batch that the requester accepts
+     * @param isMerge asks instead for the merged batch from {@code fromSeqNo} through {@code checkpoint}
      */
-    record Request(long fromSeqNo, long checkpoint, int maxBytes) {
+    record Request(long fromSeqNo, long checkpoint, int maxBytes, boolean isMerge) {
         public static Request readFrom(WireReader reader) {
-            return new Request(reader.readVarLong(), reader.readVarLong(), reader.readVarInt());
+            return new Request(reader.readVarLong(), reader.readVarLong(), reader.readVarInt(), reader.readBoolean());
         }
 
         public void writeTo(WireWriter writer) {
-            writer.writeVarLong(fromSeqNo).writeVarLong(checkpoint).writeVarInt(maxBytes);
+            writer.writeVarLong(fromSeqNo)
+                    .writeVarLong(checkpoint)
+                    .writeVarInt(maxBytes)
+                    .writeBoolean(isMerge);
         }
     }
 

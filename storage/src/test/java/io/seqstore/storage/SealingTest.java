@@ -180,6 +180,41 @@ class SealingTest {
     }
 
     @Test
+    void idleReplicaAdoptsTheMergesOfThePrimary() throws IOException {
+        long nowMillis = 0;
+        while (documentCount < 3 * GROUP_OPERATION_COUNT) {
+            writeRequests(2);
+            for (int step = 0; step < 2; step++, nowMillis += POLICY.idleMillis()) {
+                sealAt(replica, nowMillis);
+                sealAt(primary, nowMillis);
+                sealAt(replica, nowMillis);
+            }
+            assertThat(listOperationCounts(replica)).isEqualTo(listOperationCounts(primary));
+            assertNoUnlistedFile(replica);
+        }
+        assertThat(replica.storage.getStatistics().encodedOperationCount()).isZero();
+        replica.restartAfterPowerLoss();
+        assertThat(BatchSealer.hasSameOperations(
+                        BatchSealer.sealBatches(replica.copy.readBatches(0, Long.MAX_VALUE, Integer.MAX_VALUE)),
+                        primary.copy.readBatches(0, Long.MAX_VALUE, Integer.MAX_VALUE)))
+                .isTrue();
+    }
+
+    @Test
+    void idleReplicaDoesNotWaitForAMergeThatThePrimarySkips() throws IOException {
+        writeRequests(4);
+        sealAt(primary, 0);
+        sealAt(primary, POLICY.idleMillis());
+        writeRequests(1);
+        for (TestStorage node : List.of(primary, replica)) {
+            sealAt(node, POLICY.idleMillis());
+            sealAt(node, 2 * POLICY.idleMillis());
+        }
+        assertThat(listOperationCounts(primary)).containsExactly(8, 2);
+        assertThat(listOperationCounts(replica)).containsExactly(10);
+    }
+
+    @Test
     void replicaEncodesAfterTheTimeoutAndThenAlignsAgain() throws IOException {
         writeRequests(GROUP_OPERATION_COUNT / 4);
         primary.copy.sealer.sealAll();

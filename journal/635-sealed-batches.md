@@ -72,4 +72,4 @@ copy is obsolete would save at most 8%; it was not built. With 1,000 active copi
 - **Id references ([512](512-id-references.md)).** With client ids of 16 characters, the id takes about 18 bytes in the batch and 26 in the index, of which references would save 14. A salvage now
   rebuilds lost metadata from the keys of the index, which references drop, and confirming one would read up to 256 KiB on the shard's thread. Keys in pages of their own would have to come first.
 - A node that catches up on more than about 60 large copies at once gets slices smaller than a block, which the primaries encode again. Giving its budget to a few copies in turn would avoid that.
-- Each copy compacts and merges quiet shards for itself.
+- Each copy compacts for itself. The merges of quiet shards are shared since [660](660-profile-of-the-column-engine.md).

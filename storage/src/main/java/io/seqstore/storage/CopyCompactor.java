@@ -213,7 +213,7 @@ final class CopyCompactor {
         planMillis = nowMillis;
         plannedLimitSeqNo = limitSeqNo;
         plannedLastSeqNo = planSeqNo;
-        long releasedBytes = createPlan(files, planSeqNo).getObsoleteBytes();
+        long releasedBytes = createPlan(files, planSeqNo).estimateObsoleteBytes();
         measuredObsoleteBytes = Math.max(measuredObsoleteBytes, releasedBytes);
         return !measuring && releasedBytes >= minBytes;
     }

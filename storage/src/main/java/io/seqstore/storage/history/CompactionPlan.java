@@ -12,6 +12,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.longlong.Roaring64NavigableMap;
@@ -31,7 +32,6 @@ public final class CompactionPlan {
     /** The bytes that each rewritten segment releases, by file number. */
     private final Map<Long, Long> releasedBytesByFile = new HashMap<>();
 
-    private long obsoleteBytes;
     private boolean partial;
 
     /** {@code cancellationCheck} is called often, and throws to abandon the work. */
@@ -55,8 +55,6 @@ public final class CompactionPlan {
             if (changesBatch(batch)) {
                 long releasedBytes = location.length() - estimateKeptBytes(batch);
                 releasedBytesByFile.merge(segment.getFileNumber(), releasedBytes, Long::sum);
-                obsoleteBytes +=
-                        batch.hasColumnFormat() ? Math.max(releasedBytes, sampleDroppedBytes(batch)) : releasedBytes;
             } else if (segment.getInfo().dataBytes() < segmentBytes / 16) {
                 releasedBytesByFile.putIfAbsent(segment.getFileNumber(), 0L);
             }
@@ -107,9 +105,24 @@ public final class CompactionPlan {
         return partial;
     }
 
-    /** Returns an estimate of the bytes of the dropped operations, which decides whether a compaction pays. */
-    public long getObsoleteBytes() {
-        return obsoleteBytes;
+    /** Estimates the bytes of the dropped operations, which decides whether a compaction pays. It decodes samples of each column batch. */
+    public long estimateObsoleteBytes() throws IOException {
+        LongAdder obsoleteBytes = new LongAdder();
+        files.withSegments(
+                        files.segments().stream().filter(this::rewritesSegment).toList())
+                .visitBatches(0, Long.MAX_VALUE, (segment, location) -> {
+                    cancellationCheck.run();
+                    Batch batch = segment.readMetadata(location);
+                    if (changesBatch(batch)) {
+                        long releasedBytes = location.length() - estimateKeptBytes(batch);
+                        obsoleteBytes.add(
+                                batch.hasColumnFormat()
+                                        ? Math.max(releasedBytes, sampleDroppedBytes(batch))
+                                        : releasedBytes);
+                    }
+                    return true;
+                });
+        return obsoleteBytes.sum();
     }
 
     /** Returns a low estimate. */

@@ -2,6 +2,7 @@ package io.seqstore.storage;
 
 import io.seqstore.common.batch.Batch;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,12 @@ public interface History {
      * first and last may extend beyond the range. The list is empty only if no stable batch overlaps the range.
      */
     List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes);
+
+    /**
+     * Passes {@code reader} the first batch that ends at or after {@code seqNo}, or null. The batch loads its pages on use, and only
+     * during the call. {@code reader} can run twice, and must read nothing else: an I/O error or corruption in it fails the copy.
+     */
+    <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader);
 
     /** Returns the operation with {@code seqNo}, or null if the slot is void, compacted or not yet stable. */
     @Nullable

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link History} by running each read of the {@link StableHistory} under the copy's guard. */
@@ -61,6 +62,11 @@ sealed class HistoryReader implements History {
     @Override
     public List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
         return callRead(history -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
+    }
+
+    @Override
+    public <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader) {
+        return callRead(history -> reader.apply(history.findCeilingBatch(seqNo)));
     }
 
     @Override

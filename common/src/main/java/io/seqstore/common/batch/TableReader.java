@@ -2,6 +2,8 @@ package io.seqstore.common.batch;
 
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.DocumentSplitter;
+import io.seqstore.common.column.PageBuffers;
+import io.seqstore.common.column.ValueReader;
 
 /** Reads sources as columns, however they are stored. Reusable across batches; not thread-safe. */
 public final class TableReader {
@@ -16,6 +18,12 @@ public final class TableReader {
         public int getEndSourceIndex() {
             return firstSourceIndex + table.getRowCount();
         }
+    }
+
+    /** Opens the column block that holds the source, for reads of single values. */
+    public static ValueReader openValues(SourceBlocks sources, int sourceIndex, PageBuffers buffers) {
+        return new ValueReader(
+                sources.getBlock(sources.findBlockIndex(sourceIndex)).openColumns(/* isCached= */ true), buffers);
     }
 
     /** Returns a table that holds the source. It may also hold sources to which no operation refers. Its columns are loaded on use, so a {@link BlockLoader} must outlive it. */

@@ -88,6 +88,11 @@ public final class SourceAssembler {
         return directory.schema.literals.copyString(fragments[slotCount], buffer, offset);
     }
 
+    /** Writes one value of a column, and returns its end. The target has as many bytes left as {@link #getBuffer} has. */
+    int writeValue(int columnIndex, int valueIndex, byte[] target, int offset) {
+        return getCursor(columnIndex).writeValue(valueIndex, target, offset);
+    }
+
     /** Only a reader of consecutive rows with repeated skeletons gains from spans. */
     private void findSpans() {
         int skeletonCount = directory.schema.getSkeletonCount();

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
@@ -37,17 +38,8 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
     }
 
     @Override
-    public @Nullable Batch readFirstBatch(long fromSeqNo, long toSeqNo) {
-        return history.readOverlappingBatches(fromSeqNo, toSeqNo, 1).stream()
-                .findFirst()
-                .orElse(null);
-    }
-
-    @Override
-    public List<byte @Nullable []> readSources(long[] seqNos) {
-        return history.readOperations(seqNos).stream()
-                .map(stored -> stored == null ? null : stored.source())
-                .toList();
+    public <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader) {
+        return history.readBatch(seqNo, reader);
     }
 
     /** Returns whether every operation of {@code range} is readable. A replica's checkpoint trails the primary's briefly. */

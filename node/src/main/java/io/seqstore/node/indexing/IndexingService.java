@@ -15,7 +15,6 @@ import io.seqstore.node.shard.LocalCopyListener;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
-import io.seqstore.search.index.segment.SourceStore;
 import io.seqstore.search.mapping.FieldProposal;
 import java.nio.file.Path;
 import java.util.Collection;
@@ -193,10 +192,6 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** See {@link io.seqstore.search.index.OperationSource#findSeqNos}. Blocks. */
     public long[] findSeqNos(LocalCopy copy, Collection<String> ids, long maxSeqNo) {
         return createSource(copy).findSeqNos(ids, maxSeqNo);
-    }
-
-    public SourceStore getSources(LocalCopy copy) {
-        return createSource(copy);
     }
 
     private HistorySource createSource(LocalCopy copy) {

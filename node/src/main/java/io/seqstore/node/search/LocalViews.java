@@ -58,7 +58,7 @@ record LocalViews(
             openView.close();
             throw e;
         }
-        openView.setSources(indexing.getSources(copy.withHistory(history)));
+        openView.setSources(new ViewSources(copy.withHistory(history), remoteSources));
         openView.setIdResolver(ids -> RemoteSources.readWithFallback(
                 () -> indexing.findSeqNos(copy.withHistory(history), ids, openView.getMaxSeqNo()),
                 () -> remoteSources.findSeqNos(copy, ids, openView.getMaxSeqNo())));

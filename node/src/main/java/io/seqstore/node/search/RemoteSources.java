@@ -2,6 +2,7 @@ package io.seqstore.node.search;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
@@ -23,9 +24,10 @@ import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the hits and ids of a view from another copy once its own has closed, as after a move. A stable sequence number names the
+ * Reads the hits, ids and batches of a view from another copy once its own has closed, as after a move. A stable sequence number names the
  * same operation on all copies with the same {@code historyId}. Thread-safe.
  */
 final class RemoteSources {
@@ -48,6 +50,11 @@ final class RemoteSources {
             long maxSeqNo = payload.readLong();
             List<String> ids = payload.readList(WireReader::readString);
             return () -> encodeSeqNos(copy.get(), ids, maxSeqNo);
+        });
+        registerHandler(SearchMessage.READ_BATCH, (copy, payload) -> {
+            long seqNo = payload.readVarLong();
+            long compactedSeqNo = payload.readLong();
+            return () -> encodeBatch(copy.get(), seqNo, compactedSeqNo);
         });
     }
 
@@ -92,6 +99,19 @@ final class RemoteSources {
             }
         }
         return documents;
+    }
+
+    /**
+     * Returns the first batch that ends at or after {@code seqNo}, or null. Blocks. Throws status 404 if the shard may have dropped a
+     * version that was live at {@code compactedSeqNo} or later.
+     */
+    @Nullable
+    Batch loadBatch(LocalCopy closedCopy, long seqNo, long compactedSeqNo) {
+        WireReader response = sendRequest(
+                SearchMessage.READ_BATCH,
+                closedCopy,
+                request -> request.writeVarLong(seqNo).writeLong(compactedSeqNo));
+        return response.hasRemaining() ? Batch.readFrom(response) : null;
     }
 
     private WireReader sendRequest(SearchMessage type, LocalCopy closedCopy, UnaryOperator<WireWriter> payloadWriter) {
@@ -149,6 +169,18 @@ final class RemoteSources {
                                     .toList(),
                             (seqNo, writer) -> writer.writeVarLong(seqNo));
         }
+    }
+
+    private static WireWriter encodeBatch(LocalCopy copy, long seqNo, long compactedSeqNo) {
+        requireStable(copy, seqNo);
+        History history = copy.history();
+        List<Batch> batches = history.readOverlappingBatches(seqNo, history.getStableCheckpoint(), 1);
+        if (history.getUnreplayableSeqNo() >= 0 && history.getCompactedSeqNo() > compactedSeqNo) {
+            throw SearchContexts.createMissingError(copy.shardId());
+        }
+        WireWriter writer = new WireWriter();
+        batches.stream().limit(1).forEach(batch -> batch.writeTo(writer));
+        return writer;
     }
 
     /** Encodes a non-empty prefix of {@code seqNos}. */

@@ -25,7 +25,8 @@ enum SearchMessage {
     READ_SOURCES,
     FIND_SEQ_NOS,
     CLOSE_ALL_POINTS_IN_TIME,
-    RENEW_POINT_IN_TIME;
+    RENEW_POINT_IN_TIME,
+    READ_BATCH;
 
     private static final int FIRST_MESSAGE_TYPE = 100;
 

@@ -1,15 +1,14 @@
 package io.seqstore.search.index;
 
 import io.seqstore.common.batch.Batch;
-import io.seqstore.common.batch.SourceReader;
 import io.seqstore.search.index.segment.SourceStore;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What a {@link ShardIndex} is derived from: a copy's stable history and its index's mappings. Thread-safe. */
@@ -18,23 +17,9 @@ public interface OperationSource extends SourceStore {
     List<Batch> readBatches(long fromSeqNo, long toSeqNo);
 
     @Override
-    default @Nullable Batch readFirstBatch(long fromSeqNo, long toSeqNo) {
-        return readBatches(fromSeqNo, toSeqNo).stream().findFirst().orElse(null);
-    }
-
-    @Override
-    default List<byte @Nullable []> readSources(long[] seqNos) {
-        List<byte @Nullable []> sources = new ArrayList<>();
-        SourceReader reader = new SourceReader();
-        for (long seqNo : seqNos) {
-            Batch batch = readBatches(seqNo, seqNo).stream().findFirst().orElse(null);
-            int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-            sources.add(
-                    batch == null || index < 0
-                            ? null
-                            : reader.seek(batch, index).toByteArray());
-        }
-        return sources;
+    default <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader) {
+        return reader.apply(
+                readBatches(seqNo, Long.MAX_VALUE).stream().findFirst().orElse(null));
     }
 
     /** Returns the sequence numbers of the versions of {@code ids} that are live at {@code maxSeqNo}, and possibly of deletes. */

@@ -59,6 +59,7 @@ class HashedKeywordTest extends LocalSearchTestBase {
     @Test
     void readsFewSourcesUnlessItSortsOrAggregates() throws IOException {
         addDocuments(DOCUMENT_COUNT);
+        shard.getHistory().setMaxBatchOperationCount(1);
         assertThat(countSourceReads("{'query':{'term':{'FIELD':'" + values.get(7) + "'}}}"))
                 .isBetween(1, 4);
         assertThat(countSourceReads("{'query':{'term':{'FIELD':'absent'}}}")).isZero();

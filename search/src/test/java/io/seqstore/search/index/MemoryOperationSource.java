@@ -23,12 +23,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 
 /** A shard's history in memory. */
 public final class MemoryOperationSource implements OperationSource {
     public static final int FIELD_LIMIT = 1000;
-
-    private static final int MAX_BATCH_OPERATIONS = 500;
 
     private record Entry(Operation operation, String source, int mappingVersion) {}
 
@@ -39,6 +38,7 @@ public final class MemoryOperationSource implements OperationSource {
     private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
     private int fieldLimit = FIELD_LIMIT;
     private int fieldReadCount;
+    private int maxBatchOperationCount = 500;
     private boolean hasQuorum = true;
     private boolean hasColumns = true;
     private Runnable decisionListener = () -> {};
@@ -66,6 +66,11 @@ public final class MemoryOperationSource implements OperationSource {
     /** With false, batches have only rows, as below feature level 3. */
     public void setColumns(boolean enabled) {
         hasColumns = enabled;
+    }
+
+    /** With 1, {@link #takeFieldReadCount} is exact. */
+    public void setMaxBatchOperationCount(int count) {
+        maxBatchOperationCount = count;
     }
 
     /** Without a quorum, no field is decided. */
@@ -123,7 +128,7 @@ public final class MemoryOperationSource implements OperationSource {
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo) {
         List<Entry> remaining = entries.subList((int) Math.min(fromSeqNo, entries.size()), entries.size()).stream()
                 .filter(entry -> !droppedSeqNos.contains(entry.operation.seqNo()))
-                .limit(MAX_BATCH_OPERATIONS)
+                .limit(maxBatchOperationCount)
                 .toList();
         if (remaining.isEmpty()) {
             return List.of();
@@ -146,19 +151,14 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     @Override
-    public Batch readFirstBatch(long fromSeqNo, long toSeqNo) {
-        Batch batch = OperationSource.super.readFirstBatch(fromSeqNo, toSeqNo);
-        fieldReadCount += batch == null ? 0 : batch.getOperationCount();
-        return batch;
+    public <T> T readBatch(long seqNo, Function<Batch, T> reader) {
+        return OperationSource.super.readBatch(seqNo, batch -> {
+            fieldReadCount += batch == null ? 0 : batch.getOperationCount();
+            return reader.apply(batch);
+        });
     }
 
-    @Override
-    public List<byte[]> readSources(long[] seqNos) {
-        fieldReadCount += seqNos.length;
-        return OperationSource.super.readSources(seqNos);
-    }
-
-    /** Returns the number of sources that hashed keywords have read since the last call. */
+    /** Returns the number of operations in the batches that segments have read since the last call. */
     public int takeFieldReadCount() {
         int count = fieldReadCount;
         fieldReadCount = 0;

@@ -6,12 +6,17 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A unique keyword, whose values the search index reads from the history, is searchable in rows, sealed and compacted. */
@@ -69,11 +74,42 @@ class HashedKeywordIT {
                             .findValuesAsText("node")
                             .contains(source));
 
-            assertAnswers(body -> client.post(
-                            "/_search", ("{'pit':{'id':'" + id + "'}," + body.substring(1)).replace('\'', '"'))
-                    .requireSuccess()
-                    .get("hits"));
+            assertAnswers(body -> searchPointInTime(client, id, body));
         }
+    }
+
+    @Test
+    void answersInAPointInTimeAfterItsCopyHasFailed() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3).start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", "{\"settings\":{\"number_of_shards\":1}}").requireSuccess();
+            cluster.waitForGreen();
+            writeDocuments(client, DOCUMENT_COUNT);
+            client.post("/logs/_forcemerge", "").requireSuccess();
+            client.post("/logs/_flush").requireSuccess();
+            client.post("/logs/_refresh").requireSuccess();
+            String id = client.post("/logs/_pit?keep_alive=5m&preference=_only_nodes:node-1")
+                    .requireSuccess()
+                    .get("id")
+                    .asText();
+            try (Stream<Path> files = Files.walk(cluster.getNode("node-1").getDataDirectory())) {
+                List<Path> segments =
+                        files.filter(file -> file.toString().endsWith(".seg")).toList();
+                assertThat(segments).isNotEmpty();
+                for (Path segment : segments) {
+                    Files.write(segment, new byte[(int) Files.size(segment)], StandardOpenOption.WRITE);
+                }
+            }
+            assertAnswers(body -> searchPointInTime(client, id, body));
+            cluster.waitForGreen();
+            assertAnswers(body -> searchPointInTime(client, id, body));
+        }
+    }
+
+    private static JsonNode searchPointInTime(JsonClient client, String id, String body) {
+        return client.post("/_search", ("{'pit':{'id':'" + id + "'}," + body.substring(1)).replace('\'', '"'))
+                .requireSuccess()
+                .get("hits");
     }
 
     private void writeDocuments(JsonClient client, int count) {

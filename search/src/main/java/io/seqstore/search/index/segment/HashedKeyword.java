@@ -85,13 +85,19 @@ final class HashedKeyword {
             if (sources == null) {
                 sources = new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
             }
-            sources.readValues(leaf.readSeqNos(documents), selector);
+            long[] seqNos = leaf.readSeqNos(documents);
+            for (int start = 0; start < seqNos.length; ) {
+                start = sources.readValues(seqNos, start);
+                for (int index = 0; index < sources.values.count; index++) {
+                    selector.visitValue(sources.values.owners[index], sources.values.getValue(index));
+                }
+            }
             selector.finishDocuments(documents.length);
         }
     }
 
     /** A path can have scalars besides the indexed one, such as a null or a string past ignore_above. The hash selects it. */
-    private final class ValueSelector implements SourcePathReader.ValueVisitor {
+    private final class ValueSelector {
         private final int[] documents;
         private final ValueConsumer consumer;
         private final BytesRef selected = new BytesRef();
@@ -103,8 +109,7 @@ final class HashedKeyword {
             this.consumer = consumer;
         }
 
-        @Override
-        public void visitValue(int seqNoIndex, BytesRef value) {
+        void visitValue(int seqNoIndex, BytesRef value) {
             finishDocuments(seqNoIndex);
             if (!found || Arrays.binarySearch(hashes.findCandidates(value), documents[index]) >= 0) {
                 TermBytes.copyTerm(value.bytes, value.offset, value.length, selected);

@@ -3,184 +3,129 @@ package io.seqstore.search.index.segment;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.TableReader;
-import io.seqstore.common.batch.TableReader.SourceTable;
 import io.seqstore.common.column.ByteStrings;
 import io.seqstore.common.column.Column;
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.DocumentSplitter;
-import io.seqstore.common.column.JsonPath;
+import io.seqstore.common.column.PageBuffers;
 import io.seqstore.common.column.Schema;
+import io.seqstore.common.column.ValueReader;
 import io.seqstore.common.column.ValueType;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.search.index.document.RawValueDecoder;
-import java.util.ArrayList;
-import java.util.List;
+import java.util.BitSet;
 import java.util.Objects;
+import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads the scalars at one path of a shard's sources. The path joins keys with dots and ignores arrays. Many adjacent
- * operations are read from the path's columns, and others from their whole sources. Not thread-safe.
+ * Reads the scalars at one path of a shard's sources, as a keyword has them. The path joins keys with dots and ignores arrays. Of a
+ * column block, it loads only the pages of the requested values. Not thread-safe.
  */
 final class SourcePathReader {
-    /** Decoding a column of a stored block costs about as much as assembling this many sources. */
-    private static final int MIN_COLUMN_READ_COUNT = 256;
+    /** The values of one read stay in the processor's cache. */
+    private static final int TARGET_READ_BYTES = 32 << 10;
 
-    /** Operations that are further apart on average would each decode a page of the column in vain. */
-    private static final int MAX_COLUMN_READ_GAP = 512;
+    /** Counting the values of this many skipped rows takes about as long as counting from a checkpoint of the block. */
+    private static final int MAX_SKIPPED_ROW_COUNT = 256;
 
-    private static final int MAX_SOURCE_READ_COUNT = 32;
-
-    /** Receives the text of a scalar as a keyword has it. It is padded, and valid only during the call. */
-    interface ValueVisitor {
-        void visitValue(int seqNoIndex, BytesRef value);
-    }
-
-    /** @param valueStarts the first value of each row, and then the value count */
-    @SuppressWarnings("ArrayRecordComponent")
-    private record PathColumn(Column values, int[] valueStarts) {}
+    /** The scalars of the last read, in ascending order of their owners, which are indices of sequence numbers. */
+    final ValueList values = new ValueList();
 
     private final SourceStore store;
     private final String path;
-    private final TableReader tableReader = new TableReader();
     private final RawValueDecoder decoder = new RawValueDecoder();
-    private final BytesRef value = new BytesRef();
+    private final SourceReader rowReader = new SourceReader();
+    private final PageBuffers pageBuffers = new PageBuffers();
     private byte[] quotedText = new byte[0];
 
-    // What the last read from columns has loaded. A scan continues in it.
-    private @Nullable Batch batch;
-    private int firstSourceIndex;
-    private int endSourceIndex;
-    private List<PathColumn> columns = List.of();
+    /** Where the last read ended. A scan continues in it. */
+    private @Nullable BlockCursor cursor;
 
     SourcePathReader(SourceStore store, String path) {
         this.store = store;
         this.path = path;
     }
 
-    /** Visits the scalars of each of the ascending {@code seqNos}. An operation that compaction has removed has none. */
-    void readValues(long[] seqNos, ValueVisitor visitor) {
-        long lastSeqNo = seqNos[seqNos.length - 1];
-        if (seqNos.length < MIN_COLUMN_READ_COUNT
-                || lastSeqNo - seqNos[0] > (long) MAX_COLUMN_READ_GAP * seqNos.length) {
-            readFromSources(seqNos, visitor);
-            return;
-        }
-        for (int index = 0; index < seqNos.length; index++) {
-            if (batch == null || seqNos[index] < batch.getFirstSeqNo() || seqNos[index] > batch.getLastSeqNo()) {
-                batch = store.readFirstBatch(seqNos[index], lastSeqNo);
-                endSourceIndex = 0;
-                if (batch == null) {
-                    return;
-                }
+    /**
+     * Reads the scalars of some of the ascending {@code seqNos}, from the index {@code start} on, and returns the next index. An
+     * operation that compaction has removed has none.
+     */
+    int readValues(long[] seqNos, int start) {
+        return store.readBatch(seqNos[start], batch -> {
+            values.clear();
+            return batch == null ? seqNos.length : readBatch(batch, seqNos, start);
+        });
+    }
+
+    private int readBatch(Batch batch, long[] seqNos, int start) {
+        int index = start;
+        while (index < seqNos.length && seqNos[index] <= batch.getLastSeqNo() && values.length < TARGET_READ_BYTES) {
+            int sourceIndex = findSourceIndex(batch, seqNos[index]);
+            if (sourceIndex < 0) {
+                index++;
+            } else if (cursor != null && cursor.holdsSource(batch, sourceIndex)) {
+                cursor.readRow(sourceIndex, index++);
+            } else if (batch.getSources().isInColumnBlock(sourceIndex)) {
+                cursor = null;
+                cursor = new BlockCursor(batch, sourceIndex);
+            } else {
+                index = readRows(batch, seqNos, index);
             }
-            int operationIndex = findOperationIndex(batch, seqNos[index]);
-            if (operationIndex >= 0) {
-                int row = loadRow(batch, batch.getSourceIndex(operationIndex));
-                visitRow(columns, row, index, visitor);
-            }
         }
+        return index;
     }
 
     /** Returns -1 if the batch lacks the operation. One without gaps needs no search. */
-    private static int findOperationIndex(Batch batch, long seqNo) {
+    private static int findSourceIndex(Batch batch, long seqNo) {
         long offset = seqNo - batch.getFirstSeqNo();
         if (offset < 0) {
             return -1;
         }
-        return offset < batch.getOperationCount() && batch.getSeqNo((int) offset) == seqNo
+        int operationIndex = offset < batch.getOperationCount() && batch.getSeqNo((int) offset) == seqNo
                 ? (int) offset
                 : batch.findOperationIndex(seqNo);
+        return operationIndex < 0 ? -1 : batch.getSourceIndex(operationIndex);
     }
 
-    private void readFromSources(long[] seqNos, ValueVisitor visitor) {
-        // Few sources are held at a time, because each can be large.
-        for (int start = 0; start < seqNos.length; start += MAX_SOURCE_READ_COUNT) {
-            int end = Math.min(seqNos.length, start + MAX_SOURCE_READ_COUNT);
-            DocumentSplitter splitter = new DocumentSplitter(0);
-            for (byte[] source : store.readSources(ArrayUtil.copyOfSubArray(seqNos, start, end))) {
-                byte[] row = source == null ? BytesRef.EMPTY_BYTES : source;
-                splitter.addSource(row, 0, row.length);
+    /** Splits consecutive sources of row blocks together. Returns the index after them. */
+    private int readRows(Batch batch, long[] seqNos, int start) {
+        DocumentSplitter splitter = new DocumentSplitter(0);
+        int end = start;
+        for (;
+                end < seqNos.length
+                        && seqNos[end] <= batch.getLastSeqNo()
+                        && splitter.getSourceBytes() < TARGET_READ_BYTES;
+                end++) {
+            int sourceIndex = findSourceIndex(batch, seqNos[end]);
+            if (sourceIndex < 0 || batch.getSources().isInColumnBlock(sourceIndex)) {
+                break;
             }
-            List<PathColumn> selected = selectColumns(splitter.buildTable());
-            for (int index = start; index < end; index++) {
-                visitRow(selected, index - start, index, visitor);
-            }
+            rowReader.seek(batch.getSources(), sourceIndex);
+            splitter.addSource(rowReader.getBuffer(), rowReader.getOffset(), rowReader.getLength());
         }
-    }
-
-    private int loadRow(Batch sourceBatch, int sourceIndex) {
-        if (sourceIndex < firstSourceIndex || sourceIndex >= endSourceIndex) {
-            SourceTable loaded = tableReader.readTable(sourceBatch.getSources(), sourceIndex);
-            columns = selectColumns(loaded.table());
-            firstSourceIndex = loaded.firstSourceIndex();
-            endSourceIndex = loaded.getEndSourceIndex();
-        }
-        return sourceIndex - firstSourceIndex;
-    }
-
-    private List<PathColumn> selectColumns(ColumnTable table) {
-        Schema schema = table.getSchema();
-        List<PathColumn> selected = new ArrayList<>();
-        for (int column = 0; column < schema.getColumnCount(); column++) {
-            if (schema.getKind(column).hasText() && path.equals(joinKeys(schema.getPath(column)))) {
-                selected.add(new PathColumn(table.getColumn(column), computeValueStarts(table, column)));
-            }
-        }
-        return selected;
-    }
-
-    /** Returns null for a path without a key. */
-    private @Nullable String joinKeys(JsonPath jsonPath) {
-        String prefix = jsonPath.parent() == null ? null : joinKeys(jsonPath.parent());
-        if (jsonPath.name() == null) {
-            return prefix;
-        }
-        byte[] name = jsonPath.name().getBytes(UTF_8);
-        BytesRef key = unescapeText(name, 0, name.length);
-        return (prefix == null ? "" : prefix + ".") + new String(key.bytes, key.offset, key.length, UTF_8);
-    }
-
-    private static int[] computeValueStarts(ColumnTable table, int column) {
-        Schema schema = table.getSchema();
-        int[] countsBySkeleton = new int[schema.getSkeletonCount()];
-        for (int skeleton = 0; skeleton < countsBySkeleton.length; skeleton++) {
-            for (int slot = 0; slot < schema.getSlotCount(skeleton); slot++) {
-                countsBySkeleton[skeleton] += schema.getColumnIndex(skeleton, slot) == column ? 1 : 0;
-            }
-        }
-        int[] starts = new int[table.getRowCount() + 1];
+        ColumnTable table = splitter.buildTable();
+        PathSlots slots = new PathSlots(table.getSchema());
+        int[] valueIndices = new int[table.getSchema().getColumnCount()];
         for (int row = 0; row < table.getRowCount(); row++) {
-            starts[row + 1] = starts[row] + countsBySkeleton[table.getSkeletonIndex(row)];
-        }
-        return starts;
-    }
-
-    private void visitRow(List<PathColumn> rowColumns, int row, int seqNoIndex, ValueVisitor visitor) {
-        for (PathColumn column : rowColumns) {
-            for (int index = column.valueStarts[row]; index < column.valueStarts[row + 1]; index++) {
-                visitor.visitValue(seqNoIndex, decodeValue(column.values, index));
+            for (int column : slots.getColumns(table.getSkeletonIndex(row))) {
+                values.addValue(start + row, decodeValue(table.getColumn(column), valueIndices[column]++));
             }
         }
+        return end;
     }
 
     private BytesRef decodeValue(Column column, int valueIndex) {
         if (column.isNumeric()) {
-            byte[] text = column.formatValue(valueIndex).getBytes(UTF_8);
-            return unescapeText(text, 0, text.length);
+            return new BytesRef(column.formatValue(valueIndex));
         }
         ByteStrings strings = column.getStrings();
         int entry = column.getType() == ValueType.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex;
-        value.bytes = strings.getBytes();
-        value.offset = strings.getStart(entry);
-        value.length = strings.getLength(entry);
-        int end = strings.getEnd(entry);
-        return Words.findByte(value.bytes, value.offset, end, '\\') < end
-                ? unescapeText(value.bytes, value.offset, value.length)
-                : value;
+        return unescapeText(strings.getBytes(), strings.getStart(entry), strings.getLength(entry));
     }
 
     private BytesRef unescapeText(byte[] bytes, int offset, int length) {
@@ -189,5 +134,111 @@ final class SourcePathReader {
         System.arraycopy(bytes, offset, quotedText, 1, length);
         quotedText[length + 1] = '"';
         return Objects.requireNonNull(decoder.decodeValue(quotedText, 0, length + 2));
+    }
+
+    /** The slots of each skeleton that are at the path. */
+    private final class PathSlots {
+        private final Schema schema;
+        private final BitSet pathColumns = new BitSet();
+        private final int[] @Nullable [] columnsBySkeleton;
+
+        PathSlots(Schema schema) {
+            this.schema = schema;
+            columnsBySkeleton = new int[schema.getSkeletonCount()][];
+            int[] matchedLengths = matchPaths();
+            for (int column = 0; column < schema.getColumnCount(); column++) {
+                pathColumns.set(
+                        column,
+                        schema.getKind(column).hasText()
+                                && matchedLengths[schema.getPathIndex(column)] == path.length() + 1);
+            }
+        }
+
+        /** Returns the column of each slot at the path, in the order of the source. */
+        int[] getColumns(int skeleton) {
+            int[] columns = columnsBySkeleton[skeleton];
+            if (columns == null) {
+                columns = IntStream.range(0, schema.getSlotCount(skeleton))
+                        .map(slot -> schema.getColumnIndex(skeleton, slot))
+                        .filter(pathColumns::get)
+                        .toArray();
+                columnsBySkeleton[skeleton] = columns;
+            }
+            return columns;
+        }
+
+        /** Returns, for each JSON path, how much of the path and a final dot its keys spell, or -1. Parents precede their children. */
+        private int[] matchPaths() {
+            String target = path + ".";
+            ByteStrings names = schema.getPathNames();
+            int[] lengths = new int[schema.getPathCount()];
+            for (int index = Schema.ROOT_PATH + 1; index < lengths.length; index++) {
+                int length = lengths[schema.getParentPath(index)];
+                if (length >= 0 && !schema.isElement(index)) {
+                    BytesRef name = unescapeText(names.getBytes(), names.getStart(index), names.getLength(index));
+                    String key = new String(name.bytes, name.offset, name.length, UTF_8) + ".";
+                    length = target.startsWith(key, length) ? length + key.length() : -1;
+                }
+                lengths[index] = length;
+            }
+            return lengths;
+        }
+    }
+
+    private final class BlockCursor {
+        private final Batch batch;
+        private final int firstSourceIndex;
+        private final ValueReader block;
+        private final PathSlots slots;
+
+        /** For each column at the path, the index of its first value in or after {@link #nextRow}. */
+        private int[] valueIndices = new int[0];
+
+        private int nextRow = Integer.MAX_VALUE;
+
+        BlockCursor(Batch batch, int sourceIndex) {
+            this.batch = batch;
+            firstSourceIndex = batch.getSources().findBlockStart(sourceIndex);
+            block = TableReader.openValues(batch.getSources(), sourceIndex, pageBuffers);
+            slots = new PathSlots(block.getSchema());
+        }
+
+        @SuppressWarnings("ReferenceEquality") // A batch can load pages only while the store returns that instance.
+        boolean holdsSource(Batch sourceBatch, int sourceIndex) {
+            return sourceBatch == batch
+                    && sourceIndex >= firstSourceIndex
+                    && sourceIndex - firstSourceIndex < block.getRowCount();
+        }
+
+        void readRow(int sourceIndex, int owner) {
+            int row = sourceIndex - firstSourceIndex;
+            if (row != nextRow) {
+                moveToRow(row);
+            }
+            // It is set first, so that a read that fails and is repeated counts the values anew.
+            nextRow = row + 1;
+            for (int column : slots.getColumns(block.getSkeletonIndex(row))) {
+                values.reserveBytes(block.getRequiredCapacity());
+                int start = values.length;
+                int end = block.writeValue(column, valueIndices[column]++, values.bytes, start);
+                if (Words.findByte(values.bytes, start, end, '\\') < end) {
+                    values.addValue(owner, unescapeText(values.bytes, start, end - start));
+                } else {
+                    values.finishValue(owner, end);
+                }
+            }
+        }
+
+        private void moveToRow(int row) {
+            if (row < nextRow || row - nextRow > MAX_SKIPPED_ROW_COUNT) {
+                valueIndices = block.countValues(row);
+                return;
+            }
+            for (int skipped = nextRow; skipped < row; skipped++) {
+                for (int column : slots.getColumns(block.getSkeletonIndex(skipped))) {
+                    valueIndices[column]++;
+                }
+            }
+        }
     }
 }

@@ -1,18 +1,17 @@
 package io.seqstore.search.index.segment;
 
 import io.seqstore.common.batch.Batch;
-import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The sources from which hashed keywords read their values. Thread-safe. */
+/** The sources from which segments read their values. Thread-safe. */
 public interface SourceStore {
     /** While it is bound, segments read this store instead of their copy's, which closes when the copy moves. */
     ScopedValue<SourceStore> OF_CURRENT_VIEW = ScopedValue.newInstance();
 
-    /** Returns the source of each of the ascending {@code seqNos}, or null where compaction has removed it. */
-    List<byte @Nullable []> readSources(long[] seqNos);
-
-    /** Returns the first batch that overlaps the inclusive range, or null. */
-    @Nullable
-    Batch readFirstBatch(long fromSeqNo, long toSeqNo);
+    /**
+     * Passes {@code reader} the first batch that ends at or after {@code seqNo}, or null. The batch loads its pages on use, and only
+     * during the call. {@code reader} can run twice, and must not read a segment: an I/O error or corruption in it fails the copy.
+     */
+    <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader);
 }

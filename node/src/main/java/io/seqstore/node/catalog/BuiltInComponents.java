@@ -20,6 +20,8 @@ public final class BuiltInComponents {
             "logs-settings", createComponent("settings", createLogsSettings()),
             "ecs@mappings", createComponent("mappings", createEcsMapping()),
             "ecs@dynamic_templates", createComponent("mappings", createEcsMapping()),
+            "otel@mappings", createComponent("mappings", OtelTemplate.COMMON_MAPPING),
+            "logs-otel@mappings", createComponent("mappings", OtelTemplate.LOGS_MAPPING),
             "data-streams@mappings", createComponent("mappings", createDataStreamMapping()),
             "data-streams-mappings", createComponent("mappings", createDataStreamMapping()));
 

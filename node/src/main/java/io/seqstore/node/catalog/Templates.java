@@ -14,6 +14,7 @@ import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.search.query.JsonFields;
 import java.util.Comparator;
 import java.util.List;
@@ -67,7 +68,7 @@ public final class Templates {
                 .flatMap(type -> type.getValues(metadata).entrySet().stream());
     }
 
-    /** Takes the composable template of highest priority, or else all legacy templates, or else the built-in one. */
+    /** Takes the composable template of highest priority, or else all legacy templates, or else a built-in one. */
     public static Match matchTemplates(ClusterMetadata metadata, String name) {
         List<Map.Entry<String, Header>> composable = listMatches(COMPOSABLE_HEADERS.getValues(metadata), name);
         if (!composable.isEmpty()) {
@@ -81,10 +82,15 @@ public final class Templates {
         }
         List<Map.Entry<String, Header>> legacy = listMatches(LEGACY_HEADERS.getValues(metadata), name);
         if (legacy.isEmpty() && Wildcards.matches(BUILT_IN_PATTERN, name)) {
-            return new Match(
-                    LifecyclePolicy.BUILT_IN_NAME,
-                    Target.DATA_STREAM_BY_DEFAULT,
-                    IndexDefinition.EMPTY.withSetting(LifecyclePolicy.POLICY_NAME_KEY, LifecyclePolicy.BUILT_IN_NAME));
+            IndexDefinition defaults =
+                    IndexDefinition.EMPTY.withSetting(LifecyclePolicy.POLICY_NAME_KEY, LifecyclePolicy.BUILT_IN_NAME);
+            return OtelTemplate.matchesName(metadata, name)
+                    ? new Match(
+                            OtelTemplate.NAME,
+                            Target.DATA_STREAM_BY_DEFAULT,
+                            composeTemplate(
+                                    defaults, OtelTemplate.BODY, component -> findComponent(metadata, component)))
+                    : new Match(LifecyclePolicy.BUILT_IN_NAME, Target.DATA_STREAM_BY_DEFAULT, defaults);
         }
         return new Match(
                 "",
@@ -177,6 +183,10 @@ public final class Templates {
         for (String user : listComponentUsers(metadata, name)) {
             validateComposition(metadata, requireNonNull(COMPOSABLE.findValue(metadata, user)), components);
         }
+        if (readStrings(OtelTemplate.BODY, "composed_of").contains(name)
+                && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0)) {
+            validateComposition(metadata, OtelTemplate.BODY, components);
+        }
         return body;
     }
 
@@ -225,7 +235,12 @@ public final class Templates {
     }
 
     private static IndexDefinition composeTemplate(JsonNode template, Function<String, @Nullable JsonNode> components) {
-        IndexDefinition definition = IndexDefinition.EMPTY;
+        return composeTemplate(IndexDefinition.EMPTY, template, components);
+    }
+
+    private static IndexDefinition composeTemplate(
+            IndexDefinition defaults, JsonNode template, Function<String, @Nullable JsonNode> components) {
+        IndexDefinition definition = defaults;
         for (String componentName : readStrings(template, "composed_of")) {
             JsonNode component = components.apply(componentName);
             if (component != null) {

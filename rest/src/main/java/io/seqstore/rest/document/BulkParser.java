@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BulkParser {
     /** An item's share of the bookkeeping and of the response. */
-    private static final int MEMORY_BYTES_PER_ITEM = 400;
+    static final int MEMORY_BYTES_PER_ITEM = 400;
 
     /** An error quotes its input twice, in a response buffer that grows by doubling. */
     private static final int MEMORY_BYTES_PER_QUOTED_BYTE = 8;
@@ -38,7 +38,7 @@ final class BulkParser {
     private static final long MAX_SLICE_BYTES = 64 << 20;
 
     /** Each missing target costs a controller transaction, and those of one slice run together. */
-    private static final int MAX_SLICE_TARGET_COUNT = 1000;
+    static final int MAX_SLICE_TARGET_COUNT = 1000;
 
     private static final Map<String, WriteAction> ACTIONS = Map.of(
             "index",

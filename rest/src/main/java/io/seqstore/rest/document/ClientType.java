@@ -23,13 +23,16 @@ enum ClientType {
     JAVA(HttpResponseStatus.CONTINUE),
 
     /** It resends a failed request without limit, but reads no item. An interim response does not extend its timeout of 10 s. */
-    SYSLOG_NG(null);
+    SYSLOG_NG(null),
+
+    /** An OpenTelemetry exporter. It resends only whole requests, a few times, and has a timeout of 10 s. */
+    OTLP(null);
 
     /** A primary recognizes a retried request for this long. */
     private static final Duration HOLD_TIMEOUT = Duration.ofHours(1);
 
-    /** The last resend can take another second. */
-    private static final Duration SYSLOG_NG_HOLD_TIMEOUT = Duration.ofSeconds(8);
+    /** For a client that waits 10 s. The last resend can take another second. */
+    private static final Duration SHORT_HOLD_TIMEOUT = Duration.ofSeconds(8);
 
     private final @Nullable Integer interimStatus;
 
@@ -59,7 +62,7 @@ enum ClientType {
             case STANDARD -> Duration.ZERO;
             case WINSTON -> HOLD_TIMEOUT;
             case JAVASCRIPT_BULK_HELPER, JAVA -> request.getRemainingTimeout(HOLD_TIMEOUT);
-            case SYSLOG_NG -> request.getRemainingTimeout(SYSLOG_NG_HOLD_TIMEOUT);
+            case SYSLOG_NG, OTLP -> request.getRemainingTimeout(SHORT_HOLD_TIMEOUT);
         };
     }
 

@@ -19,7 +19,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** {@code _bulk}, and the single-document writes, each of which is a bulk of one item. */
+/** {@code _bulk}, OTLP logs, and the single-document writes, each of which is a bulk of one item. */
 public final class WriteEndpoints {
     /** Up to this size, parsing and compressing on the event loop costs less than changing threads. */
     private static final int MAX_INLINE_BYTES = 16 * 1024;
@@ -56,6 +56,11 @@ public final class WriteEndpoints {
                 .acceptParameters("write_index", "resend_index")
                 .markAsTask(TaskAction.BULK)
                 .handleAsync(this::writeBulk);
+        addWriteRoute(router, "POST", "/_otlp/v1/logs", "/v1/logs")
+                .acceptParameters("pipeline")
+                .useProtocol(OtlpExport.PROTOCOL)
+                .markAsTask(TaskAction.BULK)
+                .handleAsync(this::writeOtlpLogs);
         // rsyslog posts to the path of a mapping type, which defaults to "events".
         addWriteRoute(router, "POST", "/{index}/_doc", "/{index}/events")
                 .acceptParameters(WriteHeader.OPTION_NAMES)
@@ -102,6 +107,14 @@ public final class WriteEndpoints {
         });
     }
 
+    private CompletableFuture<RestResponse> writeOtlpLogs(RestRequest request) {
+        bulkListener.run();
+        return parseItems(
+                request,
+                () -> new OtlpExport(services, request, workers.createExecutor(request), maxDocumentBytes),
+                OtlpExport::writeRecords);
+    }
+
     private CompletableFuture<RestResponse> indexDocument(RestRequest request) {
         boolean isCreate =
                 request.getChoiceParameter("op_type", "index", "create").equals("create");
@@ -131,14 +144,12 @@ public final class WriteEndpoints {
         return items;
     }
 
-    private CompletableFuture<RestResponse> parseItems(
-            RestRequest request,
-            Supplier<WriteItems> parser,
-            Function<WriteItems, CompletableFuture<RestResponse>> continuation) {
+    private <T> CompletableFuture<RestResponse> parseItems(
+            RestRequest request, Supplier<T> parser, Function<T, CompletableFuture<RestResponse>> continuation) {
         return CompletableFuture.completedFuture(parser)
                 .thenComposeAsync(
                         pendingParser -> {
-                            WriteItems items;
+                            T items;
                             try {
                                 items = pendingParser.get();
                             } catch (StoreException e) {

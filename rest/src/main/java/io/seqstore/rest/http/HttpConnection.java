@@ -212,9 +212,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
             current.isKeepAlive = false;
             String reason = message.decoderResult().cause().getMessage();
             sendResponse(
-                    context,
-                    current,
-                    RestResponse.ofError(StoreException.ofIllegalArgument("invalid HTTP: " + reason)));
+                    context, current, current.renderError(StoreException.ofIllegalArgument("invalid HTTP: " + reason)));
         } else if (message instanceof HttpContent content) {
             receiveContent(context, current, content);
         } else {
@@ -249,7 +247,7 @@ final class HttpConnection extends ChannelInboundHandlerAdapter {
 
     private void refuseRequest(ChannelHandlerContext context, HttpExchange current, Throwable failure) {
         current.request.getBody().release();
-        RestResponse refusal = RestResponse.ofError(failure);
+        RestResponse refusal = current.renderError(failure);
         enterState(State.DISCARDING_BODY);
         if (current.isContinueExpected) {
             current.isKeepAlive = false;

@@ -18,7 +18,6 @@ import io.netty.util.AsciiString;
 import io.seqstore.common.StoreException;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -28,12 +27,6 @@ final class HttpExchange {
     private static final AsciiString PRODUCT_HEADER = AsciiString.cached("X-Elastic-Product");
     private static final AsciiString TIMING_HEADER = AsciiString.cached("Server-Timing");
     private static final AsciiString PRODUCT = AsciiString.cached("Elasticsearch");
-    /** An HTML form cannot send any of these, so a web page cannot submit a body without a CORS preflight. */
-    private static final Set<String> MEDIA_TYPES = Set.of(
-            "application/json",
-            "application/x-ndjson",
-            "application/vnd.elasticsearch+json",
-            "application/vnd.elasticsearch+x-ndjson");
 
     /** What a waiting handler retains: its channel, exchange, and futures or stack. */
     private static final int HANDLER_BYTES = 5 * 1024;
@@ -110,7 +103,7 @@ final class HttpExchange {
         // The liveness probe never waits, and is answered under any load.
         int kibibytes = request.getPath().equals("/_health/live") ? 0 : estimateHandlerKibibytes();
         if (!resources.handlerKibibytes().tryAcquire(kibibytes)) {
-            return CompletableFuture.completedFuture(RestResponse.ofError(StoreException.ofOverload(
+            return CompletableFuture.completedFuture(renderError(StoreException.ofOverload(
                     "too many requests are in progress, including those of disconnected clients; retry later")));
         }
         services.statistics().activeRequests.increment();
@@ -127,7 +120,7 @@ final class HttpExchange {
         return response.thenCompose(this::formatResponse).handle((result, failure) -> {
             services.statistics().activeRequests.decrement();
             resources.handlerKibibytes().release(kibibytes);
-            return failure == null ? result : RestResponse.ofError(failure);
+            return failure == null ? result : renderError(failure);
         });
     }
 
@@ -196,14 +189,17 @@ final class HttpExchange {
     }
 
     private void checkContentType() {
-        CharSequence mediaType = HttpUtil.getMimeType(head);
-        if (mediaType == null
-                || !MEDIA_TYPES.contains(mediaType.toString().trim().toLowerCase(Locale.ROOT))) {
+        Protocol protocol = Objects.requireNonNull(route).protocol();
+        if (!protocol.mediaTypes().contains(request.getMediaType())) {
             throw new StoreException(
-                    406,
+                    protocol.mediaTypeStatus(),
                     "media_type_header_exception",
-                    "Content-Type header [" + mediaType + "] is not supported; use application/json");
+                    "Content-Type header [" + HttpUtil.getMimeType(head) + "] is not supported; use application/json");
         }
+    }
+
+    RestResponse renderError(Throwable failure) {
+        return RestResponse.ofError(failure, route == null ? Protocol.ELASTICSEARCH : route.protocol(), request);
     }
 
     /** The result is complete unless the response has a remainder, in which case it has no body yet. */

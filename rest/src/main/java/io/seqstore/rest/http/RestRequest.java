@@ -11,6 +11,7 @@ import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import io.seqstore.common.Cancellation;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -78,6 +80,12 @@ public final class RestRequest {
 
     public @Nullable String getHeader(CharSequence name) {
         return head.headers().get(name);
+    }
+
+    /** Returns the Content-Type in lowercase and without parameters, or the empty string. */
+    public String getMediaType() {
+        CharSequence mediaType = HttpUtil.getMimeType(head);
+        return mediaType == null ? "" : mediaType.toString().trim().toLowerCase(Locale.ROOT);
     }
 
     /**

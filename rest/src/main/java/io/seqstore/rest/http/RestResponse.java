@@ -78,12 +78,12 @@ public record RestResponse(
         return new RestResponse(status, contentType, body, body.length, Map.of(), false, null);
     }
 
-    static RestResponse ofError(Throwable failure) {
+    static RestResponse ofError(Throwable failure, Protocol protocol, RestRequest request) {
         StoreException error = StoreException.from(failure);
         if (error.getStatus() == 500) {
             LOGGER.warn("HTTP request failed", error);
         }
-        RestResponse response = ofJson(error.getStatus(), createErrorBody(error));
+        RestResponse response = protocol.errorRenderer().apply(request, error);
         String retrySeconds = RetryAfter.findSeconds(error);
         if (retrySeconds != null) {
             return response.withHeader("Retry-After", retrySeconds);

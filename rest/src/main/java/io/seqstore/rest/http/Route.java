@@ -6,6 +6,7 @@ import java.util.Set;
 record Route(
         Privilege privilege,
         Set<String> parameters,
+        Protocol protocol,
         boolean acceptsBody,
         boolean isDocumentWrite,
         boolean isTraced,

@@ -46,6 +46,7 @@ public final class Router {
         private final String methods;
         private final String[] paths;
         private final Set<String> parameters = new HashSet<>(COMMON_PARAMETERS);
+        private Protocol protocol = Protocol.ELASTICSEARCH;
         private boolean acceptsBody;
         private boolean isDocumentWrite;
         private @Nullable TaskAction taskAction;
@@ -76,6 +77,11 @@ public final class Router {
             return this;
         }
 
+        public RouteBuilder useProtocol(Protocol routeProtocol) {
+            protocol = routeProtocol;
+            return this;
+        }
+
         /** Runs the route on {@link HttpServices#writeResources}. */
         public RouteBuilder markAsDocumentWrite() {
             isDocumentWrite = true;
@@ -93,6 +99,7 @@ public final class Router {
             Route route = new Route(
                     privilege,
                     Set.copyOf(parameters),
+                    protocol,
                     acceptsBody,
                     isDocumentWrite,
                     action != null,

@@ -111,8 +111,11 @@ class ShipperSequenceIT extends SharedCluster {
     void servesOpenTelemetryCollector() throws IOException {
         String path = "/_bulk?require_data_stream=true&include_source_on_error=false"
                 + "&filter_path=items.*._index,items.*.status,items.*.failure_store,items.*.error.type,items.*.error.reason";
-        JsonResponse response =
-                postCompressedBulk(path, createBulk("{'create':{'_index':'logs-generic.otel-default'}}", 500));
+        String item = """
+                {'create':{'_index':'logs-generic.otel-default'}}
+                {'@timestamp':'1799143200123.456789','severity_text':'WARN','body':{'text':'disk full'},'resource':{},'scope':{}}
+                """;
+        JsonResponse response = postCompressedBulk(path, item.repeat(500));
         checkStored("logs-generic.otel-default", 500, response);
         assertThat(response.getJson().findValuesAsText("_index"))
                 .hasSize(500)

@@ -46,6 +46,9 @@ class TemplateUpgradeIT {
                     /existing {ANALYSIS,'mappings':{'properties':{'point':{'type':'geo_point','synthetic_source_keep':'all'}},
                      'dynamic_templates':[{'t':{'match':'t','mapping':{'time_series_dimension':true}}}]}}""").requireSuccess();
 
+            sendRequest(client, "/_data_stream/logs-old.otel-default ").requireSuccess();
+            assertThat(client.post("/v1/logs", "{}").text()).contains("feature level");
+
             for (String request : REQUESTS) {
                 JsonResponse response = sendRequest(client, request);
                 assertThat(response.status()).as(request).isEqualTo(400);
@@ -55,6 +58,10 @@ class TemplateUpgradeIT {
                     .requireSuccess();
 
             REQUESTS.forEach(request -> sendRequest(client, request).requireSuccess());
+            client.post("/logs-old.otel-default/_rollover").requireSuccess();
+            sendRequest(client, "/_data_stream/logs-new.otel-default ").requireSuccess();
+            assertThat(client.get("/logs-old.otel-default/_mapping").text()).doesNotContain("passthrough");
+            assertThat(client.get("/logs-new.otel-default/_mapping").text()).contains("passthrough");
         }
     }
 

@@ -1,0 +1,95 @@
+package io.seqstore.rest.otlp;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.seqstore.rest.otlp.Field.MessageType;
+import java.io.IOException;
+
+/** Converts {@code AnyValue} and {@code KeyValue} messages to plain JSON. */
+record ValueDecoder(MessageReader reader) {
+    private static final byte[] NULL = "null".getBytes(UTF_8);
+    private static final byte[] TRUE = "true".getBytes(UTF_8);
+    private static final byte[] FALSE = "false".getBytes(UTF_8);
+    private static final byte[] EMPTY_KEY = "\"\":".getBytes(UTF_8);
+
+    enum Shape {
+        NULL,
+        SCALAR,
+        OBJECT,
+        ARRAY_OF_OBJECTS,
+        OTHER_ARRAY
+    }
+
+    Shape appendValue(JsonBuffer output) throws IOException {
+        int start = output.getLength();
+        Shape shape = Shape.NULL;
+        reader.enterMessage();
+        for (Field field; (field = reader.nextField(MessageType.ANY_VALUE)) != null; ) {
+            // The last alternative applies.
+            output.truncate(start);
+            shape = Shape.SCALAR;
+            switch (field) {
+                case STRING_VALUE -> reader.copyString(output);
+                case BOOL_VALUE -> output.appendBytes(reader.readBoolean() ? TRUE : FALSE);
+                case INT_VALUE -> output.appendInteger(reader.readInteger());
+                case DOUBLE_VALUE -> output.appendDouble(reader.readDouble());
+                case BYTES_VALUE -> reader.copyBytes(output);
+                case ARRAY_VALUE -> shape = appendArray(output);
+                default -> shape = appendObject(output);
+            }
+        }
+        if (shape == Shape.NULL) {
+            output.appendBytes(NULL);
+        }
+        return shape;
+    }
+
+    private Shape appendArray(JsonBuffer output) throws IOException {
+        int start = output.appendByte('[').getLength();
+        boolean hasOnlyObjects = true;
+        reader.enterMessage();
+        while (reader.nextField(MessageType.VALUE_LIST) != null) {
+            hasOnlyObjects &= appendValue(output.getLength() > start ? output.appendByte(',') : output) == Shape.OBJECT;
+        }
+        output.appendByte(']');
+        return hasOnlyObjects ? Shape.ARRAY_OF_OBJECTS : Shape.OTHER_ARRAY;
+    }
+
+    private Shape appendObject(JsonBuffer output) throws IOException {
+        int start = output.appendByte('{').getLength();
+        reader.enterMessage();
+        while (reader.nextField(MessageType.VALUE_LIST) != null) {
+            appendMember(output.getLength() > start ? output.appendByte(',') : output);
+        }
+        output.appendByte('}');
+        return Shape.OBJECT;
+    }
+
+    /** Appends {@code "key":value}, and returns the position of the value. */
+    int appendMember(JsonBuffer output) throws IOException {
+        int start = output.getLength();
+        int valueStart = start;
+        reader.enterMessage();
+        for (Field field; (field = reader.nextField(MessageType.KEY_VALUE)) != null; ) {
+            if (field == Field.VALUE) {
+                appendValue(output.truncate(valueStart));
+            } else if (valueStart > start) {
+                throw new IOException("an attribute has more than one [key]");
+            } else {
+                int keyStart = output.getLength();
+                reader.copyString(output);
+                valueStart += output.appendByte(':').getLength() - keyStart;
+                output.moveTail(keyStart, start);
+            }
+        }
+        if (valueStart == start) {
+            int keyStart = output.getLength();
+            output.appendBytes(EMPTY_KEY).moveTail(keyStart, start);
+            valueStart += EMPTY_KEY.length;
+        }
+        if (valueStart == output.getLength()) {
+            output.appendBytes(NULL);
+        }
+        return valueStart;
+    }
+}

@@ -46,4 +46,4 @@ A later run on a saturated machine, at 30,000 documents/s, had a search p50 of 8
 
 **Test.** `SlowNodeScenarioTest`.
 
-**Still open.** With four runnable threads per core, `OverloadIT` saw the circular resignation again after its fix: two nodes each called both peers impaired within 0.6 s, and shards reached term 4. The promise check passed.
+**Later.** With four runnable threads per core, `OverloadIT` saw the circular resignation again after its fix: two nodes each called both peers impaired within 0.6 s, and shards reached term 4. [720](720-resignation-needs-a-better-successor.md) fixes that.

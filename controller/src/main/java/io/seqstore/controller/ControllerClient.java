@@ -97,6 +97,7 @@ public final class ControllerClient implements AutoCloseable {
     private volatile LongSupplier durableLogPosition = () -> 0;
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
+    private volatile Supplier<Set<String>> outlierPeers = Set::of;
     private volatile BooleanSupplier floodStage = () -> false;
     private volatile BooleanSupplier diskFailed = () -> false;
     private volatile BooleanSupplier shardThreadStalled = () -> false;
@@ -229,9 +230,10 @@ public final class ControllerClient implements AutoCloseable {
         writeCounters = counters;
     }
 
-    /** Supplies the nodes to which this node's links are slow or broken, for allocation. */
-    public void setImpairedPeers(Supplier<Set<String>> nodeNames) {
-        impairedPeers = nodeNames;
+    /** Supplies {@link NodeUsage#impairedPeers} and {@link NodeUsage#outlierPeers}. */
+    public void setImpairedPeers(Supplier<Set<String>> impairedNames, Supplier<Set<String>> outlierNames) {
+        impairedPeers = impairedNames;
+        outlierPeers = outlierNames;
     }
 
     /** Supplies whether this node's disk is at its flood-stage watermark. */
@@ -506,7 +508,8 @@ public final class ControllerClient implements AutoCloseable {
             network.send(
                     leader,
                     MessageTypes.REPORT_USAGE,
-                    new NodeUsage(diskUsedFraction, false, Map.of(), impairedPeers.get(), true).encode());
+                    new NodeUsage(diskUsedFraction, false, Map.of(), impairedPeers.get(), true, outlierPeers.get())
+                            .encode());
         }
     }
 
@@ -520,7 +523,8 @@ public final class ControllerClient implements AutoCloseable {
                         floodStage.getAsBoolean(),
                         usageSampler.sampleWriteRates(writeCounters.get(), ports.getMonotonicMillis()),
                         impairedPeers.get(),
-                        diskFailed.getAsBoolean());
+                        diskFailed.getAsBoolean(),
+                        outlierPeers.get());
                 network.send(leader, MessageTypes.REPORT_USAGE, usage.encode());
             }
         } catch (IOException e) {

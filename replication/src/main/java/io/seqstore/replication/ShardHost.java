@@ -54,7 +54,7 @@ public final class ShardHost {
     /** Unsettled copies are visited this often, without any message, to end retention windows and retry file operations. */
     private static final long SWEEP_MILLIS = 1_000;
 
-    /** All copies are visited this often, because a refused resignation for impaired links is permitted again later. */
+    /** All copies are visited this often, and whenever the verdict on the links changes. */
     private static final long FULL_SWEEP_MILLIS = 30_000;
 
     private final HostContext context;

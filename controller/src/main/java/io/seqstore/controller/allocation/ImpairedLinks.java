@@ -18,22 +18,24 @@ import java.util.stream.Collectors;
 /** Attributes the slow or broken links that nodes report to as few nodes as possible. Not thread-safe. */
 public final class ImpairedLinks {
     /** A link counts from its second consecutive report, because one report can predate the end of a pause or partition. */
-    private record Reports(Set<String> latestPeers, Set<String> confirmedPeers) {}
+    private record Reports(Set<String> latestPeers, Set<String> confirmedPeers, Set<String> confirmedOutliers) {}
 
     private final Map<String, Reports> reportsByNode = new HashMap<>();
 
-    public void recordReport(String nodeName, Set<String> impairedPeers) {
+    public void recordReport(String nodeName, Set<String> impairedPeers, Set<String> outlierPeers) {
         Reports previous = reportsByNode.get(nodeName);
         Set<String> confirmedPeers = new HashSet<>(impairedPeers);
         confirmedPeers.retainAll(previous == null ? Set.of() : previous.latestPeers());
-        reportsByNode.put(nodeName, new Reports(impairedPeers, confirmedPeers));
+        Set<String> confirmedOutliers = new HashSet<>(outlierPeers);
+        confirmedOutliers.retainAll(confirmedPeers);
+        reportsByNode.put(nodeName, new Reports(impairedPeers, confirmedPeers, confirmedOutliers));
     }
 
-    /** Returns for each node the peers that two consecutive reports have named. */
-    public Map<String, Set<String>> getConfirmedPeersByNode() {
+    /** Returns for each node the peers that two consecutive reports have named, and that are much slower than another peer. */
+    public Map<String, Set<String>> getOutlierPeersByNode() {
         return reportsByNode.entrySet().stream()
                 .collect(Collectors.toMap(
-                        Map.Entry::getKey, entry -> entry.getValue().confirmedPeers()));
+                        Map.Entry::getKey, entry -> entry.getValue().confirmedOutliers()));
     }
 
     public void clearReports() {

@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 
 /**
  * Finds the live nodes that their peers find slow, and moves primaries off them. A peer <em>reports</em> a node while its link to
- * it is impaired, or while a replica that it has removed from that node stays out of sync. Not thread-safe.
+ * it is impaired and that to another node is fast, or while a replica that it has removed from that node stays out of sync. Not thread-safe.
  */
 public final class SlowNodes {
     /** One peer cannot tell a slow node from a bad link, or from its own fault. */
@@ -52,7 +52,7 @@ public final class SlowNodes {
      * Returns the nodes that several peers report. Peers that are themselves reported by several do not count, so there is no such
      * node if all are equally slow.
      */
-    public Set<String> findSlowNodes(ClusterMetadata metadata, Map<String, Set<String>> impairedPeersByNode) {
+    public Set<String> findSlowNodes(ClusterMetadata metadata, Map<String, Set<String>> outlierPeersByNode) {
         primaryNodesByRemoval.keySet().removeIf(removal -> {
             ShardMetadata shard = metadata.findShard(removal.shardId());
             return shard == null || !isUnexplained(removal, shard, metadata);
@@ -61,7 +61,7 @@ public final class SlowNodes {
         primaryNodesByRemoval.forEach((removal, primaryNode) -> reportersByNode
                 .computeIfAbsent(removal.copy().nodeName(), _ -> new HashSet<>())
                 .add(primaryNode));
-        impairedPeersByNode.forEach((reporter, impairedPeers) -> impairedPeers.forEach(nodeName ->
+        outlierPeersByNode.forEach((reporter, outlierPeers) -> outlierPeers.forEach(nodeName ->
                 reportersByNode.computeIfAbsent(nodeName, _ -> new HashSet<>()).add(reporter)));
         reportersByNode.values().removeIf(reporters -> reporters.size() < MIN_REPORTER_COUNT);
         return reportersByNode.entrySet().stream()

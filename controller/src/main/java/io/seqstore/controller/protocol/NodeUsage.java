@@ -12,16 +12,18 @@ import java.util.Set;
  *
  * @param writeRates operations per second of each shard whose primary is on the node and is not idle
  * @param impairedPeers the nodes to which the node's links are slow or broken
+ * @param outlierPeers those of {@code impairedPeers} that are much slower than another peer
  */
 public record NodeUsage(
         double diskUsedFraction,
         boolean atFloodStage,
         Map<ShardId, Double> writeRates,
         Set<String> impairedPeers,
-        boolean diskFailed) {
+        boolean diskFailed,
+        Set<String> outlierPeers) {
     public NodeUsage(
             double diskUsedFraction, boolean atFloodStage, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
-        this(diskUsedFraction, atFloodStage, writeRates, impairedPeers, false);
+        this(diskUsedFraction, atFloodStage, writeRates, impairedPeers, false, Set.of());
     }
 
     public static NodeUsage readFrom(WireReader reader) {
@@ -36,7 +38,8 @@ public record NodeUsage(
                 atFloodStage,
                 writeRates,
                 Set.copyOf(reader.readList(WireReader::readString)),
-                reader.hasRemaining() && reader.readBoolean());
+                reader.hasRemaining() && reader.readBoolean(),
+                reader.hasRemaining() ? Set.copyOf(reader.readList(WireReader::readString)) : Set.of());
     }
 
     public WireWriter encode() {
@@ -46,6 +49,7 @@ public record NodeUsage(
                 .writeVarInt(writeRates.size());
         writeRates.forEach((shardId, rate) -> writer.writeShardId(shardId).writeDouble(rate));
         return writer.writeCollection(impairedPeers, (nodeName, output) -> output.writeString(nodeName))
-                .writeBoolean(diskFailed);
+                .writeBoolean(diskFailed)
+                .writeCollection(outlierPeers, (nodeName, output) -> output.writeString(nodeName));
     }
 }

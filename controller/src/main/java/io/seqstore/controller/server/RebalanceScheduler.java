@@ -72,7 +72,7 @@ public final class RebalanceScheduler {
 
     public void recordUsage(String nodeName, NodeUsage usage) {
         usageByNode.put(nodeName, usage);
-        impairedLinks.recordReport(nodeName, usage.impairedPeers());
+        impairedLinks.recordReport(nodeName, usage.impairedPeers(), usage.outlierPeers());
     }
 
     /** A node that resigns a primary or has a copy removed is slow or partly cut off, and gets no more work for now. */
@@ -130,7 +130,7 @@ public final class RebalanceScheduler {
                 }
             }
         }
-        Set<String> slowNodeNames = slowNodes.findSlowNodes(metadata, impairedLinks.getConfirmedPeersByNode());
+        Set<String> slowNodeNames = slowNodes.findSlowNodes(metadata, impairedLinks.getOutlierPeersByNode());
         // Primaries return by balancing, once the node has been healthy for the rebalance delay.
         slowNodeNames.forEach(nodeName -> lastFaultMillisByNode.put(nodeName, nowMillis));
         List<Move> handoffs = SlowNodes.planHandoffs(metadata, slowNodeNames);

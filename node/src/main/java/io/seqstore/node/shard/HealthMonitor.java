@@ -2,12 +2,12 @@ package io.seqstore.node.shard;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.seqstore.common.PeriodicTasks;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.health.HealthPolicy;
 import io.seqstore.replication.health.HealthPolicy.Decision;
 import io.seqstore.replication.health.HealthVerdict;
+import io.seqstore.replication.health.KeepAlive;
 import io.seqstore.replication.health.NodeSample;
 import io.seqstore.storage.NodeStorage;
 import io.seqstore.transport.Lane;
@@ -56,8 +56,9 @@ final class HealthMonitor implements AutoCloseable {
         this.storage = storage;
         policy = new HealthPolicy(peers.getLocalNodeName());
         peers.getTransport().registerHandler(MessageTypes.KEEP_ALIVE, message -> {
+            KeepAlive keepAlive = KeepAlive.readFrom(message.getPayload());
             synchronized (policy) {
-                policy.recordKeepAlive(message.getSender(), ShardLoop.getMonotonicMillis());
+                policy.recordKeepAlive(message.getSender(), keepAlive, ShardLoop.getMonotonicMillis());
             }
         });
     }
@@ -97,7 +98,9 @@ final class HealthMonitor implements AutoCloseable {
 
     void start(ControllerClient controller) {
         controller.setDiskFailed(() -> storage.hasLogFailure() || decision.logStalled());
-        controller.setImpairedPeers(() -> decision.verdict().impairedPeers());
+        controller.setImpairedPeers(
+                () -> decision.verdict().impairedPeers(),
+                () -> decision.verdict().findOutlierPeers());
         controller.setShardThreadStalled(() -> probes.stream()
                 .anyMatch(probe ->
                         decision.verdict().isLoopStalled(ShardLoop.getMonotonicMillis() - probe.lastTickMillis)));
@@ -119,7 +122,11 @@ final class HealthMonitor implements AutoCloseable {
         pressure.setLocalLoad(decision.load());
         decision.pingTargets().forEach(this::sendPing);
         for (String nodeName : decision.keepAliveTargets()) {
-            peers.sendMessage(nodeName, Lane.CONTROL, MessageTypes.KEEP_ALIVE, new WireWriter(0));
+            peers.sendMessage(
+                    nodeName,
+                    Lane.CONTROL,
+                    MessageTypes.KEEP_ALIVE,
+                    decision.createKeepAlive().encode());
         }
         for (String nodeName : decision.silentReplicaNodes()) {
             loops.notifyHosts(host -> host.onPeerSilent(nodeName));

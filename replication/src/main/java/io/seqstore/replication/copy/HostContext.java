@@ -1,6 +1,5 @@
 package io.seqstore.replication.copy;
 
-import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.health.HealthVerdict;
@@ -19,10 +18,6 @@ public final class HostContext {
 
     private static final long FILE_COPY_BURST_MILLIS = 100;
 
-    /** If every link is slow, no successor is better, so resignations for impaired links are rare. */
-    private static final long LINK_RESIGNATION_INTERVAL_MILLIS = 300_000;
-
-    private final Set<ShardId> linkResignations = new HashSet<>();
     private final Set<String> laggingNodes = new HashSet<>();
     private final HostConfig config;
     private final HostPorts ports;
@@ -30,7 +25,6 @@ public final class HostContext {
     private final ReplayTracker replayTracker = new ReplayTracker();
     private ClusterMetadata metadata = ClusterMetadata.EMPTY;
     private HealthVerdict healthVerdict = HealthVerdict.NORMAL;
-    private long linkResignationMillis = -LINK_RESIGNATION_INTERVAL_MILLIS;
     private long lastClockMillis;
     private long nowMillis;
     private long lastId;
@@ -73,15 +67,6 @@ public final class HostContext {
         Set<String> nodeNames = Set.copyOf(laggingNodes);
         laggingNodes.clear();
         return nodeNames;
-    }
-
-    /** Returns whether the primary of {@code shardId} may resign for impaired links, which it may once per interval. */
-    public boolean tryPermitLinkResignation(ShardId shardId) {
-        if (nowMillis - linkResignationMillis >= LINK_RESIGNATION_INTERVAL_MILLIS) {
-            linkResignationMillis = nowMillis;
-            linkResignations.clear();
-        }
-        return linkResignations.add(shardId);
     }
 
     public ClusterMetadata getMetadata() {

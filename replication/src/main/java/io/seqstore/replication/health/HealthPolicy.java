@@ -36,6 +36,9 @@ public final class HealthPolicy {
 
     private static final double PAUSE_WINDOW_MILLIS = 3_000;
 
+    /** The round trips that a peer reports count for this long, which covers one lost keep-alive. */
+    private static final long PEER_REPORT_MILLIS = 3 * KeepAliveHistory.INTERVAL_MILLIS;
+
     /** A longer gap between two samples is a pause of this process, and says nothing about the disk. */
     private static final long MAX_STEP_MILLIS = 1_000;
 
@@ -46,6 +49,7 @@ public final class HealthPolicy {
      * @param load for the peers
      * @param logStalled writes to the WAL neither complete nor fail, as on a frozen file system
      * @param pingTargets each ping must be followed by {@link #recordPing}
+     * @param keepAliveTargets the receivers of {@link #createKeepAlive}
      * @param silentReplicaNodes the nodes that the local primaries must test
      */
     public record Decision(
@@ -57,7 +61,13 @@ public final class HealthPolicy {
             List<String> silentReplicaNodes) {
         public static final Decision INITIAL =
                 new Decision(HealthVerdict.NORMAL, NodeLoad.NONE, false, List.of(), List.of(), List.of());
+
+        public KeepAlive createKeepAlive() {
+            return new KeepAlive(verdict.roundTripsMillis());
+        }
     }
+
+    private record PeerReport(Map<String, Long> roundTripsMillis, long receiptMillis) {}
 
     private final String localNode;
     private final KeepAliveHistory keepAlives;
@@ -65,8 +75,12 @@ public final class HealthPolicy {
     /** The watched links. All are pinged until all have proven fast, so a slow one is compared with current measurements. */
     private final Map<String, LinkHistory> linksByNode = new TreeMap<>();
 
+    /** The watched links that are measured only for comparison, and only while another is slow. */
+    private final Set<String> comparedNodes = new HashSet<>();
+
     private final Map<String, Long> newRoundTripsMillis = new HashMap<>();
     private final Map<String, LoadHistory> loadsByNode = new HashMap<>();
+    private final Map<String, PeerReport> reportsByNode = new HashMap<>();
     private @Nullable NodeSample previousSample;
     private @Nullable NodeSample cpuIntervalStart;
     private boolean cpuBound;
@@ -80,13 +94,28 @@ public final class HealthPolicy {
         keepAlives = new KeepAliveHistory(localNode);
     }
 
-    public void recordKeepAlive(String senderNode, long nowMillis) {
+    /** If the sender finds its link to this node slow, this node measures the same links, so that the sender can compare them. */
+    public void recordKeepAlive(String senderNode, KeepAlive keepAlive, long nowMillis) {
         keepAlives.recordKeepAlive(senderNode, nowMillis);
+        Map<String, Long> roundTripsMillis = keepAlive.roundTripsMillis();
+        if (roundTripsMillis.getOrDefault(localNode, 0L) <= Timeouts.LAG_MILLIS) {
+            reportsByNode.remove(senderNode);
+            return;
+        }
+        reportsByNode.put(senderNode, new PeerReport(roundTripsMillis, nowMillis));
+        watchNodes(List.of(senderNode), nowMillis);
+        watchNodes(
+                roundTripsMillis.keySet().stream()
+                        .filter(nodeName -> !nodeName.equals(localNode)
+                                && roundTripsMillis.getOrDefault(nodeName, 0L) > Timeouts.LAG_MILLIS)
+                        .toList(),
+                nowMillis);
     }
 
     /** Starts to measure the links to {@code nodeNames}. A healthy cluster sends no pings. */
     public void watchNodes(Collection<String> nodeNames, long nowMillis) {
         nodeNames.forEach(nodeName -> linksByNode.computeIfAbsent(nodeName, _ -> new LinkHistory(nowMillis)));
+        comparedNodes.removeAll(nodeNames);
     }
 
     /** {@code roundTripMillis} is {@link #PING_TIMEOUT_MILLIS} for a ping that failed. */
@@ -114,12 +143,15 @@ public final class HealthPolicy {
             lastKeepAliveMillis = nowMillis;
             keepAlives.updatePeers(sample.metadata(), sample.localShards(), nowMillis);
         }
+        HealthVerdict verdict = createVerdict(nowMillis);
         return new Decision(
-                createVerdict(nowMillis),
+                verdict,
                 load,
                 logStallMillis > Timeouts.MAX_STALL_MILLIS,
                 pingTargets,
-                keepAlivesDue ? keepAlives.listTargetNodes() : List.of(),
+                keepAlivesDue
+                        ? keepAlives.listTargetNodes(verdict.roundTripsMillis().keySet())
+                        : List.of(),
                 keepAlivesDue ? keepAlives.listSilentReplicaNodes(nowMillis) : List.of());
     }
 
@@ -199,8 +231,18 @@ public final class HealthPolicy {
             }
         });
         newRoundTripsMillis.clear();
-        if (linksByNode.values().stream().allMatch(LinkHistory::hasProvenFast)) {
+        if (linksByNode.entrySet().stream()
+                .allMatch(entry -> comparedNodes.contains(entry.getKey())
+                        || entry.getValue().hasProvenFast())) {
             linksByNode.clear();
+            comparedNodes.clear();
+        } else if (linksByNode.values().stream().anyMatch(LinkHistory::isRepeatedlySlow)) {
+            // Only a fast link to another node shows that this node is not the slow end.
+            for (String nodeName : keepAlives.getWitnessNodes()) {
+                if (linksByNode.putIfAbsent(nodeName, new LinkHistory(sample.nowMillis())) == null) {
+                    comparedNodes.add(nodeName);
+                }
+            }
         }
         List<String> pingTargets = new ArrayList<>();
         linksByNode.forEach((nodeName, link) -> {
@@ -236,6 +278,9 @@ public final class HealthPolicy {
         loadedNodes.removeIf(
                 nodeName -> !requireNonNull(loadsByNode.get(nodeName)).isLoaded(nowMillis));
         boolean loaded = loadedNodes.remove(localNode);
+        reportsByNode.values().removeIf(report -> nowMillis - report.receiptMillis > PEER_REPORT_MILLIS);
+        Map<String, Map<String, Long>> peerRoundTripsMillis = new HashMap<>();
+        reportsByNode.forEach((nodeName, report) -> peerRoundTripsMillis.put(nodeName, report.roundTripsMillis));
         return new HealthVerdict(
                 isOverloaded(nowMillis),
                 loaded,
@@ -244,6 +289,7 @@ public final class HealthPolicy {
                 keepAlives.isIsolated(nowMillis),
                 roundTripsMillis,
                 impairedPeers,
+                peerRoundTripsMillis,
                 isNetworkAtFault(nowMillis));
     }
 }

@@ -1,9 +1,11 @@
 package io.seqstore.replication.health;
 
 import io.seqstore.replication.copy.Timeouts;
-import java.util.List;
+import java.util.Collection;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a node concludes from observations outside the protocol. It affects only which copies count as slow.
@@ -16,6 +18,7 @@ import java.util.Set;
  * @param isolated most of the nodes that send keep-alives to this node are silent, although they are live
  * @param roundTripsMillis the recent mean round trip to each node whose link is being measured, which includes {@code impairedPeers}
  * @param impairedPeers the nodes whose pings have been slow or failed for seconds
+ * @param peerRoundTripsMillis for each peer with a slow link, the round trips that it has recently reported
  * @param networkAtFault neither load nor pauses of a process explain the impaired links
  */
 public record HealthVerdict(
@@ -26,16 +29,25 @@ public record HealthVerdict(
         boolean isolated,
         Map<String, Long> roundTripsMillis,
         Set<String> impairedPeers,
+        Map<String, Map<String, Long>> peerRoundTripsMillis,
         boolean networkAtFault) {
     public static final HealthVerdict NORMAL =
-            new HealthVerdict(false, false, Set.of(), Set.of(), false, Map.of(), Set.of(), false);
+            new HealthVerdict(false, false, Set.of(), Set.of(), false, Map.of(), Set.of(), Map.of(), false);
 
     /** Jitter can put one of two equal links above {@link Timeouts#LAG_MILLIS}, but not this far above the other. */
     private static final int MIN_ROUND_TRIP_RATIO = 3;
 
     public HealthVerdict withOverload() {
         return new HealthVerdict(
-                true, loaded, loadedPeers, silentPeers, isolated, roundTripsMillis, impairedPeers, networkAtFault);
+                true,
+                loaded,
+                loadedPeers,
+                silentPeers,
+                isolated,
+                roundTripsMillis,
+                impairedPeers,
+                peerRoundTripsMillis,
+                networkAtFault);
     }
 
     public HealthVerdict withIsolated(boolean newIsolated) {
@@ -47,12 +59,28 @@ public record HealthVerdict(
                 newIsolated,
                 roundTripsMillis,
                 impairedPeers,
+                peerRoundTripsMillis,
                 networkAtFault);
     }
 
     public HealthVerdict withLinks(Map<String, Long> newRoundTripsMillis, Set<String> newImpairedPeers) {
+        return withLinks(newRoundTripsMillis, newImpairedPeers, Map.of());
+    }
+
+    public HealthVerdict withLinks(
+            Map<String, Long> newRoundTripsMillis,
+            Set<String> newImpairedPeers,
+            Map<String, Map<String, Long>> newPeerRoundTripsMillis) {
         return new HealthVerdict(
-                overloaded, loaded, loadedPeers, silentPeers, isolated, newRoundTripsMillis, newImpairedPeers, true);
+                overloaded,
+                loaded,
+                loadedPeers,
+                silentPeers,
+                isolated,
+                newRoundTripsMillis,
+                newImpairedPeers,
+                newPeerRoundTripsMillis,
+                true);
     }
 
     /** Returns whether load explains delays on the node of a peer, its slow fsyncs included. */
@@ -70,7 +98,9 @@ public record HealthVerdict(
         return isolated != previous.isolated
                 || networkAtFault != previous.networkAtFault
                 || !impairedPeers.equals(previous.impairedPeers)
-                || (!impairedPeers.isEmpty() && !roundTripsMillis.equals(previous.roundTripsMillis));
+                || (!impairedPeers.isEmpty()
+                        && !(roundTripsMillis.equals(previous.roundTripsMillis)
+                                && peerRoundTripsMillis.equals(previous.peerRoundTripsMillis)));
     }
 
     public boolean isLinkImpaired(String nodeName) {
@@ -78,11 +108,29 @@ public record HealthVerdict(
     }
 
     /** Returns whether the link to one of {@code otherNodes} is measured as fast, and as much faster than that to {@code nodeName}. */
-    public boolean hasFasterLink(String nodeName, List<String> otherNodes) {
-        long limitMillis =
-                Math.min(Timeouts.LAG_MILLIS, roundTripsMillis.getOrDefault(nodeName, 0L) / MIN_ROUND_TRIP_RATIO);
-        return otherNodes.stream()
-                .anyMatch(otherNode -> roundTripsMillis.getOrDefault(otherNode, Long.MAX_VALUE) <= limitMillis);
+    public boolean hasFasterLink(String nodeName, Collection<String> otherNodes) {
+        return otherNodes.stream().anyMatch(otherNode -> isMuchFaster(roundTripsMillis.get(otherNode), nodeName));
+    }
+
+    /** Returns whether {@code peerNode} has measured its link to {@code nodeName} as fast, and as much faster than this node's. */
+    public boolean hasPeerFasterLink(String peerNode, String nodeName) {
+        return isMuchFaster(
+                peerRoundTripsMillis.getOrDefault(peerNode, Map.of()).get(nodeName), nodeName);
+    }
+
+    /** Returns the impaired peers that this node can blame, because it has a much faster link to another. */
+    public Set<String> findOutlierPeers() {
+        return impairedPeers.stream()
+                .filter(nodeName -> hasFasterLink(nodeName, roundTripsMillis.keySet()))
+                .collect(Collectors.toSet());
+    }
+
+    private boolean isMuchFaster(@Nullable Long roundTripMillis, String slowNode) {
+        return roundTripMillis != null
+                && roundTripMillis
+                        <= Math.min(
+                                Timeouts.LAG_MILLIS,
+                                roundTripsMillis.getOrDefault(slowNode, 0L) / MIN_ROUND_TRIP_RATIO);
     }
 
     /** Returns whether a shard thread is blocked, so that its primaries cannot resign. The timeouts are those of a replica. */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Idle shards send nothing, so a node sends a keep-alive to each node with the primary of one of its in-sync replicas.
@@ -39,6 +40,7 @@ final class KeepAliveHistory {
 
     private final Set<String> targetNodes = new TreeSet<>();
     private final Set<String> replicaNodes = new TreeSet<>();
+    private final Set<String> witnessNodes = new TreeSet<>();
     private List<String> liveSourceNodes = List.of();
     private long metadataVersion = -1;
     private int localShardCount;
@@ -61,6 +63,7 @@ final class KeepAliveHistory {
         localShardCount = localShards.size();
         targetNodes.clear();
         replicaNodes.clear();
+        witnessNodes.clear();
         for (ShardId shardId : localShards) {
             ShardMetadata shard = metadata.findShard(shardId);
             if (shard == null || shard.primaryNode() == null) {
@@ -80,17 +83,26 @@ final class KeepAliveHistory {
         Set<String> sourceNodes = new HashSet<>(replicaNodes);
         int localIndex = liveNodes.indexOf(localNode);
         for (int distance = 1; localIndex >= 0 && distance <= WITNESS_COUNT; distance++) {
-            targetNodes.add(liveNodes.get((localIndex + distance) % liveNodes.size()));
+            witnessNodes.add(liveNodes.get((localIndex + distance) % liveNodes.size()));
             sourceNodes.add(liveNodes.get(Math.floorMod(localIndex - distance, liveNodes.size())));
         }
-        List.of(targetNodes, sourceNodes, replicaNodes).forEach(nodeNames -> nodeNames.remove(localNode));
+        List.of(targetNodes, witnessNodes, sourceNodes, replicaNodes).forEach(nodeNames -> nodeNames.remove(localNode));
         lastReceiptMillisByNode.keySet().retainAll(sourceNodes);
         sourceNodes.forEach(nodeName -> lastReceiptMillisByNode.putIfAbsent(nodeName, nowMillis));
         liveSourceNodes = liveNodes.stream().filter(sourceNodes::contains).toList();
     }
 
-    List<String> listTargetNodes() {
-        return List.copyOf(targetNodes);
+    /** Returns the next few live data nodes by name. */
+    Set<String> getWitnessNodes() {
+        return witnessNodes;
+    }
+
+    List<String> listTargetNodes(Set<String> additionalNodes) {
+        return Stream.of(targetNodes, witnessNodes, additionalNodes)
+                .flatMap(Set::stream)
+                .distinct()
+                .sorted()
+                .toList();
     }
 
     /** Returns the silent nodes that have a replica of a local primary. */

@@ -79,6 +79,10 @@ final class LinkHistory {
         return !roundTripsMillis.isEmpty() && slowPingCount == 0;
     }
 
+    boolean isRepeatedlySlow() {
+        return slowPingCount > 1;
+    }
+
     boolean isImpaired() {
         return slowPingCount >= MIN_SLOW_PING_COUNT
                 && slowMillis >= IMPAIRMENT_MILLIS

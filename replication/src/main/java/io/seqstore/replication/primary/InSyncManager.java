@@ -269,10 +269,12 @@ final class InSyncManager {
         } else if (ownDiskProgress.isOverdue() || isCutOff()) {
             resignToFastestReplica(
                     true, ownDiskProgress.isOverdue() ? "its disk is slow" : "it is cut off from its replicas");
-        } else if (RemovalPolicy.areAllLinksImpaired(copy)
-                && copy.getHost().tryPermitLinkResignation(copy.getShardId())) {
-            // Only the successor can tell whether its own links are any faster.
-            resignToNextReplica("its links are impaired");
+        } else if (copy.getHost().getHealthVerdict().networkAtFault()) {
+            group.getPeers().stream()
+                    .filter(peer ->
+                            peer.isInSync() && group.isAdmissible(peer) && RemovalPolicy.hasBetterLinks(copy, peer))
+                    .findFirst()
+                    .ifPresent(successor -> resignTo(successor.identity.nodeName(), false, "its links are impaired"));
         }
         return requestPending;
     }
@@ -282,16 +284,6 @@ final class InSyncManager {
                 .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
                 .max(Comparator.comparingLong(Peer::getLocalCheckpoint))
                 .ifPresent(successor -> resignTo(successor.identity.nodeName(), leaveSet, reason));
-    }
-
-    /** Follows the cyclic order of node names, so that resignations which find no fast link end at the first primary. */
-    private void resignToNextReplica(String reason) {
-        group.getPeers().stream()
-                .filter(peer -> peer.isInSync() && group.isAdmissible(peer))
-                .map(peer -> peer.identity.nodeName())
-                .min(Comparator.comparing((String name) -> name.compareTo(copy.getNodeName()) < 0)
-                        .thenComparing(Comparator.naturalOrder()))
-                .ifPresent(successorNode -> resignTo(successorNode, false, reason));
     }
 
     /**

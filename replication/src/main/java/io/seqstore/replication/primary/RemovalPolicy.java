@@ -5,9 +5,9 @@ import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.replication.health.PeerHealth;
 import io.seqstore.replication.message.SyncTimes;
-import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -66,16 +66,17 @@ final class RemovalPolicy {
         return copy.getHost().getHealthVerdict().isLinkImpaired(peer.identity.nodeName());
     }
 
-    /** Returns whether the links to several copies, including every in-sync replica, are impaired, which implicates the primary's network. */
-    static boolean areAllLinksImpaired(CopyContext copy) {
-        Set<String> impairedPeers = copy.getHost().getHealthVerdict().impairedPeers();
-        return copy.getHost().getHealthVerdict().networkAtFault()
-                && streamReplicaNodes(copy).findAny().isPresent()
+    /**
+     * Returns whether the links to all in-sync replicas are impaired, and {@code replica} has a much faster one to another copy. As
+     * primary it would therefore not resign for its links, so the role cannot circle.
+     */
+    static boolean hasBetterLinks(CopyContext copy, Peer replica) {
+        HealthVerdict verdict = copy.getHost().getHealthVerdict();
+        return streamReplicaNodes(copy).allMatch(verdict::isLinkImpaired)
                 && copy.getShard().assignedCopies().stream()
-                                .filter(assigned -> impairedPeers.contains(assigned.nodeName()))
-                                .count()
-                        > 1
-                && streamReplicaNodes(copy).allMatch(impairedPeers::contains);
+                        .map(AssignedCopy::nodeName)
+                        .anyMatch(nodeName -> verdict.isLinkImpaired(nodeName)
+                                && verdict.hasPeerFasterLink(replica.identity.nodeName(), nodeName));
     }
 
     /** Returns the nodes of the in-sync copies other than the primary. */

@@ -317,8 +317,8 @@ class HealthPolicyTest {
             assertThat(evaluateAfter(5_000).verdict().isolated())
                     .as("no sender yet")
                     .isFalse();
-            policy.recordKeepAlive("peer", nowMillis);
-            policy.recordKeepAlive("other", nowMillis + 500);
+            policy.recordKeepAlive("peer", KeepAlive.EMPTY, nowMillis);
+            policy.recordKeepAlive("other", KeepAlive.EMPTY, nowMillis + 500);
             assertThat(evaluateAfter(1_750).verdict().isolated()).isFalse();
             assertThat(evaluateAfter(500).verdict().isolated()).isTrue();
         }

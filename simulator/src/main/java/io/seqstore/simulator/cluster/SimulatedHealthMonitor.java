@@ -6,6 +6,7 @@ import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.health.HealthPolicy;
 import io.seqstore.replication.health.HealthPolicy.Decision;
 import io.seqstore.replication.health.HealthVerdict;
+import io.seqstore.replication.health.KeepAlive;
 import io.seqstore.replication.health.NodeLoad;
 import io.seqstore.replication.health.NodeSample;
 import java.util.List;
@@ -41,7 +42,8 @@ public final class SimulatedHealthMonitor {
         policy = new HealthPolicy(nodeName);
         lastTickMillis = scheduler.getNowMillis();
         ControllerClient client = process.getControlClient().getClient();
-        client.setImpairedPeers(() -> getVerdict().impairedPeers());
+        client.setImpairedPeers(
+                () -> getVerdict().impairedPeers(), () -> getVerdict().findOutlierPeers());
         client.setShardThreadStalled(() -> getVerdict().isLoopStalled(scheduler.getNowMillis() - lastTickMillis));
         scheduleSample();
     }
@@ -120,8 +122,10 @@ public final class SimulatedHealthMonitor {
         // A server polls the peers under load, since that can stop their frames.
         peerLoads.values().removeIf(NodeLoad.NONE::equals);
         peerLoads.keySet().forEach(this::pollPeer);
+        KeepAlive keepAlive =
+                KeepAlive.readFrom(decision.createKeepAlive().encode().toReader());
         for (String target : decision.keepAliveTargets()) {
-            sendMessage(target, peer -> peer.policy.recordKeepAlive(nodeName, scheduler.getNowMillis()));
+            sendMessage(target, peer -> peer.policy.recordKeepAlive(nodeName, keepAlive, scheduler.getNowMillis()));
         }
         decision.silentReplicaNodes().forEach(silentNode -> process.runOnHost(host -> host.onPeerSilent(silentNode)));
     }

@@ -24,6 +24,7 @@ public final class SimulatedNetwork {
     private final List<Link> blockedLinks = new ArrayList<>();
     private final List<Runnable> heldDeliveries = new ArrayList<>();
     private final Map<Link, Long> stallEndMillisByLink = new HashMap<>();
+    private final Map<Link, Long> delayMillisByLink = new HashMap<>();
     private final Map<Link, ArrayDeque<Runnable>> recentMessagesByLink = new HashMap<>();
     private final Map<String, Boolean> slownessByKind = new HashMap<>();
     private final Map<String, SimulatedPorts> portsByName = new TreeMap<>();
@@ -104,6 +105,11 @@ public final class SimulatedNetwork {
     /** Delays what is sent in one direction during the next {@code durationMillis} until that time ends. */
     public void stallLink(String sender, String receiver, long durationMillis) {
         stallEndMillisByLink.put(new Link(sender, receiver), scheduler.getNowMillis() + durationMillis);
+    }
+
+    /** Adds {@code delayMillis} to each later message in one direction. */
+    public void delayLink(String sender, String receiver, long delayMillis) {
+        delayMillisByLink.put(new Link(sender, receiver), delayMillis);
     }
 
     /** Holds back the replication messages that match {@code filter}, which replaces the previous filter. */
@@ -231,6 +237,9 @@ public final class SimulatedNetwork {
             long extraMillis = scheduler.drawBoolean(conditions.longDelayProbability())
                     ? scheduler.drawMillis(MAX_DELAY_MILLIS)
                     : 0;
+            if (!delayMillisByLink.isEmpty()) {
+                extraMillis += delayMillisByLink.getOrDefault(new Link(sender, receiver), 0L);
+            }
             if (!stallEndMillisByLink.isEmpty()) {
                 extraMillis = Math.max(
                         extraMillis,

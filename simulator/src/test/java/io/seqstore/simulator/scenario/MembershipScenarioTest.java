@@ -12,7 +12,9 @@ import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.Reply;
 import io.seqstore.simulator.cluster.SimulatedController;
 import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,6 +25,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class MembershipScenarioTest extends Scenario {
+    private final Map<String, Map<String, Long>> roundTripsByNode = new HashMap<>();
+    private final Map<SimulatedNode, Set<String>> impairedPeersByNode = new LinkedHashMap<>();
+
     @Test
     void closedConnectionRemovesAReplicaAtOnce() {
         cutOffFromController(replicaA);
@@ -264,7 +269,7 @@ class MembershipScenarioTest extends Scenario {
 
     @ParameterizedTest
     @CsvSource({"0, 1", "0, 2", "1, 0", "1, 2", "2, 0", "2, 1"})
-    void resignationsThatFindNoFastLinkEndAtTheFirstPrimary(int healthyIndex, int recoveringIndex) {
+    void slowNodeIsRemovedOnceTheOtherLinkHasRecovered(int healthyIndex, int recoveringIndex) {
         SimulatedNode healthy = cluster.getNodes().get(healthyIndex);
         SimulatedNode recovering = cluster.getNodes().get(recoveringIndex);
         SimulatedNode slow = cluster.getNodes().get(3 - healthyIndex - recoveringIndex);
@@ -298,7 +303,7 @@ class MembershipScenarioTest extends Scenario {
         impairLinks(replicaA, primary, replicaB);
         impairLinks(replicaB, primary, replicaA);
         scheduler.runFor(60_000);
-        assertThat(getShard().primaryTerm()).isBetween(2L, 4L);
+        assertThat(getShard().primaryTerm()).isOne();
         assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
     }
 
@@ -312,9 +317,15 @@ class MembershipScenarioTest extends Scenario {
     private void impairLinks(SimulatedNode node, SimulatedNode... peers) {
         Set<String> peerNames = Stream.of(peers).map(SimulatedNode::getName).collect(Collectors.toSet());
         Map<String, Long> roundTripsMillis = cluster.getNodes().stream()
+                .filter(peer -> !peer.equals(node))
                 .map(SimulatedNode::getName)
                 .collect(Collectors.toMap(name -> name, name -> peerNames.contains(name) ? 250L : 1L));
-        setHealthVerdict(node, HealthVerdict.NORMAL.withLinks(roundTripsMillis, peerNames));
+        roundTripsByNode.put(node.getName(), roundTripsMillis);
+        impairedPeersByNode.put(node, peerNames);
+        impairedPeersByNode.forEach((reporter, impairedPeers) -> setHealthVerdict(
+                reporter,
+                HealthVerdict.NORMAL.withLinks(
+                        roundTripsByNode.get(reporter.getName()), impairedPeers, Map.copyOf(roundTripsByNode))));
     }
 
     private void setHealthVerdict(SimulatedNode node, HealthVerdict verdict) {

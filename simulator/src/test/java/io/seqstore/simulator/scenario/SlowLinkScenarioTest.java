@@ -1,0 +1,67 @@
+package io.seqstore.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.simulator.cluster.ClusterSpec;
+import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Three nodes with one primary each, whose messages are delayed although no process is paused or reports load. */
+class SlowLinkScenarioTest extends Scenario {
+    @Override
+    ClusterSpec getSpec() {
+        long unlimitedMillis = ClusterSpec.UNLIMITED_MILLIS;
+        return new ClusterSpec(3, 3, 2, 2, unlimitedMillis, unlimitedMillis, 60_000, ClusterSpec.DEFAULT.limits());
+    }
+
+    @BeforeEach
+    void startHealthMonitors() {
+        cluster.startHealthMonitors();
+        scheduler.runFor(2_500);
+    }
+
+    /** Starved network threads on all nodes have this effect. */
+    @ParameterizedTest
+    @ValueSource(longs = {100, 150, 300, 600})
+    void noPrimaryMovesIfAllLinksAreSlow(long delayMillis) {
+        writePeriodically(cluster::getShardIds);
+        cluster.getNodes().forEach(node -> delaySentMessages(node, delayMillis));
+        scheduler.runFor(60_000);
+        assertThat(listTerms()).containsOnly(1L);
+    }
+
+    @Test
+    void noPrimaryMovesIfOneLinkIsOnlySlightlyFaster() {
+        writePeriodically(cluster::getShardIds);
+        delaySentMessages(primary, 130);
+        List.of(replicaA, replicaB).forEach(node -> delaySentMessages(node, 80));
+        scheduler.runFor(60_000);
+        assertThat(listTerms()).containsOnly(1L);
+    }
+
+    /** No replica on that node lags, so its peers have no reason of their own to measure their links. */
+    @Test
+    void onlyWrittenShardLeavesANodeBehindSlowLinks() {
+        writePeriodically(() -> List.of(shardId));
+        delaySentMessages(primary, 250);
+        scheduler.runFor(10_000);
+        assertThat(cluster.getNodes().stream().filter(this::isInSyncSet)).containsOnly(replicaA, replicaB);
+        scheduler.runFor(60_000);
+        assertThat(getShard().primaryTerm()).isEqualTo(2);
+    }
+
+    private void delaySentMessages(SimulatedNode sender, long delayMillis) {
+        cluster.getNodes().forEach(receiver -> network.delayLink(sender.getName(), receiver.getName(), delayMillis));
+    }
+
+    private List<Long> listTerms() {
+        return controller.getMetadata().getShards().stream()
+                .map(ShardMetadata::primaryTerm)
+                .toList();
+    }
+}

@@ -9,7 +9,6 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -41,8 +40,8 @@ public final class CopyChooser {
     /** The requests to one node that wait in one of its fair queues. */
     public record NodeQueue(String nodeName, String shareKey) {}
 
-    /** @param primaryNodes the nodes that have a primary of the searched shards */
-    public record SearchScope(String shareKey, Set<String> primaryNodes) {}
+    /** @param primaryCounts the number of primaries of the searched shards, for each node that has any */
+    public record SearchScope(String shareKey, Map<String, Integer> primaryCounts) {}
 
     private record Copy(ShardId shardId, String nodeName) {}
 
@@ -129,12 +128,17 @@ public final class CopyChooser {
                 index++) {
             String name = candidates.get(index).nodeName;
             NodeQueue queue = new NodeQueue(name, scope.shareKey);
-            if (scope.primaryNodes.contains(name) && !isWorthSecondIndexer(defaultQueue, queue, nowNanos)) {
+            boolean isDefaultPausing = isPausing(defaultQueue, queue, nowNanos);
+            // A node that serves the search anyway adds no processor, and a searched replica repeats its primary's
+            // indexing.
+            if (!isDefaultPausing && scope.primaryCounts.containsKey(name)) {
                 continue;
             }
+            // All shards of the default node have the same waits, so they move together, and each must be indexed.
+            int movedShardCount = isDefaultPausing ? 1 : scope.primaryCounts.getOrDefault(defaultQueue.nodeName, 1);
             Long chosenNanos = choiceNanos.get(new Copy(shardId, name));
             boolean isWarm = chosenNanos != null && nowNanos - chosenNanos < WARM_NANOS;
-            double waitNanos = estimateWaitNanos(queue, isWarm ? 0 : COLD_WAIT_NANOS, nowNanos);
+            double waitNanos = estimateWaitNanos(queue, isWarm ? 0 : movedShardCount * COLD_WAIT_NANOS, nowNanos);
             if (bestNanos > SWITCH_FACTOR * waitNanos + SWITCH_MARGIN_NANOS) {
                 bestIndex = index;
                 bestNanos = waitNanos;
@@ -146,11 +150,8 @@ public final class CopyChooser {
         return bestIndex;
     }
 
-    /**
-     * A node that serves the search anyway adds no processor to it, and a searched replica repeats its primary's indexing.
-     * Moving a shard there because of a queue would lengthen the queues of all nodes, so only pauses count (journal/679).
-     */
-    private boolean isWorthSecondIndexer(NodeQueue from, NodeQueue to, long nowNanos) {
+    /** Returns whether the node of {@code from} pauses for so long that any other copy is better (journal/679). */
+    private boolean isPausing(NodeQueue from, NodeQueue to, long nowNanos) {
         return getNetworkNanos(from, nowNanos) > SWITCH_FACTOR * (getNetworkNanos(to, nowNanos) + COLD_WAIT_NANOS);
     }
 

@@ -18,7 +18,6 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +60,7 @@ abstract class ShardFanOut {
     private final Map<ShardTarget, Attempts> attemptsByTarget = new HashMap<>();
     private final List<ShardTarget> unassignedTargets = new ArrayList<>();
     private final List<ShardFailure> failures = new ArrayList<>();
-    private CopyChooser.SearchScope scope = new CopyChooser.SearchScope("", Set.of());
+    private CopyChooser.SearchScope scope = new CopyChooser.SearchScope("", Map.of());
 
     /** @param allowsFailures if false, the first final failure other than a timeout is thrown */
     ShardFanOut(
@@ -94,14 +93,14 @@ abstract class ShardFanOut {
     final void addTargets(Collection<ShardTarget> targets) {
         unassignedTargets.addAll(targets);
         ClusterMetadata metadata = peers.getMetadata();
-        Set<String> primaryNodes = new HashSet<>();
+        Map<String, Integer> primaryCounts = new HashMap<>();
         for (ShardTarget target : unassignedTargets) {
             ShardMetadata shard = metadata.findShard(target.shardId());
             if (shard != null && shard.primaryNode() != null) {
-                primaryNodes.add(shard.primaryNode());
+                primaryCounts.merge(shard.primaryNode(), 1, Integer::sum);
             }
         }
-        scope = new CopyChooser.SearchScope(ShardTarget.getShareKey(metadata, unassignedTargets), primaryNodes);
+        scope = new CopyChooser.SearchScope(ShardTarget.getShareKey(metadata, unassignedTargets), primaryCounts);
     }
 
     /** Reads the views of an existing context. No other copy can replace those. */

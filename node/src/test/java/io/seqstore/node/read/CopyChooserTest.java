@@ -33,7 +33,7 @@ class CopyChooserTest {
 
     private Set<String> silentNodes = Set.of();
     private Set<String> behindNodes = Set.of();
-    private Set<String> primaryNodes = Set.of("b");
+    private Map<String, Integer> primaryCounts = Map.of("b", 1);
     private NodeState primaryState = NodeState.LIVE;
     private Preference preference = Preference.DEFAULT;
     private final CopyChooser chooser = new CopyChooser(name -> silentNodes.contains(name));
@@ -63,7 +63,7 @@ class CopyChooserTest {
                         metadata,
                         shard,
                         preference,
-                        new SearchScope(SHARE_KEY, primaryNodes),
+                        new SearchScope(SHARE_KEY, primaryCounts),
                         nowMillis * MILLISECOND));
     }
 
@@ -125,17 +125,26 @@ class CopyChooserTest {
     @Test
     void queueMovesAShardOnlyToANodeWithoutAPrimaryOfTheSearch() {
         recordWaits("b", SHARE_KEY, 50, 400);
-        primaryNodes = Set.of("a", "b", "c");
+        primaryCounts = Map.of("a", 4, "b", 4, "c", 4);
         assertThat(chooseCopies(chooser, 0)).isEqualTo("bac");
-        primaryNodes = Set.of("a", "b");
+        primaryCounts = Map.of("a", 1, "b", 1);
         assertThat(chooseCopies(chooser, 0)).isEqualTo("cba");
     }
 
     @Test
     void pausedNodeLosesItsSearchesToANodeWithAPrimaryOfTheSearch() {
-        primaryNodes = Set.of("a", "b", "c");
+        primaryCounts = Map.of("a", 4, "b", 4, "c", 4);
         recordWaits("b", SHARE_KEY, 450, 0);
         assertThat(chooseCopies(chooser, 0)).isEqualTo("abc");
+    }
+
+    @Test
+    void coldNodeCostsMoreForEachShardThatWouldMoveToIt() {
+        primaryCounts = Map.of("a", 6, "b", 6);
+        recordWaits("b", SHARE_KEY, 50, 400);
+        assertThat(chooseCopies(chooser, 0)).isEqualTo("bac");
+        recordWaits("b", SHARE_KEY, 50, 2_000);
+        assertThat(chooseCopies(chooser, 0)).isEqualTo("cba");
     }
 
     private record Response(long endMillis, long queueMillis, int client, NodeQueue queue) {}

@@ -1,5 +1,6 @@
 package io.seqstore.simulator;
 
+import io.seqstore.simulator.cluster.SimulatedSearches;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.controller.raft.RaftSettings;
@@ -33,6 +34,7 @@ public final class Simulation {
         if (seed % 16 == 12) {
             cluster.startHealthMonitors();
         }
+        SimulatedSearches.start(cluster, seed);
         runFaultsAndRepair(cluster, scheduler);
         return cluster.getCoverage();
     }

@@ -32,7 +32,8 @@ public final class CopyContext {
         index = host.getMetadata().getIndex(shardId.indexId());
         copyId = store.getState().copyId();
         log = new CopyLog(
-                store, checkpoint -> host.getPorts().listener().onGlobalCheckpointAdvanced(shardId, checkpoint));
+                store, checkpoint -> host.getPorts().listener().onGlobalCheckpointAdvanced(shardId, checkpoint),
+ () -> host.getPorts().listener().onBatchArrived(shardId));
         reads = new ReadQueue(host, shardId, log);
         recovery = new RecoveryTracker(host, shardId);
         absenceTimer = new AbsenceTimer(host, shard);

@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class CopyLog {
     private final CopyStore store;
     private final LongConsumer checkpointListener;
+    private final Runnable batchListener;
     private final ArrayDeque<PendingSync> pendingSyncs = new ArrayDeque<>();
     private BatchTail tail = new BatchTail();
     private TailIndex tailIndex = new TailIndex(List.of());
@@ -61,8 +62,14 @@ public final class CopyLog {
         }
     }
 
-    /** Loads the store's durable state. {@code checkpointListener} receives each new global checkpoint. */
-    public CopyLog(CopyStore store, LongConsumer checkpointListener) {
+    /**
+     * Loads the store's durable state.
+     *
+     * @param checkpointListener receives each new global checkpoint
+     * @param batchListener runs before each batch is stored
+     */
+    public CopyLog(CopyStore store, LongConsumer checkpointListener, Runnable batchListener) {
+        this.batchListener = batchListener;
         this.store = store;
         this.checkpointListener = checkpointListener;
         loadFromStore();
@@ -133,6 +140,7 @@ public final class CopyLog {
 
     /** Stores and confirms operations of the current primary, in empty or void slots. Returns how many were not duplicates. */
     public long applyBatch(Batch batch) {
+        batchListener.run();
         RangeSet missing =
                 heldSlots.findGaps(Math.max(batch.getFirstSeqNo(), globalCheckpoint + 1), batch.getLastSeqNo());
         missing.forEachRange((from, to) -> {

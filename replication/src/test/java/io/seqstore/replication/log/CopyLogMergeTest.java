@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class CopyLogMergeTest {
-    private final CopyLog log = new CopyLog(createEmptyStore(), _ -> {});
+    private final CopyLog log = new CopyLog(createEmptyStore(), _ -> {}, () -> {});
 
     @Test
     void replacedDurableVoidWaitsForTheFsyncOfTheOperation() {

@@ -1,5 +1,7 @@
 package io.seqstore.simulator.cluster;
 
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.replication.idle.IdleShardLog;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
@@ -174,6 +176,16 @@ public final class NodeProcess {
 
     public @Nullable CopyStatus findStatus(ShardId shardId) {
         return host == null ? null : host.getStatus(shardId);
+    }
+
+    IdleShardLog getIdleShardLog() {
+        return ports.idleShardLog;
+    }
+
+    IdleShardLog.@Nullable Candidate registerIdleCandidate(ShardId shardId) {
+        CopyStatus status = isShardThreadBlocked() ? null : findStatus(shardId);
+        ShardMetadata shard = metadata.findShard(shardId);
+        return status == null || shard == null ? null : ports.idleShardLog.registerCandidate(status, shard);
     }
 
     /** Returns the store of an open copy. */

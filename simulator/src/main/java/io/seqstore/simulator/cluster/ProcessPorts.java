@@ -1,5 +1,7 @@
 package io.seqstore.simulator.cluster;
 
+import java.util.concurrent.atomic.AtomicLong;
+import io.seqstore.replication.idle.IdleShardLog;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -39,6 +41,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The ports of one process's shard host, on simulated time and the simulated network. */
 final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, ControllerPort, Clock, CopyListener {
+    private static final AtomicLong LAST_LOG_ID = new AtomicLong();
+
     private final SimulatedCluster cluster;
     private final Scheduler scheduler;
     private final SimulatedNode node;
@@ -49,12 +53,16 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     private final Map<String, List<ShardMessage>> lazyMessagesByNode = new HashMap<>();
     private @Nullable List<NodeProcess.Step> nextStepHolder;
 
+    /** It keeps no revocation, or one, so that coordinators often need a snapshot. */
+    final IdleShardLog idleShardLog;
+
     ProcessPorts(SimulatedCluster cluster, SimulatedNode node, NodeProcess process, NodeStorage storage) {
         this.cluster = cluster;
         this.scheduler = cluster.getScheduler();
         this.node = node;
         this.process = process;
         this.storage = storage;
+        idleShardLog = new IdleShardLog(LAST_LOG_ID.incrementAndGet(), (int) (scheduler.getNowMillis() % 2));
     }
 
     HostPorts toHostPorts() {
@@ -241,7 +249,13 @@ final class ProcessPorts implements CopyStorage, BackgroundExecutor, Outbox, Con
     }
 
     @Override
+    public void onBatchArrived(ShardId shardId) {
+        idleShardLog.revokeShard(shardId);
+    }
+
+    @Override
     public void onCopyClosed(ShardId shardId, CloseReason reason) {
+        idleShardLog.revokeShard(shardId);
         CheckedStore store = openStores.remove(shardId);
         reportStage(reason.name(), shardId);
         if (reason == CloseReason.REPLACED) {

@@ -517,6 +517,18 @@ enum Mutation {
             "appender.sealSegment();",
             "",
             "SealingScenarioTest#powerLossAtEveryFileOperationLosesNothing"),
+    IDLE_SHARD_NOT_REVOKED("log/CopyLog", "batchListener.run();", ""),
+    IDLE_WITH_UNSTABLE_OPERATIONS("idle/IdleShardLog", "|| !status.heldSlots().isEmpty()", ""),
+    IDLE_COPY_OUT_OF_SYNC("idle/IdleShardLog", "!isPrimary ||", ""),
+    IDLE_CANDIDATE_AFTER_REVOCATION(
+            "idle/IdleShardLog", "candidate.equals(candidates.get(candidate.shardId))", "true"),
+    IDLE_CURSOR_BELOW_COMPACTION("idle/IdleShardLog", "|| cursor.position() < compactedPosition", ""),
+    IDLE_LOG_OF_EARLIER_PROCESS("idle/IdleShardTable", "log.cursor.logId() != answer.end().logId()", "false"),
+    IDLE_ANSWERS_OUT_OF_ORDER("idle/IdleShardTable", "log.cursor.position() >= answer.end().position()", "false"),
+    IDLE_WITHOUT_ANSWER("idle/IdleShardTable", "&& answeredLogs.contains(declaration.source)", ""),
+    IDLE_WITHOUT_CONFIRMATION("idle/IdleShardTable", "metadata.getVersion() >= confirmedVersion", "true"),
+    IDLE_AFTER_FAILOVER("idle/IdleShardTable", "entry.discardObsoleteDeclaration();", ""),
+    IDLE_DEPOSED_PRIMARY("idle/IdleShardTable", "previous == null ? entry.inSyncVersion :", "previous == null ? 0 :"),
     NO_COMPARE_AND_SET("state/ShardController", "|| shard.inSyncVersion() != request.inSyncVersion()", ""),
     ADMIT_UNASSIGNED_COPY("state/CopyPlanner", "shard.withInSyncCopies(shard.inSyncCopies())", "shard");
 

@@ -34,6 +34,7 @@ public final class Catalog {
     private final MetadataAccess metadataAccess;
     private final AliasMoves aliasMoves;
     private final DeletionFence deletionFence;
+    private final ResolutionCache resolutionCache = new ResolutionCache();
     private final Map<Creation, CompletableFuture<ClusterMetadata>> pendingCreations = new ConcurrentHashMap<>();
 
     private record Creation(String name, CommitGuard guard) {}
@@ -44,12 +45,17 @@ public final class Catalog {
      * @param isUnconfirmed whether the expression may select other indices in the controllers' metadata
      */
     public record ResolvedIndices(
-            ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {}
+            ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed, boolean hasRestoringIndex) {
+        ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {
+            this(metadata, indices, filters, isUnconfirmed, RestoreBlock.hasRestoringIndex(indices));
+        }
+    }
 
     public Catalog(Settings settings, ControllerClient controller, Transport transport) {
         metadataAccess = new MetadataAccess(settings.get(NodeSettings.CLUSTER_CONTROLLERS), controller, transport);
         aliasMoves = new AliasMoves(metadataAccess);
         deletionFence = new DeletionFence(metadataAccess);
+        controller.addListener(resolutionCache::observeMetadata);
     }
 
     /** Returns the index settings whose default in this cluster differs from that in {@link IndexSettings}. Blocks. */
@@ -85,11 +91,12 @@ public final class Catalog {
             boolean isQuorumRequired,
             Executor executor) {
         ClusterMetadata local = metadataAccess.getMetadata();
-        Function<ClusterMetadata, ResolvedIndices> resolver =
-                metadata -> new IndexResolver(metadata, options, isAllowed).resolveExpression(expression);
-        CompletableFuture<ClusterMetadata> current = expression != null && local.findIndex(expression) != null
-                ? CompletableFuture.completedFuture(local)
-                : metadataAccess.fetchConfirmedMetadata();
+        boolean isKnownIndex = expression != null && local.findIndex(expression) != null;
+        Function<ClusterMetadata, ResolvedIndices> resolver = metadata -> isKnownIndex
+                ? new IndexResolver(metadata, options, isAllowed).resolveExpression(expression)
+                : resolutionCache.resolveExpression(new IndexResolver(metadata, options, isAllowed), expression);
+        CompletableFuture<ClusterMetadata> current =
+                isKnownIndex ? CompletableFuture.completedFuture(local) : metadataAccess.fetchConfirmedMetadata();
         CompletableFuture<ResolvedIndices> confirmed =
                 current.thenApplyAsync(resolver, current.isDone() ? Runnable::run : executor);
         if (isQuorumRequired) {
@@ -104,6 +111,13 @@ public final class Catalog {
                                 .orElse(confirmed),
                         executor)
                 .thenCompose(Function.identity());
+    }
+
+    /** Resolves an expression in the local metadata, which may be stale. */
+    public ResolvedIndices resolveLocalIndices(
+            @Nullable String expression, IndexOptions options, Predicate<String> isAllowed) {
+        return resolutionCache.resolveExpression(
+                new IndexResolver(resolutionCache.getMetadata(), options, isAllowed), expression);
     }
 
     /**

@@ -1,5 +1,8 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.common.metadata.MetadataEntry;
+import java.util.stream.Stream;
+import java.util.function.Function;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -23,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  *     allowed; naming it explicitly gives a 403.
  */
 public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Predicate<String> isAllowed) {
+    /** An {@code isAllowed} whose answers never change, and are the same for equal instances, so that resolutions can be cached. */
+    public interface Permission extends Predicate<String> {}
+
     /** Returns the indices in name order. A null or empty expression selects all. */
     public List<IndexMetadata> resolveIndices(@Nullable String expression) {
         return resolveExpression(expression).indices();
@@ -30,9 +36,38 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
 
     /** As {@link #resolveIndices}, with the filters of the aliases through which they are reached. */
     public Catalog.ResolvedIndices resolveExpression(@Nullable String expression) {
+        return resolveAmong(expression, this::listNamesWithPrefix);
+    }
+
+    /** Returns the indices of {@code expression} that are among {@code indexNames}, each of which is a backing index or absent. */
+    List<IndexMetadata> resolveBackingIndices(@Nullable String expression, Set<String> indexNames) {
+        List<String> names = indexNames.stream()
+                .filter(name -> metadata.findIndex(name) != null)
+                .flatMap(name -> Stream.of(name, IndexNames.getResourceName(name)))
+                .distinct()
+                .toList();
+        return resolveAmong(expression, _ -> names.stream()).indices().stream()
+                .filter(index -> indexNames.contains(index.name()))
+                .toList();
+    }
+
+    /** Returns the names of the indices, aliases and data streams that start with {@code prefix}. */
+    private Stream<String> listNamesWithPrefix(String prefix) {
+        // Longer than any name.
+        String endName = prefix + String.valueOf(Character.MAX_VALUE).repeat(256);
+        return Stream.concat(
+                metadata.getEntries(IndexGroup.ENTRIES.getKind(), prefix, endName).stream()
+                        .map(MetadataEntry::name),
+                metadata.getIndices(prefix, endName).stream().map(IndexMetadata::name));
+    }
+
+    /** @param candidates returns, for the literal prefix of a pattern, the existing names that it may match */
+    private Catalog.ResolvedIndices resolveAmong(
+            @Nullable String expression, Function<String, Stream<String>> candidates) {
         Map<String, Map<String, IndexGroup.Member>> membersByIndexAndName = new TreeMap<>();
         visitNames(
                 expression,
+                candidates,
                 (name, skipsHidden) -> listMembers(name).stream()
                         .filter(member -> !skipsHidden
                                 || !metadata.getIndex(member.indexName())
@@ -75,7 +110,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
     public Set<String> resolveNames(@Nullable String expression) {
         Set<String> names = new TreeSet<>();
-        visitNames(expression, (name, _) -> names.add(name), (name, _) -> names.remove(name));
+        visitNames(expression, this::listNamesWithPrefix, (name, _) -> names.add(name), (name, _) -> names.remove(name));
         return names;
     }
 
@@ -116,16 +151,16 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
 
     /** @param include also receives whether to skip the hidden indices of the name, as {@code *} does for an alias */
     private void visitNames(
-            @Nullable String expression, BiConsumer<String, Boolean> include, BiConsumer<String, Boolean> exclude) {
+            @Nullable String expression, Function<String, Stream<String>> candidates, BiConsumer<String, Boolean> include, BiConsumer<String, Boolean> exclude) {
         for (String part : (expression == null || expression.isEmpty() ? "*" : expression).split(",")) {
             boolean isExclusion = part.startsWith("-");
             String name =
                     part.equals("_all") ? "*" : IndexNames.resolveExpressionPart(part.substring(isExclusion ? 1 : 0));
             if (isExclusion) {
-                expandPattern(name, true).forEach(match -> exclude.accept(match, Wildcards.isPattern(name)));
+                expandPattern(name, candidates, true).forEach(match -> exclude.accept(match, Wildcards.isPattern(name)));
             } else if (Wildcards.isPattern(name)) {
                 Set<String> matches = options.expandOpen()
-                        ? expandPattern(name, options.expandHidden() || name.startsWith("."))
+                        ? expandPattern(name, candidates, options.expandHidden() || name.startsWith("."))
                         : new TreeSet<>();
                 if (matches.isEmpty() && !options.allowNoIndices()) {
                     throw StoreException.ofIndexNotFound(name);
@@ -144,18 +179,19 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         }
     }
 
-    private Set<String> expandPattern(String pattern, boolean includeHidden) {
-        Set<String> names = new TreeSet<>(IndexGroup.ENTRIES.getValues(metadata).keySet());
-        names.removeIf(name -> !Wildcards.matches(pattern, name));
-        for (IndexMetadata index : metadata.getIndices()) {
-            if (Wildcards.matches(pattern, index.name())
-                    && (includeHidden || !index.settings().get(IndexSettings.HIDDEN))) {
-                names.add(index.name());
-            }
-        }
-        names.removeIf(name ->
-                !listIndexNames(name).stream().map(IndexNames::getResourceName).allMatch(isAllowed));
-        return names;
+    private Set<String> expandPattern(
+            String pattern, Function<String, Stream<String>> candidates, boolean includeHidden) {
+        return candidates
+                .apply(pattern.split("\\*", 2)[0])
+                .filter(name -> Wildcards.matches(pattern, name))
+                .filter(name -> {
+                    IndexMetadata index = includeHidden ? null : metadata.findIndex(name);
+                    return index == null || !index.settings().get(IndexSettings.HIDDEN);
+                })
+                .filter(name -> listIndexNames(name).stream()
+                        .map(IndexNames::getResourceName)
+                        .allMatch(isAllowed))
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private List<IndexGroup.Member> listMembers(String name) {

@@ -1,5 +1,6 @@
 package io.seqstore.node.catalog;
 
+import java.util.List;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -12,6 +13,10 @@ public final class RestoreBlock {
 
     public static @Nullable String findSource(IndexMetadata index) {
         return index.settings().getValues().get(IndexSettings.RESTORE_SOURCE_KEY);
+    }
+
+    static boolean hasRestoringIndex(List<IndexMetadata> indices) {
+        return indices.stream().anyMatch(index -> findSource(index) != null);
     }
 
     /** Returns {@code index}, or throws a status 503 error while it is being restored. */

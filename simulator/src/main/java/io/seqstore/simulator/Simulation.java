@@ -1,6 +1,5 @@
 package io.seqstore.simulator;
 
-import io.seqstore.simulator.cluster.SimulatedSearches;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.controller.raft.RaftSettings;
@@ -13,6 +12,7 @@ import io.seqstore.simulator.cluster.ControllerSpec;
 import io.seqstore.simulator.cluster.Scheduler;
 import io.seqstore.simulator.cluster.SimulatedCluster;
 import io.seqstore.simulator.cluster.SimulatedNetwork;
+import io.seqstore.simulator.cluster.SimulatedSearches;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

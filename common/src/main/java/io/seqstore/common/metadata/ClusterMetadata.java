@@ -220,7 +220,8 @@ public final class ClusterMetadata {
 
     /** Returns, in name order, the entries of {@code kind} from {@code firstName} up to but excluding {@code endName}. */
     public Collection<MetadataEntry> getEntries(String kind, String firstName, String endName) {
-        return entries.subMap(new EntryKey(kind, firstName), new EntryKey(kind, endName)).values();
+        return entries.subMap(new EntryKey(kind, firstName), new EntryKey(kind, endName))
+                .values();
     }
 
     /** Returns the total length of the JSON of the entries of {@code kind}. */

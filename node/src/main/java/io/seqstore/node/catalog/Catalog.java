@@ -45,8 +45,13 @@ public final class Catalog {
      * @param isUnconfirmed whether the expression may select other indices in the controllers' metadata
      */
     public record ResolvedIndices(
-            ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed, boolean hasRestoringIndex) {
-        ResolvedIndices(ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {
+            ClusterMetadata metadata,
+            List<IndexMetadata> indices,
+            AliasFilters filters,
+            boolean isUnconfirmed,
+            boolean hasRestoringIndex) {
+        ResolvedIndices(
+                ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {
             this(metadata, indices, filters, isUnconfirmed, RestoreBlock.hasRestoringIndex(indices));
         }
     }

@@ -1,13 +1,11 @@
 package io.seqstore.node.catalog;
 
-import io.seqstore.common.metadata.MetadataEntry;
-import java.util.stream.Stream;
-import java.util.function.Function;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataEntry;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,8 +13,10 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,7 +110,8 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
     /** Returns the selected names of indices, aliases and data streams, without expanding the last two. */
     public Set<String> resolveNames(@Nullable String expression) {
         Set<String> names = new TreeSet<>();
-        visitNames(expression, this::listNamesWithPrefix, (name, _) -> names.add(name), (name, _) -> names.remove(name));
+        visitNames(
+                expression, this::listNamesWithPrefix, (name, _) -> names.add(name), (name, _) -> names.remove(name));
         return names;
     }
 
@@ -151,13 +152,17 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
 
     /** @param include also receives whether to skip the hidden indices of the name, as {@code *} does for an alias */
     private void visitNames(
-            @Nullable String expression, Function<String, Stream<String>> candidates, BiConsumer<String, Boolean> include, BiConsumer<String, Boolean> exclude) {
+            @Nullable String expression,
+            Function<String, Stream<String>> candidates,
+            BiConsumer<String, Boolean> include,
+            BiConsumer<String, Boolean> exclude) {
         for (String part : (expression == null || expression.isEmpty() ? "*" : expression).split(",")) {
             boolean isExclusion = part.startsWith("-");
             String name =
                     part.equals("_all") ? "*" : IndexNames.resolveExpressionPart(part.substring(isExclusion ? 1 : 0));
             if (isExclusion) {
-                expandPattern(name, candidates, true).forEach(match -> exclude.accept(match, Wildcards.isPattern(name)));
+                expandPattern(name, candidates, true)
+                        .forEach(match -> exclude.accept(match, Wildcards.isPattern(name)));
             } else if (Wildcards.isPattern(name)) {
                 Set<String> matches = options.expandOpen()
                         ? expandPattern(name, candidates, options.expandHidden() || name.startsWith("."))

@@ -9,9 +9,9 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.catalog.Catalog.ResolvedIndices;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
@@ -69,7 +69,8 @@ final class ResolutionCache {
             }
         }
         if (!hasOnlyStreams
-                || !names.stream().allMatch(name -> isBackingOrAbsent(latest, name) && isBackingOrAbsent(metadata, name))) {
+                || !names.stream()
+                        .allMatch(name -> isBackingOrAbsent(latest, name) && isBackingOrAbsent(metadata, name))) {
             oldestValidVersion = metadata.getVersion();
             values.invalidateAll();
         } else if (!names.isEmpty()) {
@@ -78,7 +79,8 @@ final class ResolutionCache {
         }
         while (changedNameCount > MAX_CHANGED_NAME_COUNT) {
             oldestValidVersion = Math.max(oldestValidVersion, changedNamesByVersion.firstKey());
-            changedNameCount -= changedNamesByVersion.pollFirstEntry().getValue().size();
+            changedNameCount -=
+                    changedNamesByVersion.pollFirstEntry().getValue().size();
         }
         latest = metadata;
     }
@@ -124,7 +126,8 @@ final class ResolutionCache {
         IndexResolver current = new IndexResolver(metadata, key.options, permission);
         ResolvedIndices resolved;
         if (cached != null && changedNames.isEmpty()) {
-            resolved = new ResolvedIndices(metadata, cached.indices, AliasFilters.NONE, false, cached.hasRestoringIndex);
+            resolved =
+                    new ResolvedIndices(metadata, cached.indices, AliasFilters.NONE, false, cached.hasRestoringIndex);
         } else if (cached != null && key.options.allowNoIndices()) {
             List<IndexMetadata> updated = current.resolveBackingIndices(expression, changedNames);
             List<IndexMetadata> indices = replaceIndices(cached.indices, changedNames, updated);
@@ -134,7 +137,8 @@ final class ResolutionCache {
             resolved = current.resolveExpression(expression);
         }
         // The filters of aliases can be large, and are not counted in the weight.
-        if (resolved.filters().equals(AliasFilters.NONE) && (cached == null || cached.version < metadata.getVersion())) {
+        if (resolved.filters().equals(AliasFilters.NONE)
+                && (cached == null || cached.version < metadata.getVersion())) {
             values.put(key, new Value(metadata.getVersion(), resolved.indices(), resolved.hasRestoringIndex()));
         }
         return resolved;

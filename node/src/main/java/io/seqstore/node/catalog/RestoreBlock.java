@@ -1,9 +1,9 @@
 package io.seqstore.node.catalog;
 
-import java.util.List;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps clients from reading or writing an index until its restore is complete. */

@@ -8,6 +8,8 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.fields.FieldEntries.IndexEntry;
 import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.DynamicFields;
@@ -101,6 +103,20 @@ public final class FieldCatalogs {
     /** Returns the metadata version that last changed the dynamic fields of the index, or 0. */
     public static long getFieldsVersion(ClusterMetadata metadata, long indexId) {
         return FieldEntries.INDEX_ENTRIES.getVersion(metadata, Long.toString(indexId));
+    }
+
+    /** Returns a text that two indices with equal mappings share only if they have the same dynamic fields. */
+    public static String getEncodedFields(ClusterMetadata metadata, long indexId) {
+        MetadataEntry entry = metadata.findEntry(FieldEntries.INDEX_ENTRIES.getKind(), Long.toString(indexId));
+        return entry == null ? "" : entry.json();
+    }
+
+    /** Returns the ids of the indices whose dynamic fields {@code delta} changes. */
+    public static List<Long> listIndicesWithChangedFields(MetadataDelta delta) {
+        return delta.changedEntries().stream()
+                .filter(entry -> entry.key().kind().equals(FieldEntries.INDEX_ENTRIES.getKind()))
+                .map(entry -> Long.parseLong(entry.name()))
+                .toList();
     }
 
     /** Returns whether the index still has to take its dynamic fields from shards that release 0.1.0 wrote. */

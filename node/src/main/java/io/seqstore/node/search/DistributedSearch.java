@@ -4,7 +4,6 @@ import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.RequestTrace;
@@ -64,7 +63,7 @@ public final class DistributedSearch implements AutoCloseable {
     private final Slice slice;
     private final List<ShardTarget> targets;
     private final DocumentPositions positions;
-    private final long nowMillis = FaultPoints.getWallClockMillis();
+    private final long nowMillis;
     private final Map<RemoteContext, List<ShardTarget>> openContexts = new HashMap<>();
     private final List<ShardFailure> failures = new ArrayList<>();
     private @Nullable Duration scrollKeepAlive;
@@ -78,7 +77,9 @@ public final class DistributedSearch implements AutoCloseable {
             CopyChooser chooser,
             SearchScheduler scheduler,
             SearchStatistics statistics,
-            SearchRequest request) {
+            SearchRequest request,
+            long nowMillis) {
+        this.nowMillis = nowMillis;
         this.scheduler = scheduler;
         this.chooser = chooser;
         this.statistics = statistics;

@@ -70,6 +70,19 @@ public record SearchRequest(
         return shards;
     }
 
+    /** Returns whether any copy of every shard of the indices may be read, and only once. */
+    boolean readsAllShards() {
+        return routing.isEmpty()
+                && scrollKeepAlive == null
+                && pointInTime == null
+                && (preference == null || !preference.startsWith("_"));
+    }
+
+    SearchRequest withIndices(List<IndexMetadata> newIndices) {
+        return new SearchRequest(
+                newIndices, body, preference, routing, allowPartialResults, scrollKeepAlive, pointInTime, owner);
+    }
+
     /** Returns whether this request reads every index of {@code other}. */
     boolean coversIndices(SearchRequest other) {
         Set<Long> indexIds = indices.stream().map(IndexMetadata::indexId).collect(Collectors.toSet());

@@ -34,6 +34,9 @@ public final class SearchResult {
     List<ShardFailure> failures = List.of();
     List<BytesRef> renderedHits = List.of();
 
+    /** The shards that were not asked because they cannot match. They count as successful and skipped. */
+    int omittedShardCount;
+
     @Nullable
     SortValueWriter sortValueWriter;
 
@@ -127,12 +130,12 @@ public final class SearchResult {
         if (!warnings.isEmpty()) {
             generator.writeObjectField("warnings", warnings);
         }
-        int shardCount = positions.shards().size();
+        int shardCount = positions.shards().size() + omittedShardCount;
         generator.writeObjectFieldStart("_shards");
         int unknownCount = isUnconfirmed ? 1 : 0;
         generator.writeNumberField("total", shardCount + unknownCount);
         generator.writeNumberField("successful", shardCount - failures.size());
-        generator.writeNumberField("skipped", queryResult.getSkippedShardCount());
+        generator.writeNumberField("skipped", queryResult.getSkippedShardCount() + omittedShardCount);
         generator.writeNumberField("failed", failures.size() + unknownCount);
         if (!failures.isEmpty() || isUnconfirmed) {
             Map<Long, String> indexNames =

@@ -3,31 +3,40 @@ package io.seqstore.node.search;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.Release;
 import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.settings.NodeSettings;
+import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.read.CopyChooser;
+import io.seqstore.node.search.idle.IdleIndexFilter;
+import io.seqstore.node.search.idle.IdleShardReporter;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TimeFilter;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -61,6 +70,8 @@ public final class SearchService implements AutoCloseable {
     private final FieldTypeService fieldTypes;
     private final Scrolls scrolls;
     private final PointsInTime pointsInTime;
+    private final IdleShardReporter idleShardReporter;
+    private final IdleIndexFilter idleIndexFilter;
 
     public SearchService(Settings settings, Peers peers, LocalCopies copies, IndexingService indexing) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
@@ -100,10 +111,15 @@ public final class SearchService implements AutoCloseable {
         SearchMessage.RELEASE_CONTEXT.registerHandler(
                 peers, message -> contexts.removeContext(message.getPayload().readLong()));
         PeriodicTasks.scheduleTask(timer, Duration.ofSeconds(1), this::removeExpiredState);
+        idleIndexFilter = new IdleIndexFilter(peers);
+        idleShardReporter = new IdleShardReporter(peers, copies, indexing);
+        PeriodicTasks.scheduleTask(timer, Duration.ofSeconds(1), idleShardReporter::startScan);
     }
 
     /** Must receive every metadata version. */
     public void observeMetadata(ClusterMetadata metadata, MetadataDelta delta) {
+        idleIndexFilter.observeMetadata(metadata, delta);
+        idleShardReporter.observeMetadata(delta);
         refresher.observeMetadata(metadata, delta);
         if (!delta.deletedIndexIds().isEmpty()) {
             contexts.releaseHistories(Set.copyOf(delta.deletedIndexIds()));
@@ -167,11 +183,71 @@ public final class SearchService implements AutoCloseable {
     public @Nullable SearchResult attemptSearch(
             SearchRequest request, BooleanSupplier areIndicesConfirmed, SearchTask task)
             throws IOException, InterruptedException {
-        try (DistributedSearch search = openSearch(request)) {
+        return attemptSearch(request, FaultPoints.getWallClockMillis(), areIndicesConfirmed, task);
+    }
+
+    private @Nullable SearchResult attemptSearch(
+            SearchRequest request, long nowMillis, BooleanSupplier areIndicesConfirmed, SearchTask task)
+            throws IOException, InterruptedException {
+        try (var search = new DistributedSearch(peers, chooser, scheduler, statistics, request, nowMillis)) {
             SearchResult result = search.executePage(task);
             return areIndicesConfirmed.getAsBoolean() && search.countDeletedIndices() == 0 ? result : null;
         } catch (StoreException e) {
             if (e instanceof DistributedSearch.FetchFailedException || !areIndicesConfirmed.getAsBoolean()) {
+                return null;
+            }
+            throw e;
+        }
+    }
+
+    /** A request whose indices the controllers confirmed after the search began, in {@code metadataVersion} or an earlier one. */
+    public record ConfirmedRequest(SearchRequest request, long metadataVersion) {}
+
+    /**
+     * Runs a search of a time range without the indices that cannot match it. Returns null if the search is of another kind, or has
+     * to be repeated on all indices. Blocks.
+     *
+     * @param assumed the request on the indices of the local metadata
+     * @param confirmation waits for the controllers
+     */
+    public @Nullable SearchResult attemptTimeRangeSearch(
+            SearchRequest assumed, Supplier<Optional<ConfirmedRequest>> confirmation, SearchTask task)
+            throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        long nowMillis = FaultPoints.getWallClockMillis();
+        TimeFilter filter = assumed.indices().size() > 1
+                        && assumed.readsAllShards()
+                        && FeatureLevels.hasLevel(peers.getMetadata(), Release.FEATURE_LEVEL_0_4_0)
+                ? TimeFilter.findInSearch(assumed.body(), nowMillis)
+                : null;
+        if (filter == null) {
+            return null;
+        }
+        var answeredLogs = idleIndexFilter.pollNodes(
+                assumed.indices(),
+                new JsonFields("search", assumed.body())
+                        .getParsed("timeout", Duration.ofMillis(-1), Quantities::parseDuration));
+        ConfirmedRequest confirmed = confirmation.get().orElse(null);
+        // The body has the filters of the aliases, which can be ranges too.
+        if (confirmed == null
+                || confirmed.request.indices().isEmpty()
+                || !confirmed.request.body().equals(assumed.body())) {
+            return null;
+        }
+        IdleIndexFilter.Selection selection = idleIndexFilter.selectIndices(
+                confirmed.request.indices(), filter, answeredLogs.join(), confirmed.metadataVersion);
+        task.getTrace()
+                .recordSpan("selection", System.nanoTime() - startNanos, "omitted=" + selection.omittedShardCount());
+        try {
+            SearchResult result =
+                    attemptSearch(confirmed.request.withIndices(selection.indices()), nowMillis, () -> true, task);
+            if (result != null) {
+                result.omittedShardCount = selection.omittedShardCount();
+            }
+            return result;
+        } catch (StoreException e) {
+            // A field of an omitted index can make the request valid.
+            if (e.getStatus() == 400 && selection.omittedShardCount() > 0) {
                 return null;
             }
             throw e;
@@ -196,7 +272,7 @@ public final class SearchService implements AutoCloseable {
         if (request.scrollKeepAlive() != null) {
             Scrolls.validateKeepAlive("scroll", request.scrollKeepAlive());
         }
-        return new DistributedSearch(peers, chooser, scheduler, statistics, request);
+        return new DistributedSearch(peers, chooser, scheduler, statistics, request, FaultPoints.getWallClockMillis());
     }
 
     public PointsInTime getPointsInTime() {

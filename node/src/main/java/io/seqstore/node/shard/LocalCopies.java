@@ -2,6 +2,7 @@ package io.seqstore.node.shard;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.CopyListener;
 import io.seqstore.replication.port.CopyListener.CloseReason;
@@ -17,6 +18,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -66,6 +68,19 @@ public final class LocalCopies {
         return loops.getLoop(shardId).callHost((host, callback) -> host.passReadBarrier(shardId, callback));
     }
 
+    /** Runs {@code reader} on the shard's thread, with the current status and metadata. Fails with status 503 without a copy. */
+    public <T> CompletableFuture<T> inspectCopy(ShardId shardId, BiFunction<CopyStatus, ShardMetadata, T> reader) {
+        ShardLoop loop = loops.getLoop(shardId);
+        return loop.callHost((host, callback) -> {
+            CopyStatus status = host.getStatus(shardId);
+            ShardMetadata shard = loop.getMetadata().findShard(shardId);
+            if (status == null || shard == null) {
+                throw StoreException.ofUnavailableShard("node [" + nodeName + "] has no copy of shard " + shardId);
+            }
+            callback.onSuccess(reader.apply(status, shard));
+        });
+    }
+
     /** Returns the replication state of every local copy, failed ones included. */
     public CompletableFuture<List<CopyStatus>> getStatuses() {
         return collectStatuses(ShardHost::getStatuses);
@@ -100,6 +115,13 @@ public final class LocalCopies {
             public void onCopyClosed(ShardId shardId, CloseReason reason) {
                 copies.remove(shardId);
                 listeners.forEach(listener -> listener.onCopyClosed(shardId, reason));
+            }
+
+            @Override
+            public void onBatchArrived(ShardId shardId) {
+                for (LocalCopyListener listener : listeners) {
+                    listener.onBatchArrived(shardId);
+                }
             }
 
             @Override

@@ -11,6 +11,9 @@ public interface LocalCopyListener {
     /** The history must no longer be read. Node shutdown does not send this event. */
     default void onCopyClosed(ShardId shardId, CloseReason reason) {}
 
+    /** The copy is about to store a batch, which therefore has not been acknowledged through this copy. */
+    default void onBatchArrived(ShardId shardId) {}
+
     /** The history is readable through {@code globalCheckpoint}. */
     default void onGlobalCheckpointAdvanced(ShardId shardId, long globalCheckpoint) {}
 }

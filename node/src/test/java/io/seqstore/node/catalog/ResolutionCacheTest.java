@@ -19,9 +19,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ResolutionCacheTest {
     private static final List<String> EXPRESSIONS = List.of(
-            "", "logs-*", "logs-*,-logs-a-*", "*,-.ds-logs-b-1-*", ".ds-*", "logs-a-1", "logs-a-1,logs-b-*", "*-1", "alias");
+            "",
+            "logs-*",
+            "logs-*,-logs-a-*",
+            "*,-.ds-logs-b-1-*",
+            ".ds-*",
+            "logs-a-1",
+            "logs-a-1,logs-b-*",
+            "*-1",
+            "alias");
     private static final List<IndexOptions> OPTIONS = List.of(
-            IndexOptions.DEFAULT, new IndexOptions(true, true, true, true), new IndexOptions(false, false, true, false));
+            IndexOptions.DEFAULT,
+            new IndexOptions(true, true, true, true),
+            new IndexOptions(false, false, true, false));
 
     private final ModelCatalog catalog = new ModelCatalog();
     private final ResolutionCache cache = new ResolutionCache();

@@ -32,8 +32,9 @@ public final class CopyContext {
         index = host.getMetadata().getIndex(shardId.indexId());
         copyId = store.getState().copyId();
         log = new CopyLog(
-                store, checkpoint -> host.getPorts().listener().onGlobalCheckpointAdvanced(shardId, checkpoint),
- () -> host.getPorts().listener().onBatchArrived(shardId));
+                store,
+                checkpoint -> host.getPorts().listener().onGlobalCheckpointAdvanced(shardId, checkpoint),
+                () -> host.getPorts().listener().onBatchArrived(shardId));
         reads = new ReadQueue(host, shardId, log);
         recovery = new RecoveryTracker(host, shardId);
         absenceTimer = new AbsenceTimer(host, shard);

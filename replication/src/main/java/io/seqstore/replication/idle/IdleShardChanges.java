@@ -27,7 +27,8 @@ public record IdleShardChanges(Cursor end, boolean isSnapshot, List<Change> chan
     }
 
     /** @param bounds null for a revocation */
-    public record Change(ShardId shardId, long inSyncVersion, @Nullable TimeBounds bounds) {
+    public record Change(
+            ShardId shardId, long inSyncVersion, @Nullable TimeBounds bounds) {
         private static Change readFrom(WireReader reader) {
             return new Change(
                     reader.readShardId(),

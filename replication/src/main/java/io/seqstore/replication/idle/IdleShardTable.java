@@ -1,6 +1,5 @@
 package io.seqstore.replication.idle;
 
-import java.util.Objects;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.TimeBounds;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -11,6 +10,7 @@ import io.seqstore.replication.idle.IdleShardChanges.Change;
 import io.seqstore.replication.idle.IdleShardChanges.Cursor;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

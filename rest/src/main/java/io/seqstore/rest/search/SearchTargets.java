@@ -18,6 +18,8 @@ import io.seqstore.node.search.PointInTime;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
+import io.seqstore.rest.http.Authorizer;
+import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.JsonFields;
@@ -28,11 +30,13 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -46,7 +50,29 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     }
 
     /** The indices of a search, and the alias filters that restrict it. */
-    private record Selection(boolean isUnconfirmed, List<IndexMetadata> indices, AliasFilters filters) {}
+    private record Selection(
+            boolean isUnconfirmed, List<IndexMetadata> indices, AliasFilters filters, long metadataVersion) {
+        Selection(Catalog.ResolvedIndices resolved) {
+            this(
+                    resolved.isUnconfirmed(),
+                    resolved.indices(),
+                    resolved.filters(),
+                    resolved.metadata().getVersion());
+        }
+
+        boolean hasSameTargets(Selection other) {
+            return isUnconfirmed == other.isUnconfirmed
+                    && indices.equals(other.indices)
+                    && filters.equals(other.filters);
+        }
+    }
+
+    private record ReadPermission(Authorizer authorizer) implements IndexResolver.Permission {
+        @Override
+        public boolean test(String indexName) {
+            return authorizer.isAllowed(Privilege.READ, indexName);
+        }
+    }
 
     /** Refuses an alias with a filter, since the caller would read past it. Blocks. */
     List<IndexMetadata> resolveIndices() {
@@ -78,17 +104,21 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
     }
 
     private CompletableFuture<Selection> resolveConfirmedIndices() {
+        return resolveConfirmedIndices(request::isIndexAllowed);
+    }
+
+    private CompletableFuture<Selection> resolveConfirmedIndices(Predicate<String> isAllowed) {
         return catalog.resolveIndices(
                         parameters.apply("index"),
                         IndexOptions.parse(parameters),
-                        request::isIndexAllowed,
+                        isAllowed,
                         !Boolean.TRUE.equals(parseAllowPartialResults()),
                         request.createCancellableExecutor())
                 .thenApply(resolved -> {
-                    if (!Boolean.TRUE.equals(parseAllowPartialResults())) {
+                    if (resolved.hasRestoringIndex() && !Boolean.TRUE.equals(parseAllowPartialResults())) {
                         resolved.indices().forEach(RestoreBlock::requireRestored);
                     }
-                    return new Selection(resolved.isUnconfirmed(), resolved.indices(), resolved.filters());
+                    return new Selection(resolved);
                 });
     }
 
@@ -118,13 +148,26 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
             task.reserveBytes(byteCount);
         };
         if (scrollKeepAlive == null) {
-            CompletableFuture<Selection> confirmed = resolveConfirmedIndices();
+            CompletableFuture<Selection> confirmed =
+                    resolveConfirmedIndices(new ReadPermission(request.getAuthorizer()));
             Selection assumed = confirmed.isDone() ? confirmed.join() : resolveLocalIndices();
-            SearchResult result = service.attemptSearch(
-                    createFilteredRequest(assumed, body, null, memoryReserver),
+            SearchRequest assumedRequest = createFilteredRequest(assumed, body, null, memoryReserver);
+            SearchResult result = service.attemptTimeRangeSearch(
+                    assumedRequest,
+                    () -> Optional.of(confirmed.join())
+                            .filter(selection -> !selection.isUnconfirmed)
+                            .map(selection -> new SearchService.ConfirmedRequest(
+                                    createFilteredRequest(selection, body, null, memoryReserver),
+                                    selection.metadataVersion)),
+                    task);
+            if (result != null) {
+                return result;
+            }
+            result = service.attemptSearch(
+                    assumedRequest,
                     () -> {
                         long startNanos = System.nanoTime();
-                        boolean isConfirmed = confirmed.join().equals(assumed);
+                        boolean isConfirmed = confirmed.join().hasSameTargets(assumed);
                         task.getTrace().recordSpan("controller", System.nanoTime() - startNanos);
                         return isConfirmed;
                     },
@@ -205,15 +248,13 @@ record SearchTargets(Catalog catalog, RestRequest request, Function<String, @Nul
 
     private Selection resolveLocalIndices() {
         try {
-            Catalog.ResolvedIndices resolved = new IndexResolver(
-                            catalog.getMetadataAccess().getMetadata(),
-                            IndexOptions.parse(parameters),
-                            request::isIndexAllowed)
-                    .resolveExpression(parameters.apply("index"));
-            return new Selection(/* isUnconfirmed= */ false, resolved.indices(), resolved.filters());
+            return new Selection(catalog.resolveLocalIndices(
+                    parameters.apply("index"),
+                    IndexOptions.parse(parameters),
+                    new ReadPermission(request.getAuthorizer())));
         } catch (StoreException _) {
             // The error counts only if the confirmed metadata causes it too.
-            return new Selection(/* isUnconfirmed= */ false, List.of(), AliasFilters.NONE);
+            return new Selection(/* isUnconfirmed= */ false, List.of(), AliasFilters.NONE, 0);
         }
     }
 

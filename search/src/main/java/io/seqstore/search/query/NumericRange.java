@@ -2,6 +2,7 @@ package io.seqstore.search.query;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
@@ -17,10 +18,13 @@ record NumericRange(long lower, long upper) {
     private static final NumericRange EMPTY = new NumericRange(0, -1);
 
     static NumericRange resolve(QueryContext context, SearchField field, RangeBounds bounds) {
-        long nowMillis = context.getNowMillis();
+        return resolve(context.getView().getCatalog(), context.getNowMillis(), field, bounds);
+    }
+
+    static NumericRange resolve(FieldCatalog catalog, long nowMillis, SearchField field, RangeBounds bounds) {
         ValueFormat format = field.getKind().isDate() && bounds.datePattern() != null
                 ? ValueFormat.ofField(field, bounds.datePattern(), bounds.zone())
-                : ValueFormat.ofInput(field, context.getView().getCatalog(), bounds.zone());
+                : ValueFormat.ofInput(field, catalog, bounds.zone());
         BigDecimal lower = BigDecimal.valueOf(Long.MIN_VALUE);
         BigDecimal upper = BigDecimal.valueOf(Long.MAX_VALUE);
         if (bounds.lower() != null) {

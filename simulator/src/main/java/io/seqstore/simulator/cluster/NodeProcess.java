@@ -1,7 +1,5 @@
 package io.seqstore.simulator.cluster;
 
-import io.seqstore.common.metadata.ShardMetadata;
-import io.seqstore.replication.idle.IdleShardLog;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
@@ -9,8 +7,10 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.ShardHost;
+import io.seqstore.replication.idle.IdleShardLog;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.replication.port.HostConfig;

@@ -1,7 +1,5 @@
 package io.seqstore.simulator.cluster;
 
-import java.util.concurrent.atomic.AtomicLong;
-import io.seqstore.replication.idle.IdleShardLog;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -11,6 +9,7 @@ import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.health.NodeLoad;
+import io.seqstore.replication.idle.IdleShardLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.port.BackgroundExecutor;
 import io.seqstore.replication.port.CatchUpShares;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

@@ -520,8 +520,7 @@ enum Mutation {
     IDLE_SHARD_NOT_REVOKED("log/CopyLog", "batchListener.run();", ""),
     IDLE_WITH_UNSTABLE_OPERATIONS("idle/IdleShardLog", "|| !status.heldSlots().isEmpty()", ""),
     IDLE_COPY_OUT_OF_SYNC("idle/IdleShardLog", "!isPrimary ||", ""),
-    IDLE_CANDIDATE_AFTER_REVOCATION(
-            "idle/IdleShardLog", "candidate.equals(candidates.get(candidate.shardId))", "true"),
+    IDLE_CANDIDATE_AFTER_REVOCATION("idle/IdleShardLog", "candidate.equals(candidates.get(candidate.shardId))", "true"),
     IDLE_CURSOR_BELOW_COMPACTION("idle/IdleShardLog", "|| cursor.position() < compactedPosition", ""),
     IDLE_LOG_OF_EARLIER_PROCESS("idle/IdleShardTable", "log.cursor.logId() != answer.end().logId()", "false"),
     IDLE_ANSWERS_OUT_OF_ORDER("idle/IdleShardTable", "log.cursor.position() >= answer.end().position()", "false"),

@@ -12,10 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds the command line that runs one node on the current JVM's runtime. */
 final class ServerCommandLine {
-    /** The {@code -Xms} of {@code jvm-server.options}. */
-    private static final long DEFAULT_INITIAL_HEAP_MEBIBYTES = 192;
-
-    private static final long MAX_INITIAL_HEAP_MEBIBYTES = 512;
+    private static final long MIN_LARGE_HEAP_MEBIBYTES = 1024;
 
     static final String CURRENT_CLASS_PATH = System.getProperty("java.class.path");
 
@@ -40,7 +37,7 @@ final class ServerCommandLine {
         if (cacheFile != null && AotCache.isIntact(cacheFile)) {
             jvmOptions.add("-XX:AOTCache=" + cacheFile);
         }
-        jvmOptions.addAll(buildHeapOptions(options.heap(), nodes.size()));
+        jvmOptions.addAll(buildHeapOptions(options.heap(), nodes.size(), Path.of(getHome(), "config")));
         options.jvmOptions().forEach(option -> jvmOptions.add(substituteName(option, node)));
         command.addAll(buildJavaCommand(jvmOptions, classPath));
         command.addAll(List.of("io.seqstore.cli.Main", "server"));
@@ -49,22 +46,29 @@ final class ServerCommandLine {
         return command;
     }
 
-    /** The initial size is a quarter of {@code heap} within bounds, as in {@code bin/seqstore}. */
-    static List<String> buildHeapOptions(@Nullable String heap, int processCount) {
+    /** Applies the rule of {@code bin/seqstore}, but all processes together start with at most half of the memory. */
+    static List<String> buildHeapOptions(@Nullable String heap, int processCount, Path configDirectory) {
+        double memoryPercent = 50.0 / processCount;
         if (heap == null) {
-            return List.of("-XX:MaxRAMPercentage=" + 50.0 / processCount);
+            return List.of("-XX:MaxRAMPercentage=" + memoryPercent);
         }
         long unitMebibytes = Character.toLowerCase(heap.charAt(heap.length() - 1)) == 'g' ? 1024 : 1;
-        long initialMebibytes = Long.parseLong(heap.substring(0, heap.length() - 1)) * unitMebibytes / 4;
-        return initialMebibytes <= DEFAULT_INITIAL_HEAP_MEBIBYTES
+        return Long.parseLong(heap.substring(0, heap.length() - 1)) * unitMebibytes < MIN_LARGE_HEAP_MEBIBYTES
                 ? List.of("-Xmx" + heap)
-                : List.of("-Xmx" + heap, "-Xms" + Math.min(initialMebibytes, MAX_INITIAL_HEAP_MEBIBYTES) + "m");
+                : List.of(
+                        "-Xmx" + heap,
+                        "@" + configDirectory.resolve("jvm-large-heap.options"),
+                        "-XX:InitialRAMPercentage=" + memoryPercent);
+    }
+
+    private static String getHome() {
+        return Objects.requireNonNull(
+                System.getProperty("seqstore.home"), "system property seqstore.home must name the installation");
     }
 
     /** Returns the command of a server JVM, up to its main class. */
     static List<String> buildJavaCommand(List<String> jvmOptions, String classPath) {
-        String home = Objects.requireNonNull(
-                System.getProperty("seqstore.home"), "system property seqstore.home must name the installation");
+        String home = getHome();
         List<String> command = new ArrayList<>();
         command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
         command.add("@" + Path.of(home, "config", "jvm-server.options"));

@@ -235,6 +235,9 @@ public final class ColumnBlockWriter {
 
     /** Returns frames with all values of {@code parts}, if most are stored as frames and have no templates; otherwise none. */
     private List<StoredPage> findReusableFrames(List<ColumnPart> parts) {
+        if (parts.isEmpty()) {
+            return List.of();
+        }
         List<List<StoredPage>> partFrames =
                 parts.stream().map(ColumnPart::findTextFrames).toList();
         List<StoredPage> stored = partFrames.stream().flatMap(List::stream).toList();

@@ -9,7 +9,8 @@ import java.util.Arrays;
 /**
  * Splits documents of one padded array into skeletons and values. The fragment that followed the current one last time is compared
  * first, so a known shape costs one comparison per field, and only its values are scanned. A fragment's column determines the
- * enclosing objects and arrays, so a literal that was valid after it once is always valid. Not thread-safe.
+ * enclosing objects and arrays, so a literal that was valid after it once is always valid. A span of fields that repeats the previous
+ * row, as the labels of a pod do, costs one comparison. Not thread-safe.
  */
 final class FragmentMatcher {
     /** The document is no JSON object, or exceeds a limit. */
@@ -25,6 +26,7 @@ final class FragmentMatcher {
     private static final int START = -1;
 
     private static final int NO_FRAGMENT = -1;
+    private static final int[] NO_FRAGMENTS = {};
 
     // The fields of a state in `states`.
     private static final int SUCCESSOR = 0;
@@ -32,7 +34,15 @@ final class FragmentMatcher {
     private static final int LITERAL_START = 2;
     private static final int LITERAL_LENGTH = 3;
     private static final int VALUE_SYNTAX = 4;
-    private static final int STATE_INTS = 5;
+    private static final int SPAN_CREDIT = 5;
+    private static final int STATE_INTS = 6;
+
+    // A state compares the text with the previous row's until that has found no span this many times in a row.
+    private static final int MAX_SPAN_CREDIT = 8;
+    private static final int MIN_SPAN_SLOT_COUNT = 4;
+
+    /** In one of this many rows, every state compares. */
+    private static final int SPAN_PROBE_INTERVAL = 32;
 
     // What follows a fragment's literal.
     private static final int STRING = 0;
@@ -48,7 +58,7 @@ final class FragmentMatcher {
     /** The fields of {@link SplitSources} for each row. */
     private final IntArrayList rows = new IntArrayList();
 
-    private int[] states = {NO_FRAGMENT, NO_FRAGMENT, 0, 0, NO_TEXT};
+    private int[] states = {NO_FRAGMENT, NO_FRAGMENT, 0, 0, NO_TEXT, 0};
     private byte[] literals = new byte[0];
     private byte[] bytes = literals;
     private boolean mayAddFragment;
@@ -60,8 +70,8 @@ final class FragmentMatcher {
     private int[] fragments = new int[32];
     private int lastSkeleton;
 
-    /** Whether the last row took only first predictions. A row that does so again has the same skeleton. */
-    private boolean wasPredicted;
+    /** The fragments of the last row, or none if that is a literal row. */
+    private int[] lastFragments = NO_FRAGMENTS;
 
     /** @param isLineDelimited whether a line feed, with or without a carriage return, ends a document */
     FragmentMatcher(boolean isLineDelimited, int expectedBytes, int maxValueCount) {
@@ -83,7 +93,6 @@ final class FragmentMatcher {
         }
         if (sourceEnd < 0) {
             valueCount = firstValue;
-            wasPredicted = false;
         } else {
             rows.add(lastSkeleton, firstValue);
             rows.add(start, sourceEnd);
@@ -95,7 +104,7 @@ final class FragmentMatcher {
     void addLiteralRow(byte[] padded, int start, int end) {
         bytes = padded;
         mayAddFragment = true;
-        wasPredicted = false;
+        lastFragments = NO_FRAGMENTS;
         fragments[0] = internFragment(Schema.NO_COLUMN, start, end);
         rows.add(schema.internSkeleton(fragments, 1), valueCount);
         rows.add(start, end);
@@ -118,13 +127,22 @@ final class FragmentMatcher {
 
     private int splitDocument(int start, int end) {
         JsonValidator tokens = new JsonValidator(bytes, end, isLineDelimited);
-        boolean isPredicted = true;
+        int[] previousFragments = lastFragments;
+        boolean isProbing = getRowCount() % SPAN_PROBE_INTERVAL == 1;
+        boolean isAligned = previousFragments.length > 0;
         int position = start;
         int fragmentCount = 0;
         for (int fragment = START; ; ) {
+            if (isAligned && (isProbing || states[getState(fragment) + SPAN_CREDIT] > 0)) {
+                int slotCount = copyRepeatedSlots(fragment, fragmentCount, position, end);
+                if (slotCount > 0) {
+                    fragmentCount += slotCount;
+                    fragment = previousFragments[fragmentCount - 1];
+                    position = valueEnds[valueCount - 1];
+                }
+            }
             int next = states[getState(fragment) + SUCCESSOR];
             if (!matchFragment(next, position, end)) {
-                isPredicted = false;
                 next = findSuccessor(tokens, fragment, position, end);
                 if (next < 0) {
                     return next;
@@ -135,6 +153,8 @@ final class FragmentMatcher {
                     && !tryGrowArrays(fragmentCount)) {
                 return INVALID;
             }
+            // Only a last fragment ends a skeleton, so an aligned row is no longer than the previous one.
+            isAligned = isAligned && previousFragments[fragmentCount] == fragment;
             fragments[fragmentCount++] = fragment;
             position += states[getState(fragment) + LITERAL_LENGTH];
             int syntax = states[getState(fragment) + VALUE_SYNTAX];
@@ -149,11 +169,34 @@ final class FragmentMatcher {
             }
             valueEnds[valueCount++] = position;
         }
-        if (!isPredicted || !wasPredicted) {
+        if (!isAligned) {
             lastSkeleton = schema.internSkeleton(fragments, fragmentCount);
+            lastFragments = schema.getSkeleton(lastSkeleton);
         }
-        wasPredicted = isPredicted;
         return position;
+    }
+
+    /**
+     * Takes the slots from {@code firstSlot} on whose text, with the byte after it, equals that of the previous row, and returns
+     * their number. Both rows have the same fragments before {@code firstSlot}, so equal text is parsed equally.
+     */
+    private int copyRepeatedSlots(int previousFragment, int firstSlot, int position, int end) {
+        int lastRow = rows.size() - SplitSources.ROW_INTS;
+        int firstValue = rows.get(lastRow + SplitSources.FIRST_VALUE) + firstSlot;
+        int earlierStart = firstSlot == 0 ? rows.get(lastRow + SplitSources.SOURCE_START) : valueEnds[firstValue - 1];
+        int length = Math.min(rows.get(lastRow + SplitSources.SOURCE_END) - earlierStart, end - position);
+        int mismatch = Arrays.mismatch(bytes, earlierStart, earlierStart + length, bytes, position, position + length);
+        int earlierEnd = earlierStart + (mismatch < 0 ? length : mismatch);
+        int maxSlotCount = Math.min(lastFragments.length - 1 - firstSlot, valueEnds.length - valueCount);
+        int slotCount = 0;
+        for (; slotCount < maxSlotCount && valueEnds[firstValue + slotCount] < earlierEnd; slotCount++) {
+            valueEnds[valueCount + slotCount] = valueEnds[firstValue + slotCount] + position - earlierStart;
+            fragments[firstSlot + slotCount] = lastFragments[firstSlot + slotCount];
+        }
+        valueCount += slotCount;
+        int credit = getState(previousFragment) + SPAN_CREDIT;
+        states[credit] = slotCount >= MIN_SPAN_SLOT_COUNT ? MAX_SPAN_CREDIT : Math.max(0, states[credit] - 1);
+        return slotCount;
     }
 
     private boolean tryGrowArrays(int fragmentCount) {

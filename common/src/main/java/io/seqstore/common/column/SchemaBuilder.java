@@ -106,6 +106,11 @@ final class SchemaBuilder {
         return skeleton;
     }
 
+    /** Callers must not modify the array. */
+    int[] getSkeleton(int skeleton) {
+        return skeletons.get(skeleton);
+    }
+
     /** Returns about how many bytes the schema, and the layouts of its columns, take once they are decoded. */
     long estimateBytes() {
         return literals.getStart(literals.getSize())

@@ -11,9 +11,9 @@ public final class SplitSources {
 
     // The fields of a row in `rows`.
     private static final int SKELETON = 0;
-    private static final int FIRST_VALUE = 1;
-    private static final int SOURCE_START = 2;
-    private static final int SOURCE_END = 3;
+    static final int FIRST_VALUE = 1;
+    static final int SOURCE_START = 2;
+    static final int SOURCE_END = 3;
 
     // A new field costs about as much CPU as compressing this many bytes of rows (journal/630-column-blocks.md).
     private static final int SOURCE_BYTES_PER_FRAGMENT = 256;

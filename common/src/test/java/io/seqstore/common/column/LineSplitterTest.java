@@ -96,6 +96,26 @@ class LineSplitterTest {
     }
 
     @Test
+    void aChangeAtAnyOffsetEndsARepeatedSpan() {
+        String source = "{\"a\":\"long enough for the limit on values per byte\",\"b\":12,\"c\":{\"d\":true,\"e\":null},\"f\":[1,\"\"],\"g\":{},\"h\":3.5}";
+        StringBuilder body = new StringBuilder();
+        for (int offset = 0; offset <= source.length(); offset++) {
+            for (char inserted : "0.\"\\, }".toCharArray()) {
+                body.append((source + '\n').repeat(8))
+                        .append(new StringBuilder(source).insert(offset, inserted))
+                        .append('\n');
+            }
+            body.append((source + '\n').repeat(8)).append(source, 0, offset).append('\n');
+        }
+        SplitSources sources = splitBody(body.toString(), 64);
+        assertThat(sources.getRowCount()).isGreaterThan(64 * source.length());
+        assertThat(Leaves.listLeaves(sources.buildTable()))
+                .isEqualTo(IntStream.range(0, sources.getRowCount())
+                        .mapToObj(row -> Leaves.parseLeaves(getSource(sources, row)))
+                        .toList());
+    }
+
+    @Test
     void aBlockHasOnlyTheFieldsOfItsOwnSources() {
         SplitSources sources = splitBody(
                 "{\"mine\":\"a long enough value\"}\r\n{\"other\":\"a long enough value\"}\n".repeat(500), 64);

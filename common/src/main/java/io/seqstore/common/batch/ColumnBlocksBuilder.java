@@ -18,7 +18,7 @@ import org.slf4j.LoggerFactory;
  * and compared with its sources. Not thread-safe.
  */
 class ColumnBlocksBuilder implements SourceAppender {
-    /** The sources that are split together. It exceeds the size of a write request, so that one is a single block. */
+    /** The sources that are split together. Those that validation has split are one block whatever their size. */
     static final int MAX_SPLIT_BYTES = 3 << 19;
 
     private static final Logger LOG = LoggerFactory.getLogger(ColumnBlocksBuilder.class);

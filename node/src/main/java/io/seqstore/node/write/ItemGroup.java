@@ -26,6 +26,13 @@ final class ItemGroup {
     static final int MAX_ITEM_COUNT = 8192;
     static final int TARGET_SOURCE_BYTES = 1 << 20;
 
+    /**
+     * For {@link #ANY_SHARD}, whose items cost the primary no work. Each shard request has its own fsyncs and dictionaries, so this
+     * holds the usual bulk of 1,000 to 2,000 container logs.
+     */
+    private static final int TARGET_GENERATED_BYTES = 2 << 20;
+
+
     /** What an update counts besides its body, because the primary reads and merges a document on the shard's thread. */
     static final int UPDATE_WEIGHT_BYTES = 4096;
 
@@ -72,7 +79,7 @@ final class ItemGroup {
     }
 
     boolean isFull() {
-        return itemCount == MAX_ITEM_COUNT || getWeightBytes() >= TARGET_SOURCE_BYTES;
+        return itemCount == MAX_ITEM_COUNT || getWeightBytes() >= (shardNumber == ANY_SHARD ? TARGET_GENERATED_BYTES : TARGET_SOURCE_BYTES);
     }
 
     /** Makes the primary refuse the group if an alias of the index has moved since {@code epoch}. */

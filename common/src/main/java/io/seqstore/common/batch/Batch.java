@@ -8,7 +8,6 @@ import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +33,9 @@ public final class Batch {
     static final int FORMAT_VERSION_OFFSET = 4;
     static final int ENCODED_LENGTH_OFFSET = 5;
     static final int METADATA_LENGTH_OFFSET = 9;
+
+    /** What the array of a detached batch may hold besides the batch and a quarter of its length. */
+    private static final int MAX_UNUSED_BYTES = 384;
 
     private final byte[] buffer;
     private final int offset;
@@ -65,9 +67,9 @@ public final class Batch {
         lastSeqNo = firstSeqNo + reader.readVarLong() - 1;
         mappingVersion = reader.readVarLong();
         operationCount = reader.readVarInt();
-        requestIds = Collections.unmodifiableList(reader.readList(RequestId::readFrom));
+        requestIds = List.copyOf(reader.readList(RequestId::readFrom));
         for (int index = 0; index < columns.length; index++) {
-            columns[index] = new PackedColumn(reader, operationCount);
+            columns[index] = PackedColumn.readFrom(reader, operationCount);
         }
         keysOffset = reader.skipBytes(reader.readVarInt());
         sources = SourceBlocks.readFrom(reader, loader, metadataLength);
@@ -93,6 +95,26 @@ public final class Batch {
         int length = peekEncodedLength(reader.getBuffer(), offset);
         reader.skipBytes(length - PREFIX_BYTES);
         return wrap(reader.getBuffer(), offset, length);
+    }
+
+    /** As {@link #readFrom} and {@link #detachBuffer}, but decodes the batch once. */
+    public static Batch readDetached(WireReader reader) {
+        int offset = reader.skipBytes(PREFIX_BYTES);
+        int length = peekEncodedLength(reader.getBuffer(), offset);
+        reader.skipBytes(length - PREFIX_BYTES);
+        return isCompact(reader.getBuffer(), length)
+                ? wrap(reader.getBuffer(), offset, length)
+                : wrap(Arrays.copyOfRange(reader.getBuffer(), offset, offset + length));
+    }
+
+    /** Returns this batch, or a copy if it shares a much larger array, such as a message for many shards. */
+    public Batch detachBuffer() {
+        int length = getEncodedLength();
+        return isCompact(getBuffer(), length) ? this : wrap(Arrays.copyOfRange(buffer, offset, offset + length));
+    }
+
+    private static boolean isCompact(byte[] buffer, int length) {
+        return buffer.length - length <= length / 4 + MAX_UNUSED_BYTES;
     }
 
     /** Returns the unverified length of the batch that starts at {@code offset}. */

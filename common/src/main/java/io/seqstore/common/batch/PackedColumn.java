@@ -13,6 +13,14 @@ final class PackedColumn {
 
     private static final int MIN_MEAN_RUN_LENGTH = 4;
 
+    private static final byte[] NO_RESIDUALS = new byte[0];
+
+    /**
+     * Nearly every column of a request's batch is one of a few linear functions, and a node holds 100,000 small batches. Threads may
+     * race on a slot, because all fields are final.
+     */
+    private static final @Nullable PackedColumn[] LINEAR_COLUMNS = new PackedColumn[256];
+
     private final byte[] buffer;
     private final int offset;
     private final int width;
@@ -30,8 +38,8 @@ final class PackedColumn {
 
         Runs(WireReader reader) {
             count = reader.readVarInt();
-            endRows = new PackedColumn(reader, count);
-            residuals = new PackedColumn(reader, count);
+            endRows = readFrom(reader, count);
+            residuals = readFrom(reader, count);
         }
 
         int findRun(int row) {
@@ -53,19 +61,41 @@ final class PackedColumn {
         }
     }
 
-    PackedColumn(WireReader reader, int rowCount) {
-        width = reader.readByte();
+    private PackedColumn(byte[] buffer, int offset, int width, long base, long slope, @Nullable Runs runs) {
+        this.buffer = buffer;
+        this.offset = offset;
+        this.width = width;
+        this.base = base;
+        this.slope = slope;
+        this.runs = runs;
+    }
+
+    static PackedColumn readFrom(WireReader reader, int rowCount) {
+        int width = reader.readByte();
         if ((width > Long.BYTES && width != RUNS)
                 || Integer.bitCount(width) > 1
                 || rowCount < 0
                 || rowCount > Batch.MAX_OPERATION_COUNT) {
             throw new CorruptDataException("invalid column: width=" + width + ", rowCount=" + rowCount);
         }
-        base = reader.readSignedVarLong();
-        slope = reader.readSignedVarLong();
-        buffer = reader.getBuffer();
-        runs = width == RUNS ? new Runs(reader) : null;
-        offset = reader.skipBytes(runs == null ? width * rowCount : 0);
+        long base = reader.readSignedVarLong();
+        long slope = reader.readSignedVarLong();
+        if (width == 0) {
+            return internLinear(base, slope);
+        }
+        Runs runs = width == RUNS ? new Runs(reader) : null;
+        int offset = reader.skipBytes(runs == null ? width * rowCount : 0);
+        return new PackedColumn(reader.getBuffer(), offset, width, base, slope, runs);
+    }
+
+    private static PackedColumn internLinear(long base, long slope) {
+        int slot = (int) (2 * base + slope) & (LINEAR_COLUMNS.length - 1);
+        PackedColumn column = LINEAR_COLUMNS[slot];
+        if (column == null || column.base != base || column.slope != slope) {
+            column = new PackedColumn(NO_RESIDUALS, 0, 0, base, slope, null);
+            LINEAR_COLUMNS[slot] = column;
+        }
+        return column;
     }
 
     long getValue(int row) {

@@ -56,7 +56,7 @@ public final class WriteResults {
         }
         WriteResults results = new WriteResults(itemCount);
         for (long[] values : results.getColumns()) {
-            Arrays.setAll(values, new PackedColumn(reader, itemCount)::getValue);
+            Arrays.setAll(values, PackedColumn.readFrom(reader, itemCount)::getValue);
         }
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
             results.failures.put(reader.readVarInt(), reader.readException());

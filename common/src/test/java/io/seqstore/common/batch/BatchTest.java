@@ -93,6 +93,21 @@ class BatchTest {
     }
 
     @Test
+    void aDetachedBatchDoesNotRetainALargerMessage() {
+        Batch original = stampRequest(10);
+        WireWriter message = new WireWriter().writeByte(7);
+        original.writeTo(message);
+        WireReader reader = new WireReader(Arrays.copyOf(message.toByteArray(), 100_000), 1, 99_999);
+        Batch shared = Batch.readFrom(new WireReader(reader.getBuffer(), 1, 99_999));
+        for (Batch detached : List.of(Batch.readDetached(reader), shared.detachBuffer())) {
+            assertThat(detached.getBuffer()).hasSize(original.getEncodedLength());
+            assertThat(detached.getChecksum()).isEqualTo(original.getChecksum());
+            assertThat(detached.detachBuffer()).isSameAs(detached);
+        }
+        assertThat(reader.getPosition()).isEqualTo(message.getLength());
+    }
+
+    @Test
     void detectsEveryFlippedByte() {
         WireWriter writer = new WireWriter();
         stampRequest(1000).writeTo(writer);
@@ -107,7 +122,7 @@ class BatchTest {
     void columnsRoundTripAnyValues(@ForAll long[] values) {
         WireWriter writer = new WireWriter();
         PackedColumn.writeValues(writer, values, values.length);
-        PackedColumn column = new PackedColumn(writer.toReader(), values.length);
+        PackedColumn column = PackedColumn.readFrom(writer.toReader(), values.length);
         assertThat(IntStream.range(0, values.length).mapToLong(column::getValue).toArray())
                 .isEqualTo(values);
     }

@@ -97,7 +97,8 @@ class LineSplitterTest {
 
     @Test
     void aChangeAtAnyOffsetEndsARepeatedSpan() {
-        String source = "{\"a\":\"long enough for the limit on values per byte\",\"b\":12,\"c\":{\"d\":true,\"e\":null},\"f\":[1,\"\"],\"g\":{},\"h\":3.5}";
+        String source =
+                "{\"a\":\"long enough for the limit on values per byte\",\"b\":12,\"c\":{\"d\":true,\"e\":null},\"f\":[1,\"\"],\"g\":{},\"h\":3.5}";
         StringBuilder body = new StringBuilder();
         for (int offset = 0; offset <= source.length(); offset++) {
             for (char inserted : "0.\"\\, }".toCharArray()) {

@@ -32,7 +32,6 @@ final class ItemGroup {
      */
     private static final int TARGET_GENERATED_BYTES = 2 << 20;
 
-
     /** What an update counts besides its body, because the primary reads and merges a document on the shard's thread. */
     static final int UPDATE_WEIGHT_BYTES = 4096;
 
@@ -79,7 +78,8 @@ final class ItemGroup {
     }
 
     boolean isFull() {
-        return itemCount == MAX_ITEM_COUNT || getWeightBytes() >= (shardNumber == ANY_SHARD ? TARGET_GENERATED_BYTES : TARGET_SOURCE_BYTES);
+        return itemCount == MAX_ITEM_COUNT
+                || getWeightBytes() >= (shardNumber == ANY_SHARD ? TARGET_GENERATED_BYTES : TARGET_SOURCE_BYTES);
     }
 
     /** Makes the primary refuse the group if an alias of the index has moved since {@code epoch}. */

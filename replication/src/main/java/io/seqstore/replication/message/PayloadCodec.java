@@ -53,7 +53,7 @@ final class PayloadCodec {
                         reader.readVarLong(),
                         reader.readVarLong(),
                         RangeSet.readFrom(reader),
-                        reader.readList(Batch::readFrom));
+                        reader.readList(Batch::readDetached));
             case 3 -> new Checkpoint(reader.readSignedVarLong(), reader.readSignedVarLong());
             case 4 ->
                 new Probe(

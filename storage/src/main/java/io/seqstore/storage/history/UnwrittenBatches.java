@@ -2,7 +2,6 @@ package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 
@@ -30,14 +29,8 @@ final class UnwrittenBatches {
 
     /** A batch that shares a much larger array, such as a message for many shards, would retain heap that is not counted. */
     private void insertBatch(int index, Batch batch) {
-        int length = batch.getEncodedLength();
-        batches.add(
-                index,
-                batch.getBuffer().length - length <= length / 4 + BATCH_OVERHEAD_BYTES / 2
-                        ? batch
-                        : Batch.wrap(
-                                Arrays.copyOfRange(batch.getBuffer(), batch.getOffset(), batch.getOffset() + length)));
-        encodedBytes += length;
+        batches.add(index, batch.detachBuffer());
+        encodedBytes += batch.getEncodedLength();
         operationCount += batch.getOperationCount();
     }
 

@@ -53,8 +53,17 @@ class DistributionIT {
     @Test
     void launcherDerivesTheInitialHeapFromTheMaximum(@TempDir Path directory) throws Exception {
         String launcher = unpackLauncher(directory);
-        Map<String, Integer> initialMebibytesByOptions =
-                Map.of("", 192, "-Xmx4g -Xmx256m", 192, "-Xmx1024M -XX:MaxRAM=8g", 1024, "-Xmx4g -XX:MaxRAM=1g", 512, "-Xms64m -Xmx4g", 64);
+        Map<String, Integer> initialMebibytesByOptions = Map.of(
+                "",
+                192,
+                "-Xmx4g -Xmx256m",
+                192,
+                "-Xmx1024M -XX:MaxRAM=8g",
+                1024,
+                "-Xmx4g -XX:MaxRAM=1g",
+                512,
+                "-Xms64m -Xmx4g",
+                64);
         for (var entry : initialMebibytesByOptions.entrySet()) {
             String variable = "SEQSTORE_JAVA_OPTS=" + entry.getKey() + " -XX:+PrintCommandLineFlags -version";
             assertThat(CommandResult.runCommand(List.of("env", variable, launcher, "server"))

@@ -1,11 +1,8 @@
 package io.seqstore.search.aggregation;
 
-import com.carrotsearch.hppc.LongHashSet;
-import com.dynatrace.hash4j.distinctcount.UltraLogLog;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.seqstore.common.wire.WireReader;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.JsonFields;
@@ -19,22 +16,17 @@ import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
 
 /** The {@code cardinality} aggregation: a set of 64-bit hashes up to {@code precision_threshold}, then a sketch. */
 final class CardinalityAggregation implements Aggregation {
     private static final Hasher64 HASHER = Hashing.komihash5_0();
-    /** 16 KiB and a standard error of 0.6%. */
-    private static final int SKETCH_PRECISION = 14;
-
-    private static final int MAX_THRESHOLD = 40_000;
 
     private final FieldOptions options;
     private final int threshold;
 
     CardinalityAggregation(JsonFields fields) {
         options = FieldOptions.parse("cardinality", fields);
-        threshold = Math.min(MAX_THRESHOLD, fields.getInt("precision_threshold", 3000, 0));
+        threshold = fields.getInt("precision_threshold", DistinctCounter.DEFAULT_THRESHOLD, 0);
         fields.ignoreKeys("execution_hint");
     }
 
@@ -137,53 +129,15 @@ final class CardinalityAggregation implements Aggregation {
         return new Result();
     }
 
-    private final class Result implements AggregationResult {
-        private final LongHashSet hashes = new LongHashSet();
-        private @Nullable UltraLogLog sketch;
-
-        void addHash(long hash) {
-            if (sketch != null) {
-                sketch.add(hash);
-            } else if (hashes.add(hash) && hashes.size() > threshold) {
-                mergeSketch(UltraLogLog.create(SKETCH_PRECISION));
-            }
-        }
-
-        private void mergeSketch(UltraLogLog other) {
-            for (long hash : hashes.toArray()) {
-                other.add(hash);
-            }
-            hashes.release();
-            sketch = sketch == null ? other : sketch.add(other);
-        }
-
-        long getHeapBytes() {
-            return sketch == null ? 24L * hashes.size() : 2L << SKETCH_PRECISION;
-        }
-
-        private long getCardinality() {
-            return sketch == null ? hashes.size() : Math.round(sketch.getDistinctCountEstimate());
-        }
-
-        @Override
-        public void writeTo(WireWriter writer) {
-            writer.writeByteArray(sketch == null ? new byte[0] : sketch.getState())
-                    .writeVarInt(hashes.size());
-            for (long hash : hashes.toArray()) {
-                writer.writeLong(hash);
-            }
+    private final class Result extends DistinctCounter implements AggregationResult {
+        Result() {
+            super(threshold);
         }
 
         @Override
         public void mergeFrom(WireReader reader, SearchTask task) {
             long previousBytes = getHeapBytes();
-            byte[] sketchState = reader.readByteArray();
-            if (sketchState.length > 0) {
-                mergeSketch(UltraLogLog.wrap(sketchState));
-            }
-            for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-                addHash(reader.readLong());
-            }
+            mergeFrom(reader);
             task.reserveBytes(Math.max(0, getHeapBytes() - previousBytes));
         }
 

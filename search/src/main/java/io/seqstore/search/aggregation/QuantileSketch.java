@@ -11,7 +11,7 @@ import org.apache.lucene.util.NumericUtils;
  * that differ only in their last {@code shift} bits, and {@code shift} is the least with which the values fit. The state
  * therefore depends only on the values, not on their order or on how sketches were merged. Not thread-safe.
  */
-final class QuantileSketch {
+public final class QuantileSketch {
     private static final int BIN_LONGS = 3;
     private static final int MINIMUM = 0;
     private static final int MAXIMUM = 1;
@@ -40,17 +40,17 @@ final class QuantileSketch {
     private int shift;
     private long valueCount;
 
-    QuantileSketch(int capacity) {
+    public QuantileSketch(int capacity) {
         this.capacity = Objects.checkIndex(capacity, Character.MAX_VALUE / 2);
         maxBinCount = capacity + capacity / 4 + 1;
     }
 
-    long getHeapBytes() {
+    public long getHeapBytes() {
         return (long) Long.BYTES * (bins.length + pendingValues.length) + (long) Character.BYTES * slots.length;
     }
 
     /** Returns the bytes by which the sketch has grown. */
-    long addValue(double value) {
+    public long addValue(double value) {
         long addedBytes = 0;
         if (pendingCount == pendingValues.length) {
             addedBytes -= getHeapBytes();
@@ -169,7 +169,7 @@ final class QuantileSketch {
     }
 
     /** Interpolates linearly between the two nearest values. Returns NaN if there is none. */
-    double getQuantile(double fraction) {
+    public double getQuantile(double fraction) {
         if (valueCount == 0) {
             return Double.NaN;
         }
@@ -219,7 +219,7 @@ final class QuantileSketch {
         return fraction == 0 ? lower : fraction == 1 ? upper : lower + fraction * (upper - lower);
     }
 
-    void writeTo(WireWriter writer) {
+    public void writeTo(WireWriter writer) {
         normalizeBins();
         writer.writeVarInt(shift).writeVarInt(binCount);
         for (int bin = 0; bin < binCount; bin++) {
@@ -229,7 +229,7 @@ final class QuantileSketch {
         }
     }
 
-    void mergeFrom(WireReader reader) {
+    public void mergeFrom(WireReader reader) {
         int otherShift = reader.readVarInt();
         if (otherShift > shift) {
             rebuildBins(otherShift);

@@ -215,30 +215,4 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
             }
         }
     }
-
-    /** Neumaier summation. */
-    private static final class CompensatedSum {
-        private double sum;
-        private double roundingError;
-
-        void addValue(double value) {
-            double newSum = sum + value;
-            roundingError += Math.abs(sum) >= Math.abs(value) ? sum - newSum + value : value - newSum + sum;
-            sum = newSum;
-        }
-
-        /** The rounding error is sent too, so that the way in which values are divided among shards rarely shows. */
-        void writeTo(WireWriter writer) {
-            writer.writeDouble(sum).writeDouble(roundingError);
-        }
-
-        void mergeFrom(WireReader reader) {
-            addValue(reader.readDouble());
-            roundingError += reader.readDouble();
-        }
-
-        double getValue() {
-            return Double.isFinite(sum) ? sum + roundingError : sum;
-        }
-    }
 }

@@ -8,6 +8,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jcodings.exception.JCodingsException;
 import org.jcodings.specific.UTF8Encoding;
 import org.joni.Matcher;
@@ -19,9 +21,9 @@ import org.joni.exception.JOniException;
 import org.jspecify.annotations.Nullable;
 
 /** A regular expression in the Oniguruma syntax of grok, whose matching fails with status 400 after a timeout. Thread-safe. */
-final class BoundedRegex {
+public final class BoundedRegex {
     /** A repetition such as {@code .*} keeps a backtracking entry on the heap for each character. */
-    static final long SCRATCH_BYTES_PER_CHARACTER = 48;
+    public static final long SCRATCH_BYTES_PER_CHARACTER = 48;
 
     private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
@@ -33,7 +35,7 @@ final class BoundedRegex {
     private final Regex regex;
     private final List<Group> groups = new ArrayList<>();
 
-    BoundedRegex(String expression) {
+    public BoundedRegex(String expression) {
         byte[] bytes = expression.getBytes(UTF_8);
         try {
             regex = new Regex(bytes, 0, bytes.length, Option.DEFAULT, UTF8Encoding.INSTANCE, WarnCallback.NONE);
@@ -47,6 +49,10 @@ final class BoundedRegex {
             Arrays.stream(entry.getBackRefs()).forEach(number -> groups.add(new Group(name, number)));
         });
         groups.sort(Comparator.comparingInt(Group::number));
+    }
+
+    List<String> listGroupNames() {
+        return groups.stream().map(Group::name).toList();
     }
 
     /** Returns the captures of the first match in {@code text}, or null if there is none. */
@@ -76,11 +82,7 @@ final class BoundedRegex {
         List<String> parts = new ArrayList<>();
         int partStart = 0;
         for (int start = 0; start < bytes.length && parts.size() < maxPartCount - 1; ) {
-            long remainingNanos = deadlineNanos - System.nanoTime();
-            if (remainingNanos <= 0) {
-                throw createTimeoutError();
-            }
-            Matcher matcher = regex.matcherNoRegion(bytes, 0, bytes.length, remainingNanos);
+            Matcher matcher = regex.matcherNoRegion(bytes, 0, bytes.length, getRemainingNanos(deadlineNanos));
             if (!findMatch(matcher, start, bytes.length) || matcher.getBegin() == bytes.length) {
                 break;
             }
@@ -94,6 +96,42 @@ final class BoundedRegex {
         }
         parts.add(new String(bytes, partStart, bytes.length - partStart, UTF_8));
         return parts;
+    }
+
+    /** Passes the text before each match, the match's groups by number, and finally the text after the last match. */
+    public void forEachMatch(String text, Consumer<String> gapConsumer, Consumer<List<String>> groupsConsumer) {
+        byte[] bytes = text.getBytes(UTF_8);
+        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
+        int gapStart = 0;
+        for (int start = 0; start <= bytes.length; ) {
+            Matcher matcher = regex.matcher(bytes, 0, bytes.length, getRemainingNanos(deadlineNanos));
+            if (!findMatch(matcher, start, bytes.length)) {
+                break;
+            }
+            Region region = matcher.getEagerRegion();
+            gapConsumer.accept(decodeRange(bytes, gapStart, matcher.getBegin()));
+            groupsConsumer.accept(IntStream.range(0, region.getNumRegs())
+                    .mapToObj(number -> decodeRange(bytes, region.getBeg(number), region.getEnd(number)))
+                    .toList());
+            gapStart = matcher.getEnd();
+            start = gapStart;
+            if (start == matcher.getBegin()) {
+                start += start == bytes.length ? 1 : UTF8Encoding.INSTANCE.length(bytes, start, bytes.length);
+            }
+        }
+        gapConsumer.accept(decodeRange(bytes, gapStart, bytes.length));
+    }
+
+    private static String decodeRange(byte[] bytes, int start, int end) {
+        return start < 0 || end < start ? "" : new String(bytes, start, end - start, UTF_8);
+    }
+
+    private static long getRemainingNanos(long deadlineNanos) {
+        long remainingNanos = deadlineNanos - System.nanoTime();
+        if (remainingNanos <= 0) {
+            throw createTimeoutError();
+        }
+        return remainingNanos;
     }
 
     private static boolean findMatch(Matcher matcher, int start, int end) {

@@ -11,9 +11,10 @@ import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A pattern of keys and literal delimiters, which splits a text in one pass. Thread-safe. */
-final class Dissect {
+public final class Dissect {
     private static final Pattern KEY = Pattern.compile("%\\{([?+*&]?)([^}]*?)(?:/(\\d{1,6}))?(->)?}");
 
     /** @param delimiter the literal after the key */
@@ -25,7 +26,7 @@ final class Dissect {
     private final List<Key> keys = new ArrayList<>();
     private final List<Integer> outputOrder;
 
-    Dissect(String pattern, String appendSeparator) {
+    public Dissect(String pattern, String appendSeparator) {
         this.pattern = pattern;
         this.appendSeparator = appendSeparator;
         String[] literals = KEY.split(pattern, -1);
@@ -44,8 +45,34 @@ final class Dissect {
                 .toList();
     }
 
+    public boolean hasReferenceKeys() {
+        return !listNames("*").isEmpty();
+    }
+
+    /** Returns the names that {@link #findFields} has, apart from those of reference keys. */
+    public List<String> listFieldNames() {
+        return keys.stream()
+                .filter(key -> !key.name.isEmpty() && (key.modifier.isEmpty() || key.modifier.equals("+")))
+                .map(Key::name)
+                .distinct()
+                .toList();
+    }
+
     void extractFields(String text, IngestDocument document) {
+        Map<String, String> fields = findFields(text);
+        if (fields == null) {
+            throw StoreException.ofIllegalArgument(
+                    "dissect pattern [" + pattern + "] does not match the field's value");
+        }
+        fields.forEach((name, value) -> document.setValue(FieldPath.parse(name), TextNode.valueOf(value)));
+    }
+
+    /** Returns null if the pattern does not match. */
+    public @Nullable Map<String, String> findFields(String text) {
         List<String> values = splitText(text);
+        if (values == null) {
+            return null;
+        }
         Map<String, String> fields = new LinkedHashMap<>();
         Map<String, String> referencedNames = new HashMap<>();
         Map<String, String> referencedValues = new LinkedHashMap<>();
@@ -62,17 +89,16 @@ final class Dissect {
         }
         referencedValues.forEach(
                 (name, value) -> fields.put(FieldPath.SOURCE_PREFIX + referencedNames.get(name), value));
-        fields.forEach((name, value) -> document.setValue(FieldPath.parse(name), TextNode.valueOf(value)));
+        return fields;
     }
 
-    private List<String> splitText(String text) {
+    private @Nullable List<String> splitText(String text) {
         List<String> values = new ArrayList<>(keys.size());
         int position = prefix.length();
         for (Key key : keys) {
             int end = key.delimiter.isEmpty() ? text.length() : text.indexOf(key.delimiter, position);
             if (end < position || !text.startsWith(prefix)) {
-                throw StoreException.ofIllegalArgument(
-                        "dissect pattern [" + pattern + "] does not match the field's value");
+                return null;
             }
             values.add(text.substring(position, end));
             position = end + key.delimiter.length();

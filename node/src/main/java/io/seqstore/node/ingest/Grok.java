@@ -10,9 +10,12 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -20,7 +23,7 @@ import java.util.regex.Pattern;
  * Grok patterns, with the definitions of the java-grok library. That library matches with {@link Pattern}, which has no
  * timeout and overflows the stack on long lines, so the expanded expression runs on {@link BoundedRegex}. Thread-safe.
  */
-final class Grok {
+public final class Grok {
     private static final Pattern REFERENCE = Pattern.compile("%\\{(\\w+)(?::([^:{}]+)(?::(\\w+))?)?}");
     private static final Set<String> TYPES = Set.of("int", "long", "float", "double", "boolean", "string");
     private static final Map<String, String> STANDARD_DEFINITIONS = readDefinitions();
@@ -33,7 +36,7 @@ final class Grok {
     private final Map<String, Target> targetsByGroup = new HashMap<>();
     private final BoundedRegex regex;
 
-    Grok(List<String> patterns, Map<String, String> customDefinitions) {
+    public Grok(List<String> patterns, Map<String, String> customDefinitions) {
         definitions.putAll(customDefinitions);
         StringBuilder expression = new StringBuilder();
         for (String pattern : patterns) {
@@ -41,6 +44,24 @@ final class Grok {
             expression.append(')');
         }
         regex = new BoundedRegex(expression.toString());
+    }
+
+    /** Returns the type of each field that the patterns can capture, in order. Of several for one field, the first counts. */
+    public SequencedMap<String, String> listFieldTypes() {
+        SequencedMap<String, String> types = new LinkedHashMap<>();
+        regex.listGroupNames().stream()
+                .map(this::getTarget)
+                .forEach(target -> types.putIfAbsent(target.path.text(), target.type));
+        return types;
+    }
+
+    /** Passes the field and text of each capture, if the patterns match. */
+    public void forEachCapture(String text, BiConsumer<String, String> consumer) {
+        List<BoundedRegex.Capture> captures = regex.findCaptures(text);
+        if (captures != null) {
+            captures.forEach(
+                    capture -> consumer.accept(getTarget(capture.name()).path.text(), capture.text()));
+        }
     }
 
     /** Sets a field for each capture. Of several for one field, the first counts. */
@@ -52,14 +73,16 @@ final class Grok {
         }
         Set<String> assignedPaths = new HashSet<>();
         for (BoundedRegex.Capture capture : captures) {
-            Target target = targetsByGroup.get(capture.name());
-            if (target == null) {
-                target = new Target(FieldPath.parse(capture.name()), "string");
-            }
+            Target target = getTarget(capture.name());
             if (assignedPaths.add(target.path.text())) {
                 document.setValue(target.path, Conversions.convertValue(TextNode.valueOf(capture.text()), target.type));
             }
         }
+    }
+
+    private Target getTarget(String groupName) {
+        Target target = targetsByGroup.get(groupName);
+        return target != null ? target : new Target(FieldPath.parse(groupName), "string");
     }
 
     private void expandPattern(String pattern, StringBuilder output, int depth) {

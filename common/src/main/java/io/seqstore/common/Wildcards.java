@@ -59,7 +59,7 @@ public final class Wildcards {
     }
 
     /** {@link String#indexOf} can compare the whole part at every position, and cannot be cancelled. */
-    private static int findPart(String name, String part, int start) {
+    public static int findPart(String name, String part, int start) {
         if (part.length() <= MAX_SHORT_PART_LENGTH) {
             return name.indexOf(part, start);
         }

@@ -3,7 +3,7 @@ package io.seqstore.search.aggregation;
 import java.io.IOException;
 
 /** A parsed aggregation. Immutable; every node parses its own from the request. */
-interface Aggregation {
+public interface Aggregation {
     /** @param topLevel whether every collected document belongs to parent bucket 0 */
     Aggregator createAggregator(AggregationContext context, boolean topLevel) throws IOException;
 

@@ -9,7 +9,7 @@ import java.util.function.Function;
 import org.apache.lucene.util.IOBooleanSupplier;
 
 /** The shard that aggregators read. */
-final class AggregationContext {
+public final class AggregationContext {
 
     final QueryDefinition query;
     final int shardIndex;
@@ -30,7 +30,11 @@ final class AggregationContext {
         this.query = query;
     }
 
-    QueryContext getShard() {
+    public Function<long[], List<StoredDocument>> getDocumentLoader() {
+        return documentLoader;
+    }
+
+    public QueryContext getShard() {
         return shard;
     }
 

@@ -9,7 +9,7 @@ import java.io.IOException;
 import java.util.List;
 
 /** A partial result. Shard results merge on their node, and node results on the coordinator. Not thread-safe. */
-interface AggregationResult {
+public interface AggregationResult {
     void writeTo(WireWriter writer);
 
     /** Adds the output of {@link #writeTo} of another result of the same aggregation. */

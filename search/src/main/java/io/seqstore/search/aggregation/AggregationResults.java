@@ -7,9 +7,11 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TypedValue;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ObjLongConsumer;
 
 /** One partial result for each of a group of {@link Aggregations}. Not thread-safe. */
 public final class AggregationResults {
@@ -21,6 +23,15 @@ public final class AggregationResults {
     AggregationResults(Aggregations aggregations, AggregationResult[] results) {
         this.aggregations = aggregations;
         this.results = results;
+    }
+
+    public AggregationResult getResult(int index) {
+        return results[index];
+    }
+
+    /** Passes the key and document count of each bucket of the first aggregation, which is a terms or histogram aggregation. */
+    public void forEachBucket(ObjLongConsumer<TypedValue> consumer) {
+        ((KeyedResult<?>) results[0]).buckets.forEach((key, bucket) -> consumer.accept(key, bucket.documentCount));
     }
 
     public void writeTo(WireWriter writer) {

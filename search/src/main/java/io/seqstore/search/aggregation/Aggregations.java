@@ -38,6 +38,11 @@ public final class Aggregations {
         this.hasPipelines = !pipelines.isEmpty() || entries.stream().anyMatch(entry -> entry.children.hasPipelines);
     }
 
+    /** Wraps an aggregation that is not part of the request's JSON. */
+    public static Aggregations ofSingle(Aggregation aggregation) {
+        return new Aggregations(List.of(new Entry("", aggregation, null, NONE)), List.of());
+    }
+
     /** Parses the {@code aggs} or {@code aggregations} key of {@code parent}. */
     public static Aggregations parse(JsonFields parent, QueryParser queryParser) {
         List<Entry> parsed = new ArrayList<>();

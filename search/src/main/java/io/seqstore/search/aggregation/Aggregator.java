@@ -6,7 +6,7 @@ import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 
 /** Computes one aggregation on one shard, for all buckets of its parent at once. Not thread-safe. */
-interface Aggregator {
+public interface Aggregator {
     void startSegment(LeafReaderContext segment) throws IOException;
 
     void collectBatch(DocumentBatch batch) throws IOException;

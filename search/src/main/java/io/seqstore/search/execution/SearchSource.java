@@ -90,6 +90,24 @@ public record SearchSource(
         return source;
     }
 
+    /** Returns a search with the same hit order, size and time. */
+    public SearchSource withQueryAndAggregations(QueryDefinition newQuery, Aggregations newAggregations) {
+        return new SearchSource(
+                newQuery,
+                highlightQuery,
+                from,
+                size,
+                order,
+                searchAfter,
+                totalHitsLimit,
+                terminateAfter,
+                trackScores,
+                newAggregations,
+                fetchOptions,
+                timeout,
+                nowMillis);
+    }
+
     /** Returns how many leading hits each shard has to find. */
     public int getWindowSize() {
         return (int) Math.min(Integer.MAX_VALUE, (long) from + size);

@@ -91,9 +91,7 @@ public final class HitRenderer {
             List<Hit> hits, Function<long[], List<StoredDocument>> loader, BiConsumer<Hit, byte[]> consumer)
             throws IOException {
         List<LeafReaderContext> segments = context.getSearcher().getLeafContexts();
-        Map<Integer, List<Hit>> hitsBySegment = hits.stream()
-                .sorted(Comparator.comparingInt(Hit::document))
-                .collect(Collectors.groupingBy(hit -> ReaderUtil.subIndex(hit.document(), segments)));
+        Map<Integer, List<Hit>> hitsBySegment = groupBySegment(hits, segments);
         ByteArrayOutputStream output = new ByteArrayOutputStream();
         try (JsonGenerator generator = Json.MAPPER.createGenerator(output).setRootValueSeparator(null)) {
             for (Map.Entry<Integer, List<Hit>> entry : hitsBySegment.entrySet()) {
@@ -120,6 +118,13 @@ public final class HitRenderer {
                 }
             }
         }
+    }
+
+    /** Returns the hits of each segment in document order, by the segment's index. */
+    public static Map<Integer, List<Hit>> groupBySegment(List<Hit> hits, List<LeafReaderContext> segments) {
+        return hits.stream()
+                .sorted(Comparator.comparingInt(Hit::document))
+                .collect(Collectors.groupingBy(hit -> ReaderUtil.subIndex(hit.document(), segments)));
     }
 
     private long[] readSeqNos(LeafReaderContext segment, List<Hit> hits) throws IOException {

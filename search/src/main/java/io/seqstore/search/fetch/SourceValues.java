@@ -17,12 +17,12 @@ import java.util.function.Consumer;
 import java.util.function.Predicate;
 
 /** Finds the values that a mapped field indexed in a document's source. */
-final class SourceValues {
+public final class SourceValues {
     final boolean isMultiField;
     private final FieldMapping mapping;
     private final List<String> sourcePaths = new ArrayList<>();
 
-    SourceValues(SearchField field, ViewFields fields) {
+    public SourceValues(SearchField field, ViewFields fields) {
         FieldCatalog catalog = fields.catalog();
         mapping = field.getMapping();
         String name = field.getName();
@@ -32,6 +32,11 @@ final class SourceValues {
         catalog.getMapping().getFields().stream()
                 .filter(other -> other.getCopyTargets().contains(path))
                 .forEach(other -> sourcePaths.add(other.name()));
+    }
+
+    /** Returns the paths whose scalars the field indexes. */
+    public List<String> getSourcePaths() {
+        return sourcePaths;
     }
 
     List<JsonNode> extractValues(JsonNode source) {

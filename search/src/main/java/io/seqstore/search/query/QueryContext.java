@@ -86,7 +86,7 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** Returns the number of documents in the largest segment. */
-    int getMaxSegmentSize() {
+    public int getMaxSegmentSize() {
         return getSearcher().getLeafContexts().stream()
                 .mapToInt(segment -> segment.reader().maxDoc())
                 .max()

@@ -66,6 +66,8 @@ public final class QueryParser {
             case "constant_score" -> parseOptions(type, body, this::parseConstantScore);
             case "dis_max" -> parseOptions(type, body, this::parseDisjunctionMax);
             case "exists" -> parseOptions(type, body, QueryParser::parseExists);
+            case "has_value", "has_multiple_values" ->
+                parseOptions(type, body, fields -> MultipleValuesQuery.parseDefinition(type, fields));
             case "mapping_version" -> parseOptions(type, body, QueryParser::parseMappingVersion);
             case "ids" -> parseOptions(type, body, fields -> parseValueList("_id", fields.getNode("values")));
             case "terms" -> parseOptions(type, body, QueryParser::parseTerms);

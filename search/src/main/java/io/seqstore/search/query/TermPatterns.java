@@ -23,7 +23,7 @@ public final class TermPatterns {
     private TermPatterns() {}
 
     /** Escapes the characters that {@link #compileWildcard} interprets. */
-    static String escapeWildcard(String text) {
+    public static String escapeWildcard(String text) {
         return text.replaceAll("[*?\\\\]", "\\\\$0");
     }
 
@@ -31,7 +31,7 @@ public final class TermPatterns {
         return compileWildcard(escapeWildcard(prefix) + "*", ignoreAsciiCase);
     }
 
-    static Automaton compileWildcard(String pattern, boolean ignoreAsciiCase) {
+    public static Automaton compileWildcard(String pattern, boolean ignoreAsciiCase) {
         return compile(pattern, () -> {
             List<Automaton> parts = new ArrayList<>(List.of(Automata.makeEmptyString()));
             int[] codePoints = pattern.codePoints().toArray();
@@ -55,7 +55,7 @@ public final class TermPatterns {
     }
 
     @SuppressWarnings("deprecation") // The complement operator is part of Elasticsearch 8's syntax.
-    static int parseRegexpFlags(String names) {
+    public static int parseRegexpFlags(String names) {
         int flags = 0;
         for (String name : names.toUpperCase(Locale.ROOT).split("\\|")) {
             flags |= switch (name) {

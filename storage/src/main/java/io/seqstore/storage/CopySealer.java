@@ -32,6 +32,7 @@ final class CopySealer {
     private static final Logger LOGGER = LoggerFactory.getLogger(CopySealer.class);
     private static final long NOT_WAITING = Long.MIN_VALUE;
     private static final long NOT_SETTLED = Long.MIN_VALUE;
+    private static final long NOT_MARKED = Long.MIN_VALUE;
 
     private final CopyDirectory directory;
     private final StorageContext context;
@@ -46,6 +47,12 @@ final class CopySealer {
 
     /** While the checkpoint has this value, no step is due. */
     private volatile long settledCheckpoint = NOT_SETTLED;
+
+    /** While the checkpoint has this value, the copy is idle without waiting for {@link SealingPolicy#idleMillis}. */
+    private volatile long markedCheckpoint = NOT_MARKED;
+
+    /** Whether the last step found work that it can do, or that it awaits from the encoder. */
+    private volatile boolean hasDueGroup;
 
     // Guarded by segmentLock.
     /** The oldest unsealed batches, as far as they have been scanned. */
@@ -81,6 +88,21 @@ final class CopySealer {
             settledCheckpoint = NOT_SETTLED;
             segmentLock.unlock();
         }
+    }
+
+    /** Makes the copy idle until its next write. It does not wait for the step that this can make due. Thread-safe. */
+    void markIdle() {
+        if (context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
+            markedCheckpoint = log.getGlobalCheckpoint();
+        }
+    }
+
+    /** Returns whether a step is running or due, other than by the passage of time. Thread-safe. */
+    boolean isSealing() {
+        long checkpoint = log.getGlobalCheckpoint();
+        return guard.isUsable()
+                && settledCheckpoint != checkpoint
+                && (hasDueGroup || (markedCheckpoint == checkpoint && log.getRetentionFloor() >= checkpoint));
     }
 
     /** Runs one step if one is due, and returns whether it changed the copy. */
@@ -166,6 +188,12 @@ final class CopySealer {
         return step.isPublished;
     }
 
+    /** Stops reporting a step that cannot proceed. */
+    private void postponeStep() {
+        markedCheckpoint = NOT_MARKED;
+        hasDueGroup = false;
+    }
+
     /** Extends {@link #group}, which follows {@code precedingSeqNo}, over the batches that are new since the last call. */
     private @Nullable Group scanGroup(long precedingSeqNo) throws IOException {
         if (group == null || !group.isClosed()) {
@@ -194,10 +222,12 @@ final class CopySealer {
             FileSet files = history.getFiles();
             lastSeqNo = files.sealedSeqNo();
             Group first = scanGroup(lastSeqNo);
-            boolean isIdle = Math.abs(nowMillis - activeMillis) >= policy.idleMillis()
+            boolean isIdle = (Math.abs(nowMillis - activeMillis) >= policy.idleMillis()
+                            || markedCheckpoint == observedCheckpoint)
                     && log.getRetentionFloor() >= observedCheckpoint;
             Action action = first == null ? Action.WAIT : policy.selectAction(first, isIdle, isForced);
             if (first == null || action == Action.WAIT) {
+                hasDueGroup = false;
                 waitStartMillis = NOT_WAITING;
                 settledCheckpoint = !isForced && (first == null || isIdle) ? observedCheckpoint : NOT_SETTLED;
                 return;
@@ -207,8 +237,10 @@ final class CopySealer {
             // A full disk would fail the log of every copy.
             long freeBytes = directory.disk().getUsableBytes(directory.path()) - context.config.walBytes();
             if (maxOutputBytes > freeBytes || !reservation.tryReserve(maxOutputBytes, freeBytes)) {
+                postponeStep();
                 return;
             }
+            hasDueGroup = true;
             OutputFiles output = new OutputFiles(directory);
             int sealedCount = files.countSealedSegments();
             // Sealed batches extend the last sealed segment. A merged one starts a segment, which a later step deletes.
@@ -277,6 +309,7 @@ final class CopySealer {
             List<Batch> outputs = isFinished || inputs.isEmpty() ? inputs : encodeInputs(inputs);
             if (action == Action.MERGE && !outputs.getFirst().isSealed()) {
                 activeMillis = nowMillis; // The encoder failed, and is tried again after the next idle period.
+                postponeStep();
                 return false;
             }
             for (Batch batch : outputs) {

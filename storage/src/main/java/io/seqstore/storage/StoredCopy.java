@@ -99,6 +99,16 @@ public final class StoredCopy implements CopyStore {
         writer.flush();
     }
 
+    /** Lets the sealing threads treat the copy as idle until its next write. */
+    public void markIdle() {
+        sealer.markIdle();
+    }
+
+    /** Returns whether a sealing step is running or due. */
+    public boolean isSealing() {
+        return sealer.isSealing();
+    }
+
     /** Flushes, and blocks until everything that the retention floor and the leases allow is dropped, and the rest is sealed. */
     public void compact() throws IOException {
         compactor.compact(FaultPoints.getWallClockMillis());

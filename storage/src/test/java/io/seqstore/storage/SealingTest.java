@@ -99,6 +99,41 @@ class SealingTest {
     }
 
     @Test
+    void markedCopyIsIdleUntilItsNextWrite() throws IOException {
+        writeRequests(3);
+        sealAt(primary, 0);
+        assertThat(primary.copy.isSealing()).isFalse();
+        primary.copy.markIdle();
+        replica.copy.markIdle();
+        assertThat(primary.copy.isSealing()).isTrue();
+        sealAt(replica, 0);
+        assertThat(replica.copy.isSealing()).isTrue();
+        for (TestStorage node : List.of(primary, replica)) {
+            sealAt(node, 0);
+            assertThat(listOperationCounts(node)).containsExactly(6);
+            assertThat(node.copy.isSealing()).isFalse();
+        }
+
+        writeRequests(2);
+        sealAt(primary, 0);
+        assertThat(listOperationCounts(primary)).containsExactly(6, 2, 2);
+        assertThat(primary.copy.isSealing()).isFalse();
+    }
+
+    @Test
+    void markedCopyThatCannotSealReportsNoSealing() throws IOException {
+        writeRequests(3);
+        primary.copy.appendState(1, 1, primary.copy.getState().historyId(), 1);
+        primary.copy.markIdle();
+        assertThat(primary.copy.isSealing()).isFalse();
+
+        replica.disk.setUsableBytes(StorageConfig.ofTiny().walBytes());
+        replica.copy.markIdle();
+        sealAt(replica, 0);
+        assertThat(replica.copy.isSealing()).isFalse();
+    }
+
+    @Test
     void levelTwoSealsNothing() throws IOException {
         primary.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
         primary.writeStableBatches(50);

@@ -161,7 +161,7 @@ public final class AdminService implements AutoCloseable {
                 stored.liveDocumentCount(),
                 stored.sizeBytes() + searchIndex.storeBytes(),
                 stored.retainedHistoryBytes(),
-                searchIndex,
+                copy.store().isSealing() ? searchIndex.withFurtherMerge() : searchIndex,
                 stored.indexCount(),
                 stored.deleteCount(),
                 searchIndices.getBacklogRatio() > THROTTLING_BACKLOG_RATIO,

@@ -106,6 +106,8 @@ final class CopyMaintenance {
         return barrier.exceptionally(outOfSync -> Operation.NO_SEQ_NO)
                 .thenRunAsync(() -> copies.getCopy(shardId).store().flush(), executor)
                 .thenCompose(ignored -> searchIndices.flushIndex(shardId))
+                // It follows the indexing, which reads the batches of requests faster than a merged one.
+                .thenRun(() -> copies.getCopy(shardId).store().markIdle())
                 // Without the barrier a merge still frees space, but can keep the terms of a deleted document.
                 .thenCompose(ignored -> erasing
                         ? CompletableFuture.allOf(mergeCopy(shardId), barrier)

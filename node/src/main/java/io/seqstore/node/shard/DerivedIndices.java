@@ -31,6 +31,10 @@ public interface DerivedIndices {
                             : new Work(UNMEASURED, UNMEASURED, UNMEASURED));
         }
 
+        public Statistics withFurtherMerge() {
+            return new Statistics(storeBytes, backlogOperationCount, runningMergeCount + 1, work);
+        }
+
         public void writeTo(WireWriter writer) {
             writer.writeRecord(this::writeFields);
         }

@@ -38,7 +38,8 @@ class SalvageIT {
                 bulk.append("{\"index\":{\"_id\":\"key-%d\"}}\n{\"value\":\"%s\"}\n".formatted(index, value));
             }
             client.post("/logs/_bulk", bulk.toString()).requireSuccess();
-            client.post("/logs/_flush").requireSuccess();
+            // After a flush, sealing would replace the segment in the background.
+            client.post("/logs/_forcemerge").requireSuccess();
             // These operations are only in the write-ahead log.
             client.put("/logs/_doc/key-0?routing=a", "{\n\"value\": \"second version\"\n}")
                     .requireSuccess();
@@ -52,11 +53,15 @@ class SalvageIT {
             Path outputDirectory = cluster.getDirectory().resolve("salvaged");
             String[] salvageArguments = {"salvage", copyDirectory.toString(), "--output-dir=" + outputDirectory};
             assertThat(runSeqstore(salvageArguments).requireStatus(1)).contains("in use");
-            byte[] segment = Files.readAllBytes(copyDirectory.resolve("0.seg"));
+            Path segmentFile = listFiles(copyDirectory).stream()
+                    .filter(file -> file.toString().endsWith(".seg"))
+                    .findFirst()
+                    .orElseThrow();
+            byte[] segment = Files.readAllBytes(segmentFile);
             // A salvage would repair a single byte.
             segment[segment.length * 3 / 4] ^= 1;
             segment[segment.length * 3 / 4 + 1] ^= 1;
-            Files.write(copyDirectory.resolve("0.seg"), segment);
+            Files.write(segmentFile, segment);
             waitUntil("the corruption is detected", () -> {
                 client.post("/logs/_verify");
                 return Files.exists(copyDirectory.resolve("corrupt"));

@@ -90,7 +90,8 @@ class DamagedFileIT {
                 for (int size : List.of(5, 2_000)) {
                     new TestIndex(cluster, "logs", Map.of()).appendDocuments(size);
                     cluster.getClient().post("/logs/_refresh").requireSuccess();
-                    cluster.getClient().post("/logs/_flush").requireSuccess();
+                    // After a flush, sealing would replace the segment in the background.
+                    cluster.getClient().post("/logs/_forcemerge").requireSuccess();
                     for (Path file : listFiles(cluster, "node-1", "copies/.*\\.seg")) {
                         try (RandomAccessFile output = new RandomAccessFile(file.toFile(), "rw")) {
                             output.seek(output.length() - 8);

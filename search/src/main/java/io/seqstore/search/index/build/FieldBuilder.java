@@ -1,5 +1,6 @@
 package io.seqstore.search.index.build;
 
+import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.format.ColumnWriter;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
@@ -30,6 +31,11 @@ abstract class FieldBuilder {
 
     /** See {@link FieldEntry#sourcePathLength}. */
     int getSourcePathLength() {
+        return 0;
+    }
+
+    /** See {@link KeyColumns#getWritingOrder}. */
+    int getWritingOrder() {
         return 0;
     }
 

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.build;
 
+import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.document.DocumentSink.RunAppender;
 import io.seqstore.search.index.document.DocumentSink.StringColumnConsumer;
 import io.seqstore.search.index.document.StringValues;
@@ -77,6 +78,11 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
     @Override
     int getSourcePathLength() {
         return Math.max(0, sourcePathLength);
+    }
+
+    @Override
+    int getWritingOrder() {
+        return KeyColumns.getWritingOrder(getLayout(), table.getTermCount(), valueCount);
     }
 
     @Override

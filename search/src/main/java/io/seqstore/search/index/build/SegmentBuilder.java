@@ -1,5 +1,8 @@
 package io.seqstore.search.index.build;
 
+import java.util.Comparator;
+import java.util.ArrayList;
+import java.util.List;
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.mapping.FieldKind;
@@ -127,7 +130,9 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     /** Writes the fields. Call it at most once. */
     public void writeFields(SegmentWriter writer) throws IOException {
-        for (Map.Entry<String, FieldBuilder> field : fields.entrySet()) {
+        List<Map.Entry<String, FieldBuilder>> ordered = new ArrayList<>(fields.entrySet());
+        ordered.sort(Comparator.comparingInt(field -> field.getValue().getWritingOrder()));
+        for (Map.Entry<String, FieldBuilder> field : ordered) {
             field.getValue().writeField(field.getKey(), writer);
         }
     }

@@ -29,7 +29,7 @@ public final class ColumnReader {
     /** The slope and the intercept. */
     static final int LINE_BYTES = 2 * Long.BYTES;
 
-    private static final int HEADER_BYTES = 22;
+    static final int HEADER_BYTES = 22;
 
     /** For each bit width: the lowest bit of every lane that one unaligned load can fill. */
     private static final long[] LANE_BITS = new long[Long.SIZE + 1];
@@ -45,7 +45,11 @@ public final class ColumnReader {
     private final SegmentData segment;
     private final MappedBytes data;
     private final int headersOffset;
+    private final int headerStride;
     private final int valueCount;
+
+    /** Null unless the blocks hold the ordinals of a key column. */
+    final @Nullable KeyMapping mapping;
     /** A copy of the group that is being matched with a set of ordinals. */
     private byte @Nullable [] packedGroup;
 
@@ -67,31 +71,53 @@ public final class ColumnReader {
         headersOffset = column.headersOffset();
         valueCount = column.valueCount();
         this.segment = segment;
+        headerStride = hasOneHeader(column) ? 0 : HEADER_BYTES;
+        mapping = column.keyCount() == 0 ? null : new KeyMapping(segment, column);
         if (valueCount > 0) {
-            segment.verifyRange(headersOffset, Math.ceilDiv(valueCount, BLOCK_SIZE) * HEADER_BYTES);
+            segment.verifyRange(headersOffset, ((valueCount - 1) >>> BLOCK_SHIFT) * headerStride + HEADER_BYTES);
         }
+    }
+
+    /** All blocks of a constant column have the same header. */
+    static boolean hasOneHeader(FieldEntry.Column column) {
+        return column.minimum() == column.maximum() && column.keyCount() == 0;
     }
 
     public long getValue(int index) {
-        if (index >>> BLOCK_SHIFT != blockIndex) {
-            loadBlock(index >>> BLOCK_SHIFT);
-        }
-        return getValueInBlock(index);
+        moveToBlock(index);
+        return mapValue(getValueInBlock(index));
     }
 
+    /** The bounds of a block are exact, unless the column has a key. */
     public long getBlockMinimum(int block) {
-        return data.getLong(headersOffset + block * HEADER_BYTES);
+        return mapping == null
+                ? getStoredMinimum(block)
+                : mapping.findBound(getStoredMinimum(block), getStoredMaximum(block), /* isUpper= */ false);
     }
 
     public long getBlockMaximum(int block) {
-        return data.getLong(headersOffset + block * HEADER_BYTES + Long.BYTES);
+        return mapping == null
+                ? getStoredMaximum(block)
+                : mapping.findBound(getStoredMinimum(block), getStoredMaximum(block), /* isUpper= */ true);
+    }
+
+    private long getStoredMinimum(int block) {
+        return data.getLong(headersOffset + block * headerStride);
+    }
+
+    private long getStoredMaximum(int block) {
+        return data.getLong(headersOffset + block * headerStride + Long.BYTES);
+    }
+
+    private long mapValue(long stored) {
+        return mapping == null ? stored : mapping.getOrdinal(stored);
     }
 
     /** Copies {@code count} consecutive values, from index {@code start}, into {@code target}. */
     public void readValues(int start, int count, long[] target, int targetOffset) {
         int end = start + count;
         for (int blockStart = start; blockStart < end; blockStart = (blockIndex + 1) << BLOCK_SHIFT) {
-            loadBlock(blockStart >>> BLOCK_SHIFT);
+            moveToBlock(blockStart);
             int blockEnd = Math.min(end, (blockIndex + 1) << BLOCK_SHIFT);
             int indexToTarget = targetOffset - start;
             if (encoding == RUNS_ENCODING) {
@@ -100,6 +126,9 @@ public final class ColumnReader {
                 int firstInBlock = blockStart & (BLOCK_SIZE - 1);
                 unpackValues(firstInBlock, target, indexToTarget + blockStart, indexToTarget + blockEnd);
                 decodeValues(firstInBlock, target, indexToTarget + blockStart, indexToTarget + blockEnd);
+                for (int index = indexToTarget + blockStart; mapping != null && index < indexToTarget + blockEnd; index++) {
+                    target[index] = mapping.getOrdinal(target[index]);
+                }
             }
         }
     }
@@ -144,39 +173,46 @@ public final class ColumnReader {
         int runStart = start;
         while (runStart < end) {
             int runEnd = findRunEnd(runStart, end);
-            Arrays.fill(target, indexToTarget + runStart, indexToTarget + runEnd, getPackedValue(run++));
+            Arrays.fill(target, indexToTarget + runStart, indexToTarget + runEnd, mapValue(getPackedValue(run++)));
             runStart = runEnd;
         }
     }
 
     /** Sets bit {@code index - bitOffset} for each index in {@code [start, end)} with a value in {@code [lower, upper]}. */
     public void matchRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
-        for (int blockStart = start; blockStart < end; blockStart = (blockIndex + 1) << BLOCK_SHIFT) {
-            loadBlock(blockStart >>> BLOCK_SHIFT);
-            int blockEnd = Math.min(end, (blockIndex + 1) << BLOCK_SHIFT);
-            long blockLower = Math.max(lower, minimum);
-            long maximum = getBlockMaximum(blockIndex);
-            long blockUpper = Math.min(upper, maximum);
-            if (lower <= minimum && maximum <= upper) {
+        for (int blockStart = start, blockEnd; blockStart < end; blockStart = blockEnd) {
+            int block = blockStart >>> BLOCK_SHIFT;
+            blockEnd = Math.min(end, (block + 1) << BLOCK_SHIFT);
+            long blockMinimum = getBlockMinimum(block);
+            long blockMaximum = getBlockMaximum(block);
+            long blockLower = Math.max(lower, blockMinimum);
+            long blockUpper = Math.min(upper, blockMaximum);
+            if (lower <= blockMinimum && blockMaximum <= upper) {
                 matches.set(blockStart - bitOffset, blockEnd - bitOffset);
-            } else if (blockLower <= blockUpper && encoding == RANKS_ENCODING) {
-                matchPackedRange(
-                        blockStart, blockEnd, findLowerRank(blockLower), findUpperRank(blockUpper), matches, bitOffset);
-            } else if (blockLower <= blockUpper && encoding != PLAIN_ENCODING) {
-                matchDecodedRange(blockStart, blockEnd, lower, upper, matches, bitOffset);
             } else if (blockLower <= blockUpper) {
-                matchPackedRange(
-                        blockStart, blockEnd, packLower(blockLower), packUpper(blockUpper), matches, bitOffset);
+                matchInBlock(blockStart, blockEnd, blockLower, blockUpper, matches, bitOffset);
             }
         }
     }
 
-    /** Compares one value per run, or each value of a linear block. */
+    /** {@code lower} and {@code upper} are within the bounds of the block. */
+    private void matchInBlock(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
+        moveToBlock(start);
+        if (mapping == null && encoding == PLAIN_ENCODING) {
+            matchPackedRange(start, end, packLower(lower), packUpper(upper), matches, bitOffset);
+        } else if (mapping == null && encoding == RANKS_ENCODING) {
+            matchPackedRange(start, end, findLowerRank(lower), findUpperRank(upper), matches, bitOffset);
+        } else {
+            matchDecodedRange(start, end, lower, upper, matches, bitOffset);
+        }
+    }
+
+    /** Compares one value per run, or else each value. */
     private void matchDecodedRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
         int runStart = start;
         while (runStart < end) {
             int runEnd = encoding == RUNS_ENCODING ? findRunEnd(runStart, end) : runStart + 1;
-            long value = getValueInBlock(runStart);
+            long value = mapValue(getValueInBlock(runStart));
             if (lower <= value && value <= upper) {
                 matches.set(runStart - bitOffset, runEnd - bitOffset);
             }
@@ -184,15 +220,13 @@ public final class ColumnReader {
         }
     }
 
-    /** Returns a bit for each value of {@code group} that is in {@code ordinals}. */
+    /** Returns a bit for each value of {@code group} that is in {@code ordinals}, which are keys if the column has a {@link #mapping}. */
     long matchGroup(int group, OrdinalSet ordinals) {
         int start = group << GROUP_SHIFT;
         int count = Math.min(Long.SIZE, valueCount - start);
-        if (start >>> BLOCK_SHIFT != blockIndex) {
-            loadBlock(start >>> BLOCK_SHIFT);
-        }
+        moveToBlock(start);
         long lower = Math.max(ordinals.minimum(), minimum);
-        long upper = Math.min(ordinals.maximum(), getBlockMaximum(blockIndex));
+        long upper = Math.min(ordinals.maximum(), getStoredMaximum(blockIndex));
         int startInBlock = start & (BLOCK_SIZE - 1);
         long matches = 0;
         if (lower > upper) {
@@ -374,9 +408,16 @@ public final class ColumnReader {
         return end;
     }
 
+    private void moveToBlock(int index) {
+        if (index >>> BLOCK_SHIFT != blockIndex) {
+            blockIndex = -1; // The load may fail.
+            loadBlock(index >>> BLOCK_SHIFT);
+            blockIndex = index >>> BLOCK_SHIFT;
+        }
+    }
+
     private void loadBlock(int block) {
-        int headerOffset = headersOffset + block * HEADER_BYTES;
-        blockIndex = block;
+        int headerOffset = headersOffset + block * headerStride;
         minimum = data.getLong(headerOffset);
         dataOffset = data.getInt(headerOffset + 16);
         bitWidth = data.getByte(headerOffset + 20);
@@ -385,7 +426,7 @@ public final class ColumnReader {
         encoding = flags & (RUNS_ENCODING | LINEAR_ENCODING);
         mask = SegmentInput.getMask(bitWidth);
         int endOffset = valueCount - (block << BLOCK_SHIFT) > BLOCK_SIZE
-                ? data.getInt(headerOffset + HEADER_BYTES + 16)
+                ? data.getInt(headerOffset + headerStride + 16)
                 : headersOffset;
         segment.verifyRange(dataOffset, endOffset - dataOffset);
         if (encoding == RUNS_ENCODING) {

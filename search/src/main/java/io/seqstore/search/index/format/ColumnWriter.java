@@ -10,13 +10,14 @@ import static io.seqstore.search.index.format.ColumnReader.RANKS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.RUNS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.evaluateSlope;
 
+import org.jspecify.annotations.Nullable;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 
 /** Writes columns of longs, one after another. */
 public final class ColumnWriter {
     /** A filter on shorter runs would be slower than one on plain values. */
-    private static final int MIN_MEAN_RUN_LENGTH = 6;
+    static final int MIN_MEAN_RUN_LENGTH = 6;
 
     /** A line or a palette is slower to read, so it must save this many bits per value. */
     private static final int MIN_SAVED_BITS = 3;
@@ -34,6 +35,7 @@ public final class ColumnWriter {
     private int valueCount;
     private long columnMinimum;
     private long columnMaximum;
+    private FieldEntry.@Nullable Column derivedColumn;
 
     ColumnWriter(SegmentOutput output) {
         this.output = output;
@@ -66,6 +68,11 @@ public final class ColumnWriter {
         }
     }
 
+    /** Stands for all values of the current column. */
+    void addDerivedColumn(FieldEntry.Column column) {
+        derivedColumn = column;
+    }
+
     private void extendBlock(int length) throws IOException {
         blockLength += length;
         if (blockLength == BLOCK_SIZE) {
@@ -74,14 +81,20 @@ public final class ColumnWriter {
     }
 
     public FieldEntry.Column finishColumn() throws IOException {
+        FieldEntry.Column derived = derivedColumn;
+        derivedColumn = null;
+        if (derived != null) {
+            return derived;
+        }
         if (blockLength > 0) {
             writeBlock();
         }
         if (valueCount == 0) {
             return FieldEntry.Column.EMPTY;
         }
-        FieldEntry.Column column = new FieldEntry.Column(output.getOffset(), valueCount, columnMinimum, columnMaximum);
-        output.buffer.writeRawBytes(headers.getBuffer(), 0, headers.getLength());
+        FieldEntry.Column column = new FieldEntry.Column(output.getOffset(), valueCount, columnMinimum, columnMaximum, 0, 0);
+        output.buffer.writeRawBytes(
+                headers.getBuffer(), 0, ColumnReader.hasOneHeader(column) ? ColumnReader.HEADER_BYTES : headers.getLength());
         headers.clear();
         valueCount = 0;
         return column;

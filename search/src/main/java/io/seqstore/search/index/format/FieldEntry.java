@@ -25,19 +25,27 @@ public record FieldEntry(
         int sourcePathLength,
         @Nullable Hashes hashes) {
 
-    public record Column(int headersOffset, int valueCount, long minimum, long maximum) {
-        public static final Column EMPTY = new Column(0, 0, 0, 0);
+    /** @param keyCount 0, unless the blocks are those of a key column, each of whose ordinals a {@link KeyMapping} replaces */
+    public record Column(int headersOffset, int valueCount, long minimum, long maximum, int keyCount, int mappingOffset) {
+        public static final Column EMPTY = new Column(0, 0, 0, 0, 0, 0);
 
         static Column readFrom(WireReader reader) {
             return new Column(
-                    reader.readVarInt(), reader.readVarInt(), reader.readSignedVarLong(), reader.readSignedVarLong());
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    reader.readSignedVarLong(),
+                    reader.readSignedVarLong(),
+                    reader.readVarInt(),
+                    reader.readVarInt());
         }
 
         void writeTo(WireWriter writer) {
             writer.writeVarInt(headersOffset)
                     .writeVarInt(valueCount)
                     .writeSignedVarLong(minimum)
-                    .writeSignedVarLong(maximum);
+                    .writeSignedVarLong(maximum)
+                    .writeVarInt(keyCount)
+                    .writeVarInt(mappingOffset);
         }
     }
 

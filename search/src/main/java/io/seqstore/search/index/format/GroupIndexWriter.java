@@ -10,7 +10,7 @@ import org.apache.lucene.util.IntsRef;
  */
 final class GroupIndexWriter {
     /** A shorter column is scanned in about the time of a lookup. */
-    private static final int MIN_VALUE_COUNT = 2048;
+    static final int MIN_VALUE_COUNT = 2048;
 
     /** Bounds the heap. A larger index takes several passes over the column. */
     private static final int MAX_BUFFERED_GROUPS = 1 << 21;

@@ -32,7 +32,10 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
     private final int indexGroupCount;
     private final long cost;
     private final int initialOrdinalCount;
+
+    /** The stored ordinals to match, which are keys if the column has a mapping. */
     private OrdinalSet ordinals;
+
     private long remainingScanCount;
 
     /** The index's groups that have a match, once they are read. A query with many terms can go on by scanning if the heap is short. */
@@ -46,28 +49,35 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
     /** {@code cost} is about the number of matches. */
     public OrdinalMatches(SegmentData segment, FieldEntry field, OrdinalSet ordinals, long cost) {
         this.segment = segment;
-        this.ordinals = ordinals;
         this.cost = cost;
-        initialOrdinalCount = ordinals.size();
         index = field.groupIndex();
         values = new ColumnReader(segment, field.values());
         documents = field.isDense() ? null : new ColumnReader(segment, field.documents());
         valueCount = field.values().valueCount();
         groupCount = Math.ceilDiv(valueCount, 1 << GROUP_SHIFT);
         indexGroupCount = Math.ceilDiv(valueCount, 1 << index.groupShift());
-        remainingScanCount = estimateScanCount(cost);
+        OrdinalSet stored = findStoredOrdinals(ordinals);
+        // No value has the ordinal -1.
+        this.ordinals = stored == null ? OrdinalSet.ofOrdinal(-1) : stored;
+        initialOrdinalCount = this.ordinals.size();
+        remainingScanCount = stored == null ? Long.MAX_VALUE : estimateScanCount(cost);
     }
 
     /** After the current document, it may skip those without one of {@code subset}, which is null if it is empty. */
     void narrowOrdinals(@Nullable OrdinalSet subset) {
-        if (subset == null) {
+        OrdinalSet stored = subset == null ? null : findStoredOrdinals(subset);
+        if (stored == null) {
             setCandidates(new FixedBitSet(indexGroupCount));
             return;
         }
-        long matchCount = cost * subset.size() / initialOrdinalCount;
-        ordinals = subset;
+        long matchCount = cost * stored.size() / initialOrdinalCount;
+        ordinals = stored;
         candidatesReference.clear();
         remainingScanCount = estimateScanCount(matchCount);
+    }
+
+    private @Nullable OrdinalSet findStoredOrdinals(OrdinalSet fieldOrdinals) {
+        return values.mapping == null ? fieldOrdinals : values.mapping.findKeys(fieldOrdinals);
     }
 
     /** Returns the number of groups to scan before reading the index. */

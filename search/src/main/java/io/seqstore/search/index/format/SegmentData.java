@@ -15,7 +15,7 @@ import java.util.function.LongConsumer;
  * served, and opening a segment does not read all of it.
  */
 public final class SegmentData {
-    public static final int FORMAT_VERSION = 10;
+    public static final int FORMAT_VERSION = 11;
 
     static final int MAGIC = 0x47455351;
     static final int PAGE_SHIFT = 14;

@@ -14,8 +14,11 @@
  * only for its templates and for the documents in whose template it is not. A hashed keyword has
  * neither terms nor ordinals: its values are zeros, and readers get the strings from the sources.
  *
+ * <p>If an earlier keyword, the key, determines the ordinals of a field, that field has {@code packed(ordinal of each key ordinal)} in
+ * place of its group index and values, and its entry refers to those of the key.
+ *
  * <pre>
- * column     = values* header*                                       one of each per 1,024 values
+ * column     = values* header*                                       one of each per 1,024 values; one header if all are equal
  * header     = minimum:i64 maximum:i64 dataOffset:i32 bitWidth:u8 encoding:2 shift:6
  * values     = packed(delta)                                         delta = (value - minimum) >>> shift
  *            | runGroupsOffset:i32 runGroup*? packed(delta of each run)        the groups may be another column's

@@ -1,5 +1,7 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.search.index.format.KeyColumns;
+import java.util.Comparator;
 import io.seqstore.search.index.format.DocumentMap;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldMerger;
@@ -50,7 +52,9 @@ public final class SegmentMerge {
             }
         }
         FieldMerger merger = new FieldMerger(writer, documentCount);
-        for (List<MergeInput> fieldInputs : inputsByField.values()) {
+        List<List<MergeInput>> ordered = new ArrayList<>(inputsByField.values());
+        ordered.sort(Comparator.comparingInt(SegmentMerge::getWritingOrder));
+        for (List<MergeInput> fieldInputs : ordered) {
             List<RestoredKeyword> restored = new ArrayList<>();
             try {
                 merger.mergeField(fieldInputs, hashed -> restoreKeywords(hashed, restored));
@@ -58,6 +62,17 @@ public final class SegmentMerge {
                 restored.forEach(RestoredKeyword::close);
             }
         }
+    }
+
+    /** The number of merged terms is not known yet, so the largest input's stands for it. */
+    private static int getWritingOrder(List<MergeInput> fieldInputs) {
+        int termCount = 0;
+        int valueCount = 0;
+        for (MergeInput input : fieldInputs) {
+            termCount = Math.max(termCount, input.field().terms().termCount());
+            valueCount += input.field().values().valueCount();
+        }
+        return KeyColumns.getWritingOrder(fieldInputs.getFirst().field().layout(), termCount, valueCount);
     }
 
     /** It restores fields anew, since those of searches can lack documents that were live at the start of the merge. */

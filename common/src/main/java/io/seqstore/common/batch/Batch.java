@@ -240,8 +240,12 @@ public final class Batch {
                 && columns[BatchColumn.PREVIOUS_DISTANCE.ordinal()].isAllZero();
     }
 
-    /** Returns the index of the operation with {@code seqNo}, or -1. */
+    /** Returns the index of the operation with {@code seqNo}, or -1. A batch without gaps needs no search. */
     public int findOperationIndex(long seqNo) {
+        long offset = seqNo - firstSeqNo;
+        if (offset >= 0 && offset < operationCount && getSeqNo((int) offset) == seqNo) {
+            return (int) offset;
+        }
         int index = findCeilingIndex(seqNo);
         return index < operationCount && getSeqNo(index) == seqNo ? index : -1;
     }
@@ -340,6 +344,14 @@ public final class Batch {
                     Math.min(endIndex, columns[ordinal].findRunEnd(index, BatchColumn.ALL.get(ordinal).generatedSlope));
         }
         return endIndex - index;
+    }
+
+    /** As {@link #getRunLength}, for operations of any kind with consecutive sequence numbers and source indices. */
+    public int getSourceRunLength(int index) {
+        int endIndex = Math.min(
+                columns[BatchColumn.SEQ_NO_OFFSET.ordinal()].findRunEnd(index, 1),
+                columns[BatchColumn.SOURCE_INDEX.ordinal()].findRunEnd(index, 1));
+        return Math.min(operationCount, endIndex) - index;
     }
 
     private int getIdLength(int index) {

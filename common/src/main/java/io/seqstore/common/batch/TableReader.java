@@ -22,8 +22,12 @@ public final class TableReader {
 
     /** Opens the column block that holds the source, for reads of single values. */
     public static ValueReader openValues(SourceBlocks sources, int sourceIndex, PageBuffers buffers) {
-        return new ValueReader(
-                sources.getBlock(sources.findBlockIndex(sourceIndex)).openColumns(/* isCached= */ true), buffers);
+        return openValues(sources, sourceIndex, buffers, /* isCached= */ true);
+    }
+
+    /** @param isCached whether later readers share the decoded directory */
+    public static ValueReader openValues(SourceBlocks sources, int sourceIndex, PageBuffers buffers, boolean isCached) {
+        return new ValueReader(sources.getBlock(sources.findBlockIndex(sourceIndex)).openColumns(isCached), buffers);
     }
 
     /** Returns a table that holds the source. It may also hold sources to which no operation refers. Its columns are loaded on use, so a {@link BlockLoader} must outlive it. */

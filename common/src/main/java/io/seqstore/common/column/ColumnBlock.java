@@ -127,19 +127,27 @@ public final class ColumnBlock {
 
     /** The result overwrites and shares {@code buffer}, if that is long enough, and then has its length. */
     Column readNumbers(ColumnLayout column, int startPage, int endPage, long[] buffer) {
-        PageIndex pages = column.integerPages;
-        int count = pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage);
+        return decodeNumbers(column, loadPages(column.integerPages, startPage, endPage), buffer);
+    }
+
+    /** As {@link #readNumbers}. It does not consume {@code pages}. */
+    Column decodeNumbers(ColumnLayout column, List<StoredPage> pages, long[] buffer) {
+        int count = 0;
+        for (StoredPage page : pages) {
+            count += page.valueCount;
+        }
         long[] numbers = buffer.length >= count ? buffer : new long[count];
         byte[] fractionDigits = column.hasVaryingFractionDigits ? new byte[count] : null;
         int start = 0;
-        for (StoredPage page : loadPages(pages, startPage, endPage)) {
+        for (StoredPage page : pages) {
+            WireReader input = page.openBytes();
             if (fractionDigits != null) {
-                integers.readPage(page.bytes, numbers, start, page.valueCount);
+                integers.readPage(input, numbers, start, page.valueCount);
                 for (int index = start; index < start + page.valueCount; index++) {
                     fractionDigits[index] = (byte) numbers[index];
                 }
             }
-            integers.readPage(page.bytes, numbers, start, page.valueCount);
+            integers.readPage(input, numbers, start, page.valueCount);
             start += page.valueCount;
         }
         return Column.ofNumbers(numbers, column.scale, fractionDigits, column.timestampFormat);

@@ -1,11 +1,15 @@
 package io.seqstore.common.column;
 
+import org.jspecify.annotations.Nullable;
+
 /** Reads single values of a column block, and loads only their pages. Reading in order decodes each page once. Not thread-safe. */
 public final class ValueReader {
+    private final ColumnBlock block;
     private final Directory directory;
     private final SourceAssembler assembler;
 
     public ValueReader(ColumnBlock block, PageBuffers buffers) {
+        this.block = block;
         directory = block.directory;
         assembler = new SourceAssembler(block, buffers);
     }
@@ -27,6 +31,12 @@ public final class ValueReader {
         int[] valueCounts = new int[directory.columns.length];
         directory.moveValueIndices(valueCounts, -1, row);
         return valueCounts;
+    }
+
+    /** Returns null unless the column has the type {@link ValueType#NUMBER}. */
+    public @Nullable NumberCursor openNumbers(int columnIndex) {
+        Directory.ColumnLayout column = directory.columns[columnIndex];
+        return column.type == ValueType.NUMBER ? new NumberCursor(block, column) : null;
     }
 
     /** Returns the bytes that {@link #writeValue} may overwrite in its target. */

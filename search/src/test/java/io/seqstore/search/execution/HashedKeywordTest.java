@@ -254,10 +254,4 @@ class HashedKeywordTest extends LocalSearchTestBase {
                 .isEqualTo(expected);
         return shard.getHistory().takeFieldReadCount();
     }
-
-    private static String describeResult(QueryResult result) throws IOException {
-        WireWriter hits = new WireWriter().writeCollection(result.getHits(), Hit::writeTo);
-        return result.getTotalHits() + " " + renderAggregations(result)
-                + HexFormat.of().formatHex(hits.toByteArray());
-    }
 }

@@ -2,6 +2,8 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.search.query.sort.Hit;
+import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.batch.Operation;
@@ -133,6 +135,12 @@ abstract class LocalSearchTestBase {
                 .collect(Collectors.toMap(
                         bucket -> bucket.get("key").asText(),
                         bucket -> bucket.get("doc_count").asLong()));
+    }
+
+    static String describeResult(QueryResult result) throws IOException {
+        WireWriter hits = new WireWriter().writeCollection(result.getHits(), Hit::writeTo);
+        return result.getTotalHits() + " " + renderAggregations(result)
+                + HexFormat.of().formatHex(hits.toByteArray());
     }
 
     /** Returns documents without a source. */

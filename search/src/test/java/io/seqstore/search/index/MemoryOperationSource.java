@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
@@ -41,6 +42,7 @@ public final class MemoryOperationSource implements OperationSource {
     private int maxBatchOperationCount = 500;
     private boolean hasQuorum = true;
     private boolean hasColumns = true;
+    private boolean isSealed;
     private Runnable decisionListener = () -> {};
     private long maxAvailableMappingVersion = Long.MAX_VALUE;
 
@@ -71,6 +73,10 @@ public final class MemoryOperationSource implements OperationSource {
     /** With 1, {@link #takeFieldReadCount} is exact. */
     public void setMaxBatchOperationCount(int count) {
         maxBatchOperationCount = count;
+    }
+
+    public void setSealed(boolean sealed) {
+        isSealed = sealed;
     }
 
     /** Without a quorum, no field is decided. */
@@ -147,7 +153,7 @@ public final class MemoryOperationSource implements OperationSource {
         for (Entry entry : batch) {
             builder.addOperation(entry.operation, sourceIndex++);
         }
-        return List.of(builder.build());
+        return List.of(isSealed ? BatchSealer.sealBatches(List.of(builder.build())) : builder.build());
     }
 
     @Override

@@ -70,6 +70,11 @@ abstract class FieldBuilder {
         return valueCount > 0 && getDocument(valueCount - 1) == segment.getDocumentCount() + distance;
     }
 
+    /** Returns null if each value's index equals its document. */
+    final int @Nullable [] getDocuments() {
+        return documents;
+    }
+
     final int getDocument(int valueIndex) {
         return documents == null ? valueIndex : documents[valueIndex];
     }

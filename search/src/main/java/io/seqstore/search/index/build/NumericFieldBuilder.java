@@ -11,10 +11,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a numeric field. Each document's values are written in ascending order. */
 final class NumericFieldBuilder extends FieldBuilder implements NumberColumnConsumer {
+    private final String indexedName;
     private long[] values;
 
-    NumericFieldBuilder(SegmentBuilder segment) {
+    NumericFieldBuilder(SegmentBuilder segment, String indexedName) {
         super(segment);
+        this.indexedName = indexedName;
         values = buffers.longs.acquireArray(0);
     }
 
@@ -32,6 +34,10 @@ final class NumericFieldBuilder extends FieldBuilder implements NumberColumnCons
                 values[first + index] = column[start + index];
             }
         };
+    }
+
+    long getValue(int index) {
+        return values[index];
     }
 
     private int reserveValues(int start, int count, int @Nullable [] rows, int currentRow) {
@@ -63,7 +69,7 @@ final class NumericFieldBuilder extends FieldBuilder implements NumberColumnCons
                 Arrays.sort(values, start, findDocumentEnd(start));
             }
         }
-        writer.getColumnWriter().addValues(values, valueCount);
+        writer.startNumbers(indexedName).addNumbers(values, getDocuments(), valueCount);
         return FieldValues.NUMBERS;
     }
 }

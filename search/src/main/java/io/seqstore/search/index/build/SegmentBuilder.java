@@ -1,5 +1,6 @@
 package io.seqstore.search.index.build;
 
+import io.seqstore.search.mapping.FieldCatalog;
 import java.util.Comparator;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     @Override
     public LongConsumer getLongConsumer(FieldMapping field) {
-        return (LongConsumer) fields.computeIfAbsent(field.getIndexedName(), _ -> new NumericFieldBuilder(this));
+        return (LongConsumer) fields.computeIfAbsent(field.getIndexedName(), name -> new NumericFieldBuilder(this, name));
     }
 
     @Override
@@ -130,6 +131,9 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     /** Writes the fields. Call it at most once. */
     public void writeFields(SegmentWriter writer) throws IOException {
+        if (fields.get(FieldCatalog.SEQ_NO.getIndexedName()) instanceof NumericFieldBuilder seqNos) {
+            writer.setSeqNos(seqNos::getValue);
+        }
         List<Map.Entry<String, FieldBuilder>> ordered = new ArrayList<>(fields.entrySet());
         ordered.sort(Comparator.comparingInt(field -> field.getValue().getWritingOrder()));
         for (Map.Entry<String, FieldBuilder> field : ordered) {

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.document;
 
+import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +10,7 @@ public final class RawValueDecoder {
     private final JsonScanner scanner = new JsonScanner();
     private final BytesRef term = new BytesRef();
     private byte[] text = new byte[0];
+    private byte[] quotedText = BytesRef.EMPTY_BYTES;
 
     /** Returns null for a JSON null. The result is padded, and valid until the next call. */
     public @Nullable BytesRef decodeValue(byte[] bytes, int offset, int length) {
@@ -22,5 +24,14 @@ public final class RawValueDecoder {
         term.offset = scalar.offset;
         term.length = scalar.length;
         return scalar.type == JsonScalar.ScalarType.NULL ? null : term;
+    }
+
+    /** Returns the characters of a JSON string without its quotes, in UTF-8. They are valid until the next call. */
+    public BytesRef unescapeText(byte[] bytes, int offset, int length) {
+        quotedText = ArrayUtil.growNoCopy(quotedText, length + 2);
+        quotedText[0] = '"';
+        System.arraycopy(bytes, offset, quotedText, 1, length);
+        quotedText[length + 1] = '"';
+        return Objects.requireNonNull(decodeValue(quotedText, 0, length + 2));
     }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.format;
 
+import java.util.Objects;
 import java.util.Arrays;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
@@ -19,6 +20,11 @@ public final class ColumnReader {
     static final int RUNS_ENCODING = 0x40;
     static final int LINEAR_ENCODING = 0x80;
     static final int RANKS_ENCODING = 0xC0;
+
+    /** The bit width of a block that has only a header, and whose values {@link OmittedValues} reads. */
+    static final int OMITTED_BIT_WIDTH = 127;
+
+    private static final int OMITTED_ENCODING = -1;
 
     /** The most distinct values of a block that stores their ranks. */
     static final int MAX_PALETTE_SIZE = 16;
@@ -42,7 +48,14 @@ public final class ColumnReader {
         }
     }
 
+    /** Reads the values of a numeric field from the sources. */
+    public interface OmittedValues {
+        /** Reads the block at the index {@code start}. A deleted document whose source is gone gets {@code absentValue}. */
+        void readValues(int start, int count, long[] target, long absentValue);
+    }
+
     private final SegmentData segment;
+    private final @Nullable OmittedValues omittedValues;
     private final MappedBytes data;
     private final int headersOffset;
     private final int headerStride;
@@ -65,8 +78,15 @@ public final class ColumnReader {
     private long intercept;
     private long[] palette = LongsRef.EMPTY_LONGS;
     private int paletteSize;
+    private long[] omittedBlock = LongsRef.EMPTY_LONGS;
 
+    /** Of the values of a numeric field other than the sequence number, this reader has only the bounds. */
     public ColumnReader(SegmentData segment, FieldEntry.Column column) {
+        this(segment, column, null);
+    }
+
+    public ColumnReader(SegmentData segment, FieldEntry.Column column, @Nullable OmittedValues omittedValues) {
+        this.omittedValues = omittedValues;
         data = segment.data;
         headersOffset = column.headersOffset();
         valueCount = column.valueCount();
@@ -122,6 +142,9 @@ public final class ColumnReader {
             int indexToTarget = targetOffset - start;
             if (encoding == RUNS_ENCODING) {
                 readRuns(blockStart, blockEnd, target, indexToTarget);
+            } else if (encoding == OMITTED_ENCODING) {
+                System.arraycopy(
+                        omittedBlock, blockStart & (BLOCK_SIZE - 1), target, indexToTarget + blockStart, blockEnd - blockStart);
             } else {
                 int firstInBlock = blockStart & (BLOCK_SIZE - 1);
                 unpackValues(firstInBlock, target, indexToTarget + blockStart, indexToTarget + blockEnd);
@@ -202,8 +225,29 @@ public final class ColumnReader {
             matchPackedRange(start, end, packLower(lower), packUpper(upper), matches, bitOffset);
         } else if (mapping == null && encoding == RANKS_ENCODING) {
             matchPackedRange(start, end, findLowerRank(lower), findUpperRank(upper), matches, bitOffset);
+        } else if (encoding == OMITTED_ENCODING) {
+            matchOmittedRange(start, end, lower, upper, matches, bitOffset);
         } else {
             matchDecodedRange(start, end, lower, upper, matches, bitOffset);
+        }
+    }
+
+    private void matchOmittedRange(int start, int end, long lower, long upper, FixedBitSet matches, int bitOffset) {
+        // These offsets turn the two comparisons into one, which needs no branch.
+        long offset = Long.MIN_VALUE - lower;
+        long limit = upper + offset;
+        for (int wordStart = start; wordStart < end; wordStart += Long.SIZE) {
+            int count = Math.min(Long.SIZE, end - wordStart);
+            int first = wordStart & (BLOCK_SIZE - 1);
+            long word = 0;
+            for (int index = first + count - 1; index >= first; index--) {
+                long value = omittedBlock[index] + offset;
+                long difference = limit - value;
+                word = 2 * word + (~(difference ^ ((limit ^ value) & (difference ^ limit))) >>> 63);
+            }
+            if (word != 0) {
+                matches.orMask(wordStart - bitOffset, word, count);
+            }
         }
     }
 
@@ -367,6 +411,9 @@ public final class ColumnReader {
         if (encoding == PLAIN_ENCODING) {
             return getPackedValue(indexInBlock);
         }
+        if (encoding == OMITTED_ENCODING) {
+            return omittedBlock[indexInBlock];
+        }
         if (encoding == RANKS_ENCODING) {
             return getRankedValue(indexInBlock);
         }
@@ -421,6 +468,10 @@ public final class ColumnReader {
         minimum = data.getLong(headerOffset);
         dataOffset = data.getInt(headerOffset + 16);
         bitWidth = data.getByte(headerOffset + 20);
+        if (bitWidth == OMITTED_BIT_WIDTH) {
+            loadOmittedBlock(block << BLOCK_SHIFT);
+            return;
+        }
         int flags = data.getByte(headerOffset + 21);
         shift = flags & (Long.SIZE - 1);
         encoding = flags & (RUNS_ENCODING | LINEAR_ENCODING);
@@ -442,6 +493,13 @@ public final class ColumnReader {
         } else if (encoding == RANKS_ENCODING) {
             loadPalette();
         }
+    }
+
+    private void loadOmittedBlock(int start) {
+        encoding = OMITTED_ENCODING;
+        omittedBlock = ArrayUtil.growNoCopy(omittedBlock, BLOCK_SIZE);
+        Objects.requireNonNull(omittedValues, "omittedValues")
+                .readValues(start, Math.min(BLOCK_SIZE, valueCount - start), omittedBlock, minimum);
     }
 
     private void loadPalette() {

@@ -10,6 +10,9 @@ import static io.seqstore.search.index.format.ColumnReader.RANKS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.RUNS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.evaluateSlope;
 
+import org.apache.lucene.util.LongsRef;
+import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.ArrayUtil;
 import org.jspecify.annotations.Nullable;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
@@ -25,6 +28,15 @@ public final class ColumnWriter {
     /** Keeps the product of a slope and an index within a long. */
     private static final int MAX_LINEAR_BIT_WIDTH = 42;
 
+    /** Narrower values save too little for the slower reading from the sources. */
+    private static final int MIN_OMITTED_BIT_WIDTH = 8;
+
+    /** The values that the stored sources have for the current column. */
+    public interface SourceValues {
+        /** Stores one value for each of the first {@code count} {@code documents}, or returns false. */
+        boolean tryReadValues(int[] documents, int count, long[] target);
+    }
+
     private final SegmentOutput output;
     private final WireWriter headers = new WireWriter();
     private final long[] block = new long[BLOCK_SIZE];
@@ -37,6 +49,11 @@ public final class ColumnWriter {
     private long columnMaximum;
     private FieldEntry.@Nullable Column derivedColumn;
 
+    // The sources of the current column, the document of each value of the block, and the values that the sources have for them.
+    private @Nullable SourceValues sourceValues;
+    private int[] blockDocuments = IntsRef.EMPTY_INTS;
+    private long[] sourceBlock = LongsRef.EMPTY_LONGS;
+
     ColumnWriter(SegmentOutput output) {
         this.output = output;
     }
@@ -46,11 +63,22 @@ public final class ColumnWriter {
         extendBlock(1);
     }
 
-    public void addValues(long[] values, int count) throws IOException {
+    /** It applies to the current column, which then takes only {@link #addNumbers}. */
+    void setSourceValues(@Nullable SourceValues values) {
+        sourceValues = values;
+        blockDocuments = ArrayUtil.growNoCopy(blockDocuments, BLOCK_SIZE);
+        sourceBlock = ArrayUtil.growNoCopy(sourceBlock, BLOCK_SIZE);
+    }
+
+    /** @param documents the document of each value, or null if that is its index */
+    public void addNumbers(long[] values, int @Nullable [] documents, int count) throws IOException {
         int start = 0;
         while (start < count) {
             int length = Math.min(count - start, BLOCK_SIZE - blockLength);
             System.arraycopy(values, start, block, blockLength, length);
+            for (int index = 0; sourceValues != null && index < length; index++) {
+                blockDocuments[blockLength + index] = documents == null ? start + index : documents[start + index];
+            }
             start += length;
             extendBlock(length);
         }
@@ -89,6 +117,7 @@ public final class ColumnWriter {
         if (blockLength > 0) {
             writeBlock();
         }
+        sourceValues = null;
         if (valueCount == 0) {
             return FieldEntry.Column.EMPTY;
         }
@@ -123,7 +152,7 @@ public final class ColumnWriter {
         if (runCount * MIN_MEAN_RUN_LENGTH <= length
                 && SegmentInput.getPackedBytes(length - runCount, bitWidth) > ColumnReader.getRunGroupsBytes(length)) {
             writeRuns(runCount, bitWidth, shift);
-        } else if (!tryWriteRanks(bitWidth, shift) && !tryWriteLinearValues(bitWidth, shift)) {
+        } else if (!tryWriteRanks(bitWidth, shift) && !tryWriteLinearValues(bitWidth, shift) && !tryOmitValues(minimum, bitWidth, shift)) {
             writeValues(length, bitWidth, PLAIN_ENCODING | shift);
         }
         output.flushIfFull();
@@ -136,6 +165,23 @@ public final class ColumnWriter {
     private void writeValues(int count, int bitWidth, int flags) {
         headers.writeByte(bitWidth).writeByte(flags);
         output.writePacked(block, 0, count, bitWidth);
+    }
+
+    /** Writes only the header, if the sources have exactly the values of the block. */
+    private boolean tryOmitValues(long minimum, int bitWidth, int shift) {
+        if (sourceValues == null
+                || bitWidth < MIN_OMITTED_BIT_WIDTH
+                || !sourceValues.tryReadValues(blockDocuments, blockLength, sourceBlock)) {
+            return false;
+        }
+        long differingBits = 0;
+        for (int index = 0; index < blockLength; index++) {
+            differingBits |= sourceBlock[index] ^ (minimum + (block[index] << shift));
+        }
+        if (differingBits == 0) {
+            headers.writeByte(ColumnReader.OMITTED_BIT_WIDTH).writeByte(0);
+        }
+        return differingBits == 0;
     }
 
     private void writeRuns(int runCount, int bitWidth, int shift) {

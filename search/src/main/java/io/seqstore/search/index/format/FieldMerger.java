@@ -109,8 +109,9 @@ public final class FieldMerger {
     }
 
     private FieldValues copyNumbers(List<MergeInput> inputs) throws IOException {
+        ColumnWriter numbers = writer.startNumbers(inputs.getFirst().field().name());
         for (MergeInput input : inputs) {
-            input.forEachBlock((_, values, count) -> columnWriter.addValues(values, count));
+            input.forEachBlock((documents, values, count) -> numbers.addNumbers(values, documents, count));
         }
         return FieldValues.NUMBERS;
     }

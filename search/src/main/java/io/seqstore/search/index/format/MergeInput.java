@@ -2,11 +2,17 @@ package io.seqstore.search.index.format;
 
 import static io.seqstore.search.index.format.ColumnReader.BLOCK_SIZE;
 
+import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
 
-/** A field of one input segment of a merge. */
-public record MergeInput(SegmentData segment, FieldEntry field, DocumentMap documentMap) {
+/** A field of one input segment of a merge. Only a numeric field needs {@code omittedValues}. */
+public record MergeInput(
+        SegmentData segment, FieldEntry field, DocumentMap documentMap, ColumnReader.@Nullable OmittedValues omittedValues) {
+    public MergeInput(SegmentData segment, FieldEntry field, DocumentMap documentMap) {
+        this(segment, field, documentMap, null);
+    }
+
     /** Receives the next {@code count} values, each with its document in the merged segment. */
     interface BlockConsumer {
         void accept(int[] documents, long[] values, int count) throws IOException;
@@ -18,7 +24,7 @@ public record MergeInput(SegmentData segment, FieldEntry field, DocumentMap docu
 
     /** Reads the values of the live documents. */
     void forEachBlock(BlockConsumer consumer) throws IOException {
-        ColumnReader valueColumn = new ColumnReader(segment, field.values());
+        ColumnReader valueColumn = new ColumnReader(segment, field.values(), omittedValues);
         ColumnReader documentColumn = new ColumnReader(segment, field.documents());
         int valueCount = field.values().valueCount();
         long[] values = new long[Math.min(BLOCK_SIZE, valueCount)];

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.format;
 
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -8,6 +9,12 @@ import java.util.List;
 
 /** Writes a segment field by field. Each terms or column writer must finish before the next one receives input. */
 public final class SegmentWriter {
+    /** The stored sources of the segment's documents. */
+    public interface NumberSources {
+        /** Returns null if the field must keep its values in the segment. */
+        ColumnWriter.@Nullable SourceValues openField(String indexedName, IntToLongFunction documentSeqNos);
+    }
+
     final SegmentOutput output;
     final PostingsWriter postingsWriter;
 
@@ -19,13 +26,34 @@ public final class SegmentWriter {
     /** The current field's ordinals, if they may determine those of later fields. */
     private KeyColumns.@Nullable Ordinals possibleKey;
 
+    private final @Nullable NumberSources numberSources;
+    private @Nullable IntToLongFunction documentSeqNos;
+
     public SegmentWriter(OutputStream stream) {
+        this(stream, null);
+    }
+
+    /** With {@code numberSources}, and after {@link #setSeqNos}, the segment omits numbers that the sources hold. */
+    public SegmentWriter(OutputStream stream, @Nullable NumberSources numberSources) {
+        this.numberSources = numberSources;
         output = new SegmentOutput(stream);
         columnWriter = new ColumnWriter(output);
         postingsWriter = new PostingsWriter(output);
     }
 
     public ColumnWriter getColumnWriter() {
+        return columnWriter;
+    }
+
+    public void setSeqNos(IntToLongFunction seqNos) {
+        documentSeqNos = seqNos;
+    }
+
+    /** Returns the column writer, prepared for {@link ColumnWriter#addNumbers} of the field. */
+    public ColumnWriter startNumbers(String indexedName) {
+        if (numberSources != null && documentSeqNos != null) {
+            columnWriter.setSourceValues(numberSources.openField(indexedName, documentSeqNos));
+        }
         return columnWriter;
     }
 

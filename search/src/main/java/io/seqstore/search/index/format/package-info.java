@@ -24,6 +24,7 @@
  *            | runGroupsOffset:i32 runGroup*? packed(delta of each run)        the groups may be another column's
  *            | paletteSize:u8 deltaBits:u8 packed(distinct delta) packed(rank)
  *            | slope:i64 intercept:i64 packed(delta - intercept - slope * index / 1024)
+ *            | nothing                                               bitWidth is 127: the numbers are read from the sources
  *
  * runGroup   = runStarts:i64 earlierRunStartCount:u16               one per 64 values
  *

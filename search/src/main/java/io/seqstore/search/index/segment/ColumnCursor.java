@@ -25,7 +25,11 @@ final class ColumnCursor extends NumericDocValues {
     private int nextIndex;
 
     ColumnCursor(SegmentData data, FieldEntry field) {
-        values = new ColumnReader(data, field.values());
+        this(data, field, null);
+    }
+
+    ColumnCursor(SegmentData data, FieldEntry field, ColumnReader.@Nullable OmittedValues omittedValues) {
+        values = new ColumnReader(data, field.values(), omittedValues);
         documents = field.isDense() ? null : new ColumnReader(data, field.documents());
         valueCount = field.values().valueCount();
         documentCount = field.documentCount();

@@ -19,8 +19,8 @@ import org.apache.lucene.util.FixedBitSet;
 final class DocValuesAdapters {
     private DocValuesAdapters() {}
 
-    static SortedNumericDocValues createNumericValues(SegmentData data, FieldEntry field) {
-        ColumnCursor cursor = new ColumnCursor(data, field);
+    static SortedNumericDocValues createNumericValues(SegmentData data, FieldEntry field, SourceNumbers omittedValues) {
+        ColumnCursor cursor = new ColumnCursor(data, field, omittedValues);
         if (field.isSingleValued()) {
             return DocValues.singleton(cursor);
         }

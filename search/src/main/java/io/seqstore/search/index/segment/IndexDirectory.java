@@ -51,7 +51,11 @@ public final class IndexDirectory {
         String fileName =
                 firstSeqNo + "-" + Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".search";
         return addSegment(new SegmentInfo(fileName, documentCount, firstSeqNo, lastSeqNo), stream -> {
-            SegmentWriter writer = new SegmentWriter(stream);
+            SegmentWriter writer = new SegmentWriter(
+                    stream,
+                    sources == null || documentCount < SourceNumberFinder.MIN_DOCUMENT_COUNT
+                            ? null
+                            : new SourceNumberFinder(sources));
             fields.accept(writer);
             writer.finishSegment();
         });

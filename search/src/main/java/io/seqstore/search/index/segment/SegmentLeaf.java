@@ -145,7 +145,7 @@ public final class SegmentLeaf extends IndexLeaf {
 
     /** Returns null if the field is absent, dense, or hashed and not restored. */
     public @Nullable SparseBatchReader getSparseReader(String name) {
-        return openValues(name, (data, field) -> field.isDense() ? null : new SparseBatchReader(data, field));
+        return openValues(name, (data, field) -> field.isDense() ? null : new SparseBatchReader(data, field, new SourceNumbers(this, field)));
     }
 
     /** Returns the ordinal ranges of a keyword field. */
@@ -166,7 +166,7 @@ public final class SegmentLeaf extends IndexLeaf {
 
     @Override
     public @Nullable SortedNumericDocValues getSortedNumericDocValues(String name) {
-        return openField(name, FieldLayout.NUMERIC, DocValuesAdapters::createNumericValues);
+        return openField(name, FieldLayout.NUMERIC, (data, field) -> DocValuesAdapters.createNumericValues(data, field, new SourceNumbers(this, field)));
     }
 
     @Override
@@ -233,7 +233,7 @@ public final class SegmentLeaf extends IndexLeaf {
         return Arrays.stream(documents).mapToLong(seqNos::getValue).toArray();
     }
 
-    private FieldEntry.Column getSeqNoColumn() {
+    FieldEntry.Column getSeqNoColumn() {
         return Objects.requireNonNull(findField(SEQ_NO_FIELD)).values();
     }
 

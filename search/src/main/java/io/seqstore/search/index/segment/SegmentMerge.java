@@ -1,5 +1,8 @@
 package io.seqstore.search.index.segment;
 
+import org.apache.lucene.util.packed.PackedLongValues;
+import org.apache.lucene.util.packed.PackedInts;
+import java.util.Arrays;
 import io.seqstore.search.index.format.KeyColumns;
 import java.util.Comparator;
 import io.seqstore.search.index.format.DocumentMap;
@@ -48,9 +51,11 @@ public final class SegmentMerge {
             for (FieldEntry field : segment.getFields().entries().values()) {
                 inputsByField
                         .computeIfAbsent(field.name(), _ -> new ArrayList<>())
-                        .add(new MergeInput(segment.data, field, documentMaps.get(index)));
+                        .add(new MergeInput(segment.data, field, documentMaps.get(index), new SourceNumbers(inputs.get(index), field)));
             }
         }
+        PackedLongValues seqNos = collectSeqNos();
+        writer.setSeqNos(seqNos::get);
         FieldMerger merger = new FieldMerger(writer, documentCount);
         List<List<MergeInput>> ordered = new ArrayList<>(inputsByField.values());
         ordered.sort(Comparator.comparingInt(SegmentMerge::getWritingOrder));
@@ -60,8 +65,17 @@ public final class SegmentMerge {
                 merger.mergeField(fieldInputs, hashed -> restoreKeywords(hashed, restored));
             } finally {
                 restored.forEach(RestoredKeyword::close);
+                fieldInputs.clear(); // Their readers of sources hold pages.
             }
         }
+    }
+
+    private PackedLongValues collectSeqNos() {
+        PackedLongValues.Builder seqNos = PackedLongValues.monotonicBuilder(PackedInts.FAST);
+        for (SegmentLeaf input : inputs) {
+            Arrays.stream(input.readLiveSeqNos()).forEach(seqNos::add);
+        }
+        return seqNos.build();
     }
 
     /** The number of merged terms is not known yet, so the largest input's stands for it. */

@@ -41,7 +41,6 @@ final class SourcePathReader {
     private final RawValueDecoder decoder = new RawValueDecoder();
     private final SourceReader rowReader = new SourceReader();
     private final PageBuffers pageBuffers = new PageBuffers();
-    private byte[] quotedText = new byte[0];
 
     /** Where the last read ended. A scan continues in it. */
     private @Nullable BlockCursor cursor;
@@ -80,15 +79,9 @@ final class SourcePathReader {
         return index;
     }
 
-    /** Returns -1 if the batch lacks the operation. One without gaps needs no search. */
+    /** Returns -1 if the batch lacks the operation. */
     private static int findSourceIndex(Batch batch, long seqNo) {
-        long offset = seqNo - batch.getFirstSeqNo();
-        if (offset < 0) {
-            return -1;
-        }
-        int operationIndex = offset < batch.getOperationCount() && batch.getSeqNo((int) offset) == seqNo
-                ? (int) offset
-                : batch.findOperationIndex(seqNo);
+        int operationIndex = batch.findOperationIndex(seqNo);
         return operationIndex < 0 ? -1 : batch.getSourceIndex(operationIndex);
     }
 
@@ -109,7 +102,7 @@ final class SourcePathReader {
             splitter.addSource(rowReader.getBuffer(), rowReader.getOffset(), rowReader.getLength());
         }
         ColumnTable table = splitter.buildTable();
-        PathSlots slots = new PathSlots(table.getSchema());
+        PathSlots slots = new PathSlots(table.getSchema(), path, decoder);
         int[] valueIndices = new int[table.getSchema().getColumnCount()];
         for (int row = 0; row < table.getRowCount(); row++) {
             for (int column : slots.getColumns(table.getSkeletonIndex(row))) {
@@ -125,64 +118,7 @@ final class SourcePathReader {
         }
         ByteStrings strings = column.getStrings();
         int entry = column.getType() == ValueType.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex;
-        return unescapeText(strings.getBytes(), strings.getStart(entry), strings.getLength(entry));
-    }
-
-    private BytesRef unescapeText(byte[] bytes, int offset, int length) {
-        quotedText = ArrayUtil.growNoCopy(quotedText, length + 2);
-        quotedText[0] = '"';
-        System.arraycopy(bytes, offset, quotedText, 1, length);
-        quotedText[length + 1] = '"';
-        return Objects.requireNonNull(decoder.decodeValue(quotedText, 0, length + 2));
-    }
-
-    /** The slots of each skeleton that are at the path. */
-    private final class PathSlots {
-        private final Schema schema;
-        private final BitSet pathColumns = new BitSet();
-        private final int[] @Nullable [] columnsBySkeleton;
-
-        PathSlots(Schema schema) {
-            this.schema = schema;
-            columnsBySkeleton = new int[schema.getSkeletonCount()][];
-            int[] matchedLengths = matchPaths();
-            for (int column = 0; column < schema.getColumnCount(); column++) {
-                pathColumns.set(
-                        column,
-                        schema.getKind(column).hasText()
-                                && matchedLengths[schema.getPathIndex(column)] == path.length() + 1);
-            }
-        }
-
-        /** Returns the column of each slot at the path, in the order of the source. */
-        int[] getColumns(int skeleton) {
-            int[] columns = columnsBySkeleton[skeleton];
-            if (columns == null) {
-                columns = IntStream.range(0, schema.getSlotCount(skeleton))
-                        .map(slot -> schema.getColumnIndex(skeleton, slot))
-                        .filter(pathColumns::get)
-                        .toArray();
-                columnsBySkeleton[skeleton] = columns;
-            }
-            return columns;
-        }
-
-        /** Returns, for each JSON path, how much of the path and a final dot its keys spell, or -1. Parents precede their children. */
-        private int[] matchPaths() {
-            String target = path + ".";
-            ByteStrings names = schema.getPathNames();
-            int[] lengths = new int[schema.getPathCount()];
-            for (int index = Schema.ROOT_PATH + 1; index < lengths.length; index++) {
-                int length = lengths[schema.getParentPath(index)];
-                if (length >= 0 && !schema.isElement(index)) {
-                    BytesRef name = unescapeText(names.getBytes(), names.getStart(index), names.getLength(index));
-                    String key = new String(name.bytes, name.offset, name.length, UTF_8) + ".";
-                    length = target.startsWith(key, length) ? length + key.length() : -1;
-                }
-                lengths[index] = length;
-            }
-            return lengths;
-        }
+        return decoder.unescapeText(strings.getBytes(), strings.getStart(entry), strings.getLength(entry));
     }
 
     private final class BlockCursor {
@@ -200,7 +136,7 @@ final class SourcePathReader {
             this.batch = batch;
             firstSourceIndex = batch.getSources().findBlockStart(sourceIndex);
             block = TableReader.openValues(batch.getSources(), sourceIndex, pageBuffers);
-            slots = new PathSlots(block.getSchema());
+            slots = new PathSlots(block.getSchema(), path, decoder);
         }
 
         @SuppressWarnings("ReferenceEquality") // A batch can load pages only while the store returns that instance.
@@ -222,7 +158,7 @@ final class SourcePathReader {
                 int start = values.length;
                 int end = block.writeValue(column, valueIndices[column]++, values.bytes, start);
                 if (Words.findByte(values.bytes, start, end, '\\') < end) {
-                    values.addValue(owner, unescapeText(values.bytes, start, end - start));
+                    values.addValue(owner, decoder.unescapeText(values.bytes, start, end - start));
                 } else {
                     values.finishValue(owner, end);
                 }

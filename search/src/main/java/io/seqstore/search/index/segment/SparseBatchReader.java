@@ -25,8 +25,8 @@ public final class SparseBatchReader {
     private int start;
     private int end;
 
-    SparseBatchReader(SegmentData data, FieldEntry field) {
-        valueColumn = new ColumnReader(data, field.values());
+    SparseBatchReader(SegmentData data, FieldEntry field, ColumnReader.OmittedValues omittedValues) {
+        valueColumn = new ColumnReader(data, field.values(), omittedValues);
         documentColumn = new ColumnReader(data, field.documents());
     }
 

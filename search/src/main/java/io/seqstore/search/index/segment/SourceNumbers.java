@@ -1,0 +1,108 @@
+package io.seqstore.search.index.segment;
+
+import static io.seqstore.search.index.format.ColumnReader.BLOCK_SIZE;
+
+import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.TableReader;
+import io.seqstore.common.column.PageBuffers;
+import io.seqstore.search.index.format.ColumnReader;
+import io.seqstore.search.index.format.FieldEntry;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads the blocks of a numeric field that its segment omits, as {@link SourceNumberFinder} allowed. Each of their documents has
+ * exactly one scalar at the field's path, so the result does not depend on how this copy has encoded the sources since. Not thread-safe.
+ */
+final class SourceNumbers implements ColumnReader.OmittedValues {
+    private final SegmentLeaf leaf;
+    private final FieldEntry field;
+
+    /** Most cursors read no omitted block. */
+    private @Nullable BlockReader reader;
+
+    SourceNumbers(SegmentLeaf leaf, FieldEntry field) {
+        this.leaf = leaf;
+        this.field = field;
+    }
+
+    @Override
+    public void readValues(int start, int count, long[] target, long absentValue) {
+        if (reader == null) {
+            reader = new BlockReader();
+        }
+        BitSet absentIndices = reader.readValues(start, count, target);
+        for (int index = absentIndices.nextSetBit(0); index >= 0; index = absentIndices.nextSetBit(index + 1)) {
+            int document = reader.getDocument(start + index);
+            if (leaf.liveDocuments == null || leaf.liveDocuments.get(document)) {
+                throw StoreException.ofUnavailableShard("history has no value at path=" + reader.path + " for document="
+                        + document + " of " + leaf.getInfo().fileName());
+            }
+            target[index] = absentValue;
+        }
+    }
+
+    private final class BlockReader {
+        private final NumberConversion conversion = Objects.requireNonNull(NumberConversion.findConversion(field.name()));
+        private final String path = conversion.getPath(field.name());
+        private final SourceStore store = leaf.segment.directory.getSources();
+        private final ColumnReader documents = new ColumnReader(leaf.segment.data, field.documents());
+        private final ColumnReader seqNoColumn = new ColumnReader(leaf.segment.data, leaf.getSeqNoColumn());
+        private final long[] seqNos = new long[BLOCK_SIZE];
+        private final PageBuffers buffers = new PageBuffers();
+        private final SourceNumberReader numbers = new SourceNumberReader(
+                store,
+                (batch, sourceIndex) -> TableReader.openValues(batch.getSources(), sourceIndex, buffers),
+                path,
+                conversion);
+        private @Nullable SourcePathReader texts;
+
+        /** Returns the indices of the values whose operations compaction has removed. */
+        BitSet readValues(int start, int count, long[] target) {
+            readSeqNos(start, count);
+            return numbers.tryReadValues(seqNos, count, target) ? numbers.absentIndices : parseValues(count, target);
+        }
+
+        int getDocument(int valueIndex) {
+            return field.isDense() ? valueIndex : (int) documents.getValue(valueIndex);
+        }
+
+        private void readSeqNos(int start, int count) {
+            long firstSeqNo = seqNoColumn.getValue(getDocument(start));
+            if (seqNoColumn.getValue(getDocument(start + count - 1)) - firstSeqNo == count - 1) {
+                for (int index = 0; index < count; index++) {
+                    seqNos[index] = firstSeqNo + index;
+                }
+            } else if (field.isDense()) {
+                seqNoColumn.readValues(start, count, seqNos, 0);
+            } else {
+                documents.readValues(start, count, seqNos, 0);
+                for (int index = 0; index < count; index++) {
+                    seqNos[index] = seqNoColumn.getValue((int) seqNos[index]);
+                }
+            }
+        }
+
+        /** A later encoding can hold the numbers in rows, or as text beside a number with an exponent. */
+        private BitSet parseValues(int count, long[] target) {
+            if (texts == null) {
+                texts = new SourcePathReader(store, path);
+            }
+            BitSet absentIndices = new BitSet();
+            absentIndices.set(0, count);
+            long[] blockSeqNos = Arrays.copyOf(seqNos, count);
+            int next = 0;
+            while (next < count) {
+                next = texts.readValues(blockSeqNos, next);
+                for (int index = 0; index < texts.values.count; index++) {
+                    int owner = texts.values.owners[index];
+                    target[owner] = conversion.convertText(texts.values.getValue(index).utf8ToString());
+                    absentIndices.clear(owner);
+                }
+            }
+            return absentIndices;
+        }
+    }
+}

@@ -170,13 +170,44 @@ public final class ColumnBlock {
         PageIndex pages = column.stringPages;
         StringPages strings = new StringPages(pages.getFirstIndex(endPage) - pages.getFirstIndex(startPage), buffer);
         for (StoredPage page : loadPages(pages, startPage, endPage)) {
-            switch (column.stringEncoding) {
-                case HEX -> strings.addHexPage(page.bytes, page.valueCount);
-                case TEMPLATES -> strings.addTemplatePage(templates.openPage(page), page.valueCount);
-                default -> strings.addFramePage(page.bytes, page.valueCount);
-            }
+            addStrings(column, page, 0, page.valueCount, templates, strings);
         }
         return strings.build();
+    }
+
+    /** As {@link #readStrings}, for only the string at {@code index} of the column. */
+    ByteStrings readString(ColumnLayout column, int index, TemplateReader templates, byte[] buffer) {
+        PageIndex pages = column.stringPages;
+        int page = pages.findPage(index);
+        StringPages strings = new StringPages(1, buffer);
+        addStrings(column, loadPage(pages, page), index - pages.getFirstIndex(page), 1, templates, strings);
+        return strings.build();
+    }
+
+    private static void addStrings(
+            ColumnLayout column, StoredPage page, int first, int count, TemplateReader templates, StringPages strings) {
+        switch (column.stringEncoding) {
+            case HEX -> strings.addHexPage(page.bytes, first, count);
+            case TEMPLATES -> strings.addTemplatePage(templates.openPage(page), first, count);
+            default -> strings.addFramePage(page.bytes, first, count);
+        }
+    }
+
+    /** Returns a column with only the number, timestamp or ordinal at {@code index}. */
+    Column readInteger(ColumnLayout column, int index) {
+        PageIndex pages = column.integerPages;
+        int pageNumber = pages.findPage(index);
+        StoredPage page = loadPage(pages, pageNumber);
+        int indexInPage = index - pages.getFirstIndex(pageNumber);
+        byte[] fractionDigits = column.hasVaryingFractionDigits
+                ? new byte[] {(byte) integers.readValue(page.bytes, page.valueCount, indexInPage)}
+                : null;
+        long[] number = {integers.readValue(page.bytes, page.valueCount, indexInPage)};
+        return Column.ofNumbers(number, column.scale, fractionDigits, column.timestampFormat);
+    }
+
+    StoredPage loadPage(PageIndex pages, int page) {
+        return loadPages(pages, page, page + 1).getFirst();
     }
 
     /** Loads adjacent pages as one range, and verifies them. */
@@ -230,7 +261,7 @@ public final class ColumnBlock {
 
         MessageDecoder openPage(StoredPage page) {
             if (dictionary == null) {
-                WireReader stored = loadPages(column.templatePage, 0, 1).getFirst().bytes;
+                WireReader stored = loadPage(column.templatePage, 0).bytes;
                 dictionary = TEMPLATES.decodePage(stored, column.templatePage.getChecksum(0), isCached);
             }
             MessageDecoder decoder = requireNonNullElseGet(buffers.decoder, MessageDecoder::new);

@@ -272,7 +272,7 @@ public final class ColumnBlockWriter {
         List<StoredPage> selected = frames.subList(0, frameCount);
         StringPages sample = new StringPages(
                 selected.stream().mapToInt(StoredPage::valueCount).sum(), new byte[0]);
-        selected.forEach(frame -> sample.addFramePage(frame.openBytes(), frame.valueCount()));
+        selected.forEach(frame -> sample.addFramePage(frame.openBytes(), 0, frame.valueCount()));
         return encodeTemplates(sample.build(), MAX_PAGE_STRING_COUNT) != null;
     }
 

@@ -19,16 +19,20 @@ final class DecodedPageCache<T> {
 
     private static final class Key {
         final byte[] bytes;
+        final int start;
+        final int end;
         final int checksum;
 
-        Key(byte[] bytes, int checksum) {
+        Key(byte[] bytes, int start, int end, int checksum) {
             this.bytes = bytes;
+            this.start = start;
+            this.end = end;
             this.checksum = checksum;
         }
 
         @Override
         public boolean equals(Object other) {
-            return other instanceof Key key && checksum == key.checksum && Arrays.equals(bytes, key.bytes);
+            return other instanceof Key key && checksum == key.checksum && Arrays.equals(bytes, start, end, key.bytes, key.start, key.end);
         }
 
         @Override
@@ -53,7 +57,12 @@ final class DecodedPageCache<T> {
             return decoder.apply(page);
         }
         int start = page.getPosition();
-        Key key = new Key(Arrays.copyOfRange(page.getBuffer(), start, start + page.getRemainingBytes()), checksum);
-        return entries.get(key, _ -> decoder.apply(page));
+        int end = start + page.getRemainingBytes();
+        T cached = entries.getIfPresent(new Key(page.getBuffer(), start, end, checksum));
+        return cached != null
+                ? cached
+                : entries.get(
+                        new Key(Arrays.copyOfRange(page.getBuffer(), start, end), 0, end - start, checksum),
+                        _ -> decoder.apply(page));
     }
 }

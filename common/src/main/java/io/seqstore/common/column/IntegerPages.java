@@ -102,7 +102,31 @@ final class IntegerPages {
             return;
         }
         long divisor = input.readVarLong();
+        readOffsets(input, input.readByte(), values, start, count);
+        if (minimum != 0 || divisor != 1) {
+            for (int index = start; index < start + count; index++) {
+                values[index] = minimum + values[index] * divisor;
+            }
+        }
+    }
+
+    /** Consumes a page of {@code count} values, and returns one of them. */
+    long readValue(WireReader input, int count, int index) {
+        long minimum = input.readSignedVarLong();
+        if (input.readVarLong() == 0) {
+            return minimum;
+        }
+        long divisor = input.readVarLong();
         int mode = input.readByte();
+        if (mode == PACKED) {
+            return minimum + readSequenceValue(input, count, index) * divisor;
+        }
+        offsets = ensureLength(offsets, count);
+        readOffsets(input, mode, offsets, 0, count);
+        return minimum + offsets[index] * divisor;
+    }
+
+    private void readOffsets(WireReader input, int mode, long[] values, int start, int count) {
         switch (mode) {
             case PACKED -> readSequence(input, values, start, count);
             case DELTAS -> {
@@ -126,11 +150,6 @@ final class IntegerPages {
                 }
             }
             default -> throw new CorruptDataException("integer page has mode=" + mode);
-        }
-        if (minimum != 0 || divisor != 1) {
-            for (int index = start; index < start + count; index++) {
-                values[index] = minimum + values[index] * divisor;
-            }
         }
     }
 
@@ -221,6 +240,45 @@ final class IntegerPages {
                 values[start + (int) exceptionIndices[index]] += exceptionBits[index] << width;
             }
         }
+    }
+
+    private static long readSequenceValue(WireReader input, int count, int index) {
+        long base = input.readVarLong();
+        int width = input.readByte();
+        int exceptionCount = input.readVarInt();
+        byte[] bytes = input.getBuffer();
+        long value = base + getBits(bytes, skipBits(input, count, width), index, width);
+        if (exceptionCount == 0) {
+            return value;
+        }
+        int exceptionWidth = input.readByte();
+        int indexWidth = Words.countBits(count - 1L);
+        int indicesOffset = skipBits(input, exceptionCount, indexWidth);
+        int bitsOffset = skipBits(input, exceptionCount, exceptionWidth);
+        for (int low = 0, high = exceptionCount; low < high; ) {
+            int middle = (low + high) >>> 1;
+            long exceptionIndex = getBits(bytes, indicesOffset, middle, indexWidth);
+            if (exceptionIndex == index) {
+                return value + (getBits(bytes, bitsOffset, middle, exceptionWidth) << width);
+            }
+            low = exceptionIndex < index ? middle + 1 : low;
+            high = exceptionIndex < index ? high : middle;
+        }
+        return value;
+    }
+
+    /** Returns the offset of the packed values. */
+    private static int skipBits(WireReader input, int count, int width) {
+        return input.skipBytes(Math.ceilDiv(count * width, Byte.SIZE));
+    }
+
+    private static long getBits(byte[] bytes, int packedOffset, int index, int width) {
+        int bit = index * width;
+        int offset = packedOffset + (bit >>> 3);
+        long word = offset + Long.BYTES <= bytes.length
+                ? LittleEndian.getLong(bytes, offset)
+                : LittleEndian.getLong(Arrays.copyOfRange(bytes, offset, offset + Long.BYTES), 0);
+        return (word >>> (bit & 7)) & getMask(width);
     }
 
     private void reserveExceptions(int count) {

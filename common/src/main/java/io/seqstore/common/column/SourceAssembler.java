@@ -167,6 +167,9 @@ public final class SourceAssembler {
 
         private final int entryPageShift;
 
+        /** A get reads one value per column, so a cursor decodes only its first value, unless that starts a scan. */
+        private boolean hasLoaded;
+
         Cursor(ColumnLayout layout, ColumnBuffers buffers) {
             this.buffers = buffers;
             this.layout = layout;
@@ -214,6 +217,9 @@ public final class SourceAssembler {
         private int writePagedEntry(int ordinal, byte[] target, int offset) {
             int page = ordinal >>> entryPageShift;
             ByteStrings entries = entryPages[page];
+            if (entries == null && endIndex - startIndex == 1) {
+                return readString(ordinal).copyString(0, target, offset);
+            }
             if (entries == null) {
                 entries = block.readStrings(layout, page, page + 1, templates, new byte[0]);
                 entryPages[page] = entries;
@@ -223,8 +229,14 @@ public final class SourceAssembler {
 
         private void loadPage(int valueIndex) {
             endIndex = 0;
+            boolean isSingleValue = !hasLoaded && valueIndex > 0 && method != TEMPLATE;
+            hasLoaded = true;
             if (layout.keyColumn != Directory.NO_KEY) {
                 mapKeyPage(valueIndex);
+                return;
+            }
+            if (isSingleValue) {
+                loadValue(valueIndex);
                 return;
             }
             PageIndex pages = method == STRING || method == TEMPLATE ? layout.stringPages : layout.integerPages;
@@ -239,11 +251,30 @@ public final class SourceAssembler {
                     buffers.text = strings.getBytes();
                 }
                 case TEMPLATE ->
-                    templates.openPage(block.loadPages(pages, page, page + 1).getFirst());
+                    templates.openPage(block.loadPage(pages, page));
                 default -> buffers.ordinals = block.readOrdinals(pages, page, page + 1, buffers.ordinals);
             }
             startIndex = pages.getFirstIndex(page);
             endIndex = pages.getFirstIndex(page + 1);
+        }
+
+        private void loadValue(int valueIndex) {
+            switch (method) {
+                case NUMBER, TIMESTAMP -> numbers = block.readInteger(layout, valueIndex);
+                case STRING -> strings = readString(valueIndex);
+                default -> {
+                    buffers.ordinals = buffers.ordinals.length == 0 ? new int[1] : buffers.ordinals;
+                    buffers.ordinals[0] = (int) block.readInteger(layout, valueIndex).getNumbers()[0];
+                }
+            }
+            startIndex = valueIndex;
+            endIndex = valueIndex + 1;
+        }
+
+        private ByteStrings readString(int index) {
+            ByteStrings string = block.readString(layout, index, templates, buffers.text);
+            buffers.text = string.getBytes();
+            return string;
         }
 
         private void mapKeyPage(int valueIndex) {

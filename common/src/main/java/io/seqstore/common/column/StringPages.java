@@ -74,16 +74,19 @@ final class StringPages {
         }
     }
 
-    void addFramePage(WireReader page, int count) {
+    /** Adds {@code count} strings of a page, from the index {@code first} on, as the next two methods do. */
+    void addFramePage(WireReader page, int first, int count) {
         int contentLength = Frames.readContentLength(page);
         reserveBytes(contentLength, count);
         Frames.readContent(page, bytes, length, contentLength);
-        length = findBounds(bytes, length, length + contentLength, bounds, boundCount, count);
+        int end = length + contentLength;
+        length = findBounds(bytes, skipStrings(bytes, length, end, first), end, bounds, boundCount, count);
         boundCount += 2 * count;
     }
 
-    void addHexPage(WireReader page, int count) {
+    void addHexPage(WireReader page, int first, int count) {
         int digitCount = page.readVarInt();
+        page.skipBytes(Math.multiplyExact(digitCount / 2, first));
         int offset = page.skipBytes(Math.multiplyExact(digitCount / 2, count));
         reserveBytes(digitCount * count, count);
         for (int position = length; position < length + digitCount * count; position += Long.BYTES) {
@@ -99,8 +102,8 @@ final class StringPages {
     }
 
     /** Adds the values of the page that {@code decoder} has opened. */
-    void addTemplatePage(MessageDecoder decoder, int count) {
-        for (int index = 0; index < count; index++) {
+    void addTemplatePage(MessageDecoder decoder, int first, int count) {
+        for (int index = first; index < first + count; index++) {
             int requiredLength = length + decoder.getRequiredCapacity();
             if (bytes.length < requiredLength) {
                 bytes = Arrays.copyOf(bytes, 2 * requiredLength);
@@ -125,6 +128,20 @@ final class StringPages {
             spareBytes += (requiredLength + spareBytes) / 16;
             bytes = Arrays.copyOf(bytes, Math.toIntExact(requiredLength + spareBytes));
         }
+    }
+
+    /** Returns the offset after {@code count} terminators, or at least {@code end} if there are fewer. */
+    private static int skipStrings(byte[] bytes, int start, int end, int count) {
+        int remainingCount = count;
+        int position = start;
+        for (; remainingCount > 0 && position < end; position += Long.BYTES) {
+            long marks = Words.markRange(LittleEndian.getLong(bytes, position), TERMINATOR, TERMINATOR);
+            if (Long.bitCount(marks) >= remainingCount) {
+                return position + Words.findFirstMark(Long.expand(1L << (remainingCount - 1), marks)) + 1;
+            }
+            remainingCount -= Long.bitCount(marks);
+        }
+        return position;
     }
 
     /** Returns the offset after the last terminator. */

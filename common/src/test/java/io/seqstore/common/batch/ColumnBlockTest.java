@@ -124,9 +124,32 @@ class ColumnBlockTest {
                                     .formatted(numbers.get(random.nextInt(6)), timestamps.get(random.nextInt(3)))
                             : "{\"n\":%d,\"t\":\"2261-01-01T00:00:00.%09d\"}".formatted(index, index))
                     .toList();
-            assertThat(readSources(writeBlock(sources, false)))
+            SourceBlocks blocks = writeBlock(sources, false);
+            for (int index = 0; index < sources.size(); index += 1 + random.nextInt(5)) {
+                assertThat(readSource(new SourceReader(), blocks, index)).isEqualTo(sources.get(index));
+            }
+            assertThat(readSources(blocks))
                     .as("seed=%d", seed)
                     .isEqualTo(sources);
+        }
+    }
+
+    /** The first source of a reader is decoded value by value, and the second from whole pages. */
+    @Test
+    void restoresEachSourceWithANewReader() {
+        for (int seed = 0; seed < 60; seed++) {
+            List<String> sources = seed < 2 ? generateLogs(3000, seed) : new SourceFuzzer(seed).generateJson();
+            if (sources.isEmpty()) {
+                continue;
+            }
+            SourceBlocks blocks = wrapLazily(copyEncoding(stampBatch(writeBlock(sources, seed % 2 == 0), 0)))
+                    .getSources();
+            for (int index = 0; index < sources.size(); index++) {
+                SourceReader reader = new SourceReader();
+                for (int row : new int[] {index, (index + 1) % sources.size()}) {
+                    assertThat(readSource(reader, blocks, row)).as("seed=%d", seed).isEqualTo(sources.get(row));
+                }
+            }
         }
     }
 

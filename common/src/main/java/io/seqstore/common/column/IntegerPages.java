@@ -325,8 +325,27 @@ final class IntegerPages {
             offset = 0;
         }
         long mask = getMask(width);
-        for (int index = 0, bit = 0; index < count; index++, bit += width) {
-            values[start + index] = base + ((LittleEndian.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask);
+        int index = start;
+        int end = start + count;
+        int bit = 0;
+        // Each load is checked against the bounds of the array, so it serves as many values as it holds.
+        if (4 * width <= MAX_UNALIGNED_BITS) {
+            for (; index < end - 3; index += 4, bit += 4 * width) {
+                long lanes = LittleEndian.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7);
+                values[index] = base + (lanes & mask);
+                values[index + 1] = base + ((lanes >>> width) & mask);
+                values[index + 2] = base + ((lanes >>> (2 * width)) & mask);
+                values[index + 3] = base + ((lanes >>> (3 * width)) & mask);
+            }
+        } else if (2 * width <= MAX_UNALIGNED_BITS) {
+            for (; index < end - 1; index += 2, bit += 2 * width) {
+                long lanes = LittleEndian.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7);
+                values[index] = base + (lanes & mask);
+                values[index + 1] = base + ((lanes >>> width) & mask);
+            }
+        }
+        for (; index < end; index++, bit += width) {
+            values[index] = base + ((LittleEndian.getLong(bytes, offset + (bit >>> 3)) >>> (bit & 7)) & mask);
         }
     }
 }

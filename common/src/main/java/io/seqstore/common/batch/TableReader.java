@@ -27,7 +27,8 @@ public final class TableReader {
 
     /** @param isCached whether later readers share the decoded directory */
     public static ValueReader openValues(SourceBlocks sources, int sourceIndex, PageBuffers buffers, boolean isCached) {
-        return new ValueReader(sources.getBlock(sources.findBlockIndex(sourceIndex)).openColumns(isCached), buffers);
+        return new ValueReader(
+                sources.getBlock(sources.findBlockIndex(sourceIndex)).openColumns(isCached), buffers);
     }
 
     /** Returns a table that holds the source. It may also hold sources to which no operation refers. Its columns are loaded on use, so a {@link BlockLoader} must outlive it. */

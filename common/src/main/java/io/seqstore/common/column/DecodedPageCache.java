@@ -32,7 +32,9 @@ final class DecodedPageCache<T> {
 
         @Override
         public boolean equals(Object other) {
-            return other instanceof Key key && checksum == key.checksum && Arrays.equals(bytes, start, end, key.bytes, key.start, key.end);
+            return other instanceof Key key
+                    && checksum == key.checksum
+                    && Arrays.equals(bytes, start, end, key.bytes, key.start, key.end);
         }
 
         @Override

@@ -250,8 +250,7 @@ public final class SourceAssembler {
                     strings = block.readStrings(layout, page, page + 1, templates, buffers.text);
                     buffers.text = strings.getBytes();
                 }
-                case TEMPLATE ->
-                    templates.openPage(block.loadPage(pages, page));
+                case TEMPLATE -> templates.openPage(block.loadPage(pages, page));
                 default -> buffers.ordinals = block.readOrdinals(pages, page, page + 1, buffers.ordinals);
             }
             startIndex = pages.getFirstIndex(page);
@@ -264,7 +263,8 @@ public final class SourceAssembler {
                 case STRING -> strings = readString(valueIndex);
                 default -> {
                     buffers.ordinals = buffers.ordinals.length == 0 ? new int[1] : buffers.ordinals;
-                    buffers.ordinals[0] = (int) block.readInteger(layout, valueIndex).getNumbers()[0];
+                    buffers.ordinals[0] =
+                            (int) block.readInteger(layout, valueIndex).getNumbers()[0];
                 }
             }
             startIndex = valueIndex;

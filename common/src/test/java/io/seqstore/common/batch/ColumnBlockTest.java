@@ -128,9 +128,7 @@ class ColumnBlockTest {
             for (int index = 0; index < sources.size(); index += 1 + random.nextInt(5)) {
                 assertThat(readSource(new SourceReader(), blocks, index)).isEqualTo(sources.get(index));
             }
-            assertThat(readSources(blocks))
-                    .as("seed=%d", seed)
-                    .isEqualTo(sources);
+            assertThat(readSources(blocks)).as("seed=%d", seed).isEqualTo(sources);
         }
     }
 
@@ -147,7 +145,9 @@ class ColumnBlockTest {
             for (int index = 0; index < sources.size(); index++) {
                 SourceReader reader = new SourceReader();
                 for (int row : new int[] {index, (index + 1) % sources.size()}) {
-                    assertThat(readSource(reader, blocks, row)).as("seed=%d", seed).isEqualTo(sources.get(row));
+                    assertThat(readSource(reader, blocks, row))
+                            .as("seed=%d", seed)
+                            .isEqualTo(sources.get(row));
                 }
             }
         }

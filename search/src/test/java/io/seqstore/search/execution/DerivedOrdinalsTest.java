@@ -9,9 +9,9 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Fields that share the ordinals of a key must answer as they do in segments that are too small for keys. */
 class DerivedOrdinalsTest extends LocalSearchTestBase {
@@ -54,7 +54,8 @@ class DerivedOrdinalsTest extends LocalSearchTestBase {
         List<String> keyDocuments = documents.stream()
                 .map(document -> document.replaceAll(",\"(team|image)\":\"[^\"]*\"", ""))
                 .toList();
-        // Each of the four further fields would take about a quarter of a byte per document for its values and group index.
+        // Each of the four further fields would take about a quarter of a byte per document for its values and group
+        // index.
         assertThat(measureBytes(createShard("all", documents, segmentSize))
                         - measureBytes(createShard("keys", keyDocuments, segmentSize)))
                 .isBetween(1L, DOCUMENT_COUNT / 3L);
@@ -69,7 +70,8 @@ class DerivedOrdinalsTest extends LocalSearchTestBase {
                     ? ""
                     : ",'team':'team %d','pod':'pod %d x%d','image':'web server %d'"
                             .formatted(pod * 7 % 11, pod, pod % 9, pod * 13 % 40);
-            documents.add(("{'level':'" + (random.nextInt(9) == 0 ? "warn" : "info") + "'" + fields + "}").replace('\'', '"'));
+            documents.add(("{'level':'" + (random.nextInt(9) == 0 ? "warn" : "info") + "'" + fields + "}")
+                    .replace('\'', '"'));
         }
         return documents;
     }
@@ -95,7 +97,9 @@ class DerivedOrdinalsTest extends LocalSearchTestBase {
         }
         for (String query : QUERIES) {
             results.add(query + describeResult(runSearch("{'size':40,'track_total_hits':true,'query':" + query + "}")));
-            results.add(query + describeResult(runSearch("{'size':40,'track_total_hits':false,'query':" + query + "}")).split(" ", 2)[1]);
+            results.add(query
+                    + describeResult(runSearch("{'size':40,'track_total_hits':false,'query':" + query + "}"))
+                            .split(" ", 2)[1]);
         }
         shards.clear();
         shards.addAll(allShards);

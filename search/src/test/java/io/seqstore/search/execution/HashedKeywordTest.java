@@ -5,10 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
-import io.seqstore.search.query.sort.Hit;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -16,7 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.ArrayList;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;

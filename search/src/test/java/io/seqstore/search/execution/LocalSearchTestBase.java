@@ -2,8 +2,6 @@ package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.search.query.sort.Hit;
-import java.util.HexFormat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.batch.Operation;
@@ -21,11 +19,13 @@ import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.DocumentPositions;
+import io.seqstore.search.query.sort.Hit;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;

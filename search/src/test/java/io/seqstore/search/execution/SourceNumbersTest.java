@@ -59,7 +59,8 @@ class SourceNumbersTest extends LocalSearchTestBase {
         "double, true, 2500, 6",
         "float, true, 2500, 7"
     })
-    void answersAsAStoredColumnInEveryEncoding(String type, boolean fractions, int oddInterval, int seed) throws IOException {
+    void answersAsAStoredColumnInEveryEncoding(String type, boolean fractions, int oddInterval, int seed)
+            throws IOException {
         random = new Random(seed);
         hasFractions = fractions;
         createShard(type);
@@ -159,7 +160,9 @@ class SourceNumbersTest extends LocalSearchTestBase {
                     : oddInterval > 0 && random.nextInt(oddInterval) == 0
                             ? spellOddMembers(number)
                             : "'a':{'size':" + number + "}";
-            shard.index("id-" + documentCount++, ("{'group':" + random.nextInt(100) + "," + members + "}").replace('\'', '"'));
+            shard.index(
+                    "id-" + documentCount++,
+                    ("{'group':" + random.nextInt(100) + "," + members + "}").replace('\'', '"'));
         }
         shard.acquireView().close();
     }

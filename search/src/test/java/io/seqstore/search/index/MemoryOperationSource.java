@@ -2,10 +2,10 @@ package io.seqstore.search.index;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;

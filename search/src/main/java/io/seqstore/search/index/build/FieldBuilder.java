@@ -1,10 +1,10 @@
 package io.seqstore.search.index.build;
 
-import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.format.ColumnWriter;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
+import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.Arrays;

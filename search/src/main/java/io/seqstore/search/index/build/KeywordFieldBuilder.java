@@ -1,6 +1,5 @@
 package io.seqstore.search.index.build;
 
-import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.document.DocumentSink.RunAppender;
 import io.seqstore.search.index.document.DocumentSink.StringColumnConsumer;
 import io.seqstore.search.index.document.StringValues;
@@ -8,6 +7,7 @@ import io.seqstore.search.index.format.ColumnReader;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.HashedKeywordWriter;
+import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.format.OrdinalRuns;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.index.format.TermsWriter;

@@ -1,15 +1,15 @@
 package io.seqstore.search.index.build;
 
-import io.seqstore.search.mapping.FieldCatalog;
-import java.util.Comparator;
-import java.util.ArrayList;
-import java.util.List;
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.format.SegmentWriter;
+import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.LongConsumer;
@@ -83,7 +83,8 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     @Override
     public LongConsumer getLongConsumer(FieldMapping field) {
-        return (LongConsumer) fields.computeIfAbsent(field.getIndexedName(), name -> new NumericFieldBuilder(this, name));
+        return (LongConsumer)
+                fields.computeIfAbsent(field.getIndexedName(), name -> new NumericFieldBuilder(this, name));
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.seqstore.search.index.format;
 
-import java.util.Objects;
 import java.util.Arrays;
+import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.LongsRef;
@@ -144,12 +144,18 @@ public final class ColumnReader {
                 readRuns(blockStart, blockEnd, target, indexToTarget);
             } else if (encoding == OMITTED_ENCODING) {
                 System.arraycopy(
-                        omittedBlock, blockStart & (BLOCK_SIZE - 1), target, indexToTarget + blockStart, blockEnd - blockStart);
+                        omittedBlock,
+                        blockStart & (BLOCK_SIZE - 1),
+                        target,
+                        indexToTarget + blockStart,
+                        blockEnd - blockStart);
             } else {
                 int firstInBlock = blockStart & (BLOCK_SIZE - 1);
                 unpackValues(firstInBlock, target, indexToTarget + blockStart, indexToTarget + blockEnd);
                 decodeValues(firstInBlock, target, indexToTarget + blockStart, indexToTarget + blockEnd);
-                for (int index = indexToTarget + blockStart; mapping != null && index < indexToTarget + blockEnd; index++) {
+                for (int index = indexToTarget + blockStart;
+                        mapping != null && index < indexToTarget + blockEnd;
+                        index++) {
                     target[index] = mapping.getOrdinal(target[index]);
                 }
             }

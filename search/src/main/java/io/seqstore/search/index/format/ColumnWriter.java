@@ -10,12 +10,12 @@ import static io.seqstore.search.index.format.ColumnReader.RANKS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.RUNS_ENCODING;
 import static io.seqstore.search.index.format.ColumnReader.evaluateSlope;
 
-import org.apache.lucene.util.LongsRef;
-import org.apache.lucene.util.IntsRef;
-import org.apache.lucene.util.ArrayUtil;
-import org.jspecify.annotations.Nullable;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
+import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.LongsRef;
+import org.jspecify.annotations.Nullable;
 
 /** Writes columns of longs, one after another. */
 public final class ColumnWriter {
@@ -49,7 +49,8 @@ public final class ColumnWriter {
     private long columnMaximum;
     private FieldEntry.@Nullable Column derivedColumn;
 
-    // The sources of the current column, the document of each value of the block, and the values that the sources have for them.
+    // The sources of the current column, the document of each value of the block, and the values that the sources have
+    // for them.
     private @Nullable SourceValues sourceValues;
     private int[] blockDocuments = IntsRef.EMPTY_INTS;
     private long[] sourceBlock = LongsRef.EMPTY_LONGS;
@@ -121,9 +122,12 @@ public final class ColumnWriter {
         if (valueCount == 0) {
             return FieldEntry.Column.EMPTY;
         }
-        FieldEntry.Column column = new FieldEntry.Column(output.getOffset(), valueCount, columnMinimum, columnMaximum, 0, 0);
+        FieldEntry.Column column =
+                new FieldEntry.Column(output.getOffset(), valueCount, columnMinimum, columnMaximum, 0, 0);
         output.buffer.writeRawBytes(
-                headers.getBuffer(), 0, ColumnReader.hasOneHeader(column) ? ColumnReader.HEADER_BYTES : headers.getLength());
+                headers.getBuffer(),
+                0,
+                ColumnReader.hasOneHeader(column) ? ColumnReader.HEADER_BYTES : headers.getLength());
         headers.clear();
         valueCount = 0;
         return column;
@@ -152,7 +156,9 @@ public final class ColumnWriter {
         if (runCount * MIN_MEAN_RUN_LENGTH <= length
                 && SegmentInput.getPackedBytes(length - runCount, bitWidth) > ColumnReader.getRunGroupsBytes(length)) {
             writeRuns(runCount, bitWidth, shift);
-        } else if (!tryWriteRanks(bitWidth, shift) && !tryWriteLinearValues(bitWidth, shift) && !tryOmitValues(minimum, bitWidth, shift)) {
+        } else if (!tryWriteRanks(bitWidth, shift)
+                && !tryWriteLinearValues(bitWidth, shift)
+                && !tryOmitValues(minimum, bitWidth, shift)) {
             writeValues(length, bitWidth, PLAIN_ENCODING | shift);
         }
         output.flushIfFull();

@@ -26,7 +26,8 @@ public record FieldEntry(
         @Nullable Hashes hashes) {
 
     /** @param keyCount 0, unless the blocks are those of a key column, each of whose ordinals a {@link KeyMapping} replaces */
-    public record Column(int headersOffset, int valueCount, long minimum, long maximum, int keyCount, int mappingOffset) {
+    public record Column(
+            int headersOffset, int valueCount, long minimum, long maximum, int keyCount, int mappingOffset) {
         public static final Column EMPTY = new Column(0, 0, 0, 0, 0, 0);
 
         static Column readFrom(WireReader reader) {

@@ -2,13 +2,16 @@ package io.seqstore.search.index.format;
 
 import static io.seqstore.search.index.format.ColumnReader.BLOCK_SIZE;
 
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** A field of one input segment of a merge. Only a numeric field needs {@code omittedValues}. */
 public record MergeInput(
-        SegmentData segment, FieldEntry field, DocumentMap documentMap, ColumnReader.@Nullable OmittedValues omittedValues) {
+        SegmentData segment,
+        FieldEntry field,
+        DocumentMap documentMap,
+        ColumnReader.@Nullable OmittedValues omittedValues) {
     public MergeInput(SegmentData segment, FieldEntry field, DocumentMap documentMap) {
         this(segment, field, documentMap, null);
     }

@@ -1,11 +1,11 @@
 package io.seqstore.search.index.format;
 
-import java.util.function.IntToLongFunction;
-import org.jspecify.annotations.Nullable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a segment field by field. Each terms or column writer must finish before the next one receives input. */
 public final class SegmentWriter {

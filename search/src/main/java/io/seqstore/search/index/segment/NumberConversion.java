@@ -48,7 +48,8 @@ enum NumberConversion {
             if (this != LONG && Math.abs(number) >= EXACT_INTEGER_LIMIT) {
                 return false;
             }
-            target[targetOffset + index] = this == LONG ? number / divisor : encodeDouble((double) number / (double) divisor);
+            target[targetOffset + index] =
+                    this == LONG ? number / divisor : encodeDouble((double) number / (double) divisor);
         }
         return true;
     }

@@ -145,7 +145,10 @@ public final class SegmentLeaf extends IndexLeaf {
 
     /** Returns null if the field is absent, dense, or hashed and not restored. */
     public @Nullable SparseBatchReader getSparseReader(String name) {
-        return openValues(name, (data, field) -> field.isDense() ? null : new SparseBatchReader(data, field, new SourceNumbers(this, field)));
+        return openValues(
+                name,
+                (data, field) ->
+                        field.isDense() ? null : new SparseBatchReader(data, field, new SourceNumbers(this, field)));
     }
 
     /** Returns the ordinal ranges of a keyword field. */
@@ -166,7 +169,10 @@ public final class SegmentLeaf extends IndexLeaf {
 
     @Override
     public @Nullable SortedNumericDocValues getSortedNumericDocValues(String name) {
-        return openField(name, FieldLayout.NUMERIC, (data, field) -> DocValuesAdapters.createNumericValues(data, field, new SourceNumbers(this, field)));
+        return openField(
+                name,
+                FieldLayout.NUMERIC,
+                (data, field) -> DocValuesAdapters.createNumericValues(data, field, new SourceNumbers(this, field)));
     }
 
     @Override

@@ -1,20 +1,20 @@
 package io.seqstore.search.index.segment;
 
-import org.apache.lucene.util.packed.PackedLongValues;
-import org.apache.lucene.util.packed.PackedInts;
-import java.util.Arrays;
-import io.seqstore.search.index.format.KeyColumns;
-import java.util.Comparator;
 import io.seqstore.search.index.format.DocumentMap;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldMerger;
+import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.format.MergeInput;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.apache.lucene.util.packed.PackedInts;
+import org.apache.lucene.util.packed.PackedLongValues;
 import org.jspecify.annotations.Nullable;
 
 /** One merge of adjacent segments. It keeps the order of documents, and drops those that are deleted at its start. */
@@ -51,7 +51,11 @@ public final class SegmentMerge {
             for (FieldEntry field : segment.getFields().entries().values()) {
                 inputsByField
                         .computeIfAbsent(field.name(), _ -> new ArrayList<>())
-                        .add(new MergeInput(segment.data, field, documentMaps.get(index), new SourceNumbers(inputs.get(index), field)));
+                        .add(new MergeInput(
+                                segment.data,
+                                field,
+                                documentMaps.get(index),
+                                new SourceNumbers(inputs.get(index), field)));
             }
         }
         PackedLongValues seqNos = collectSeqNos();

@@ -76,6 +76,8 @@ final class SourceNumberFinder implements SegmentWriter.NumberSources {
                 retainedColumnCount += block.getSchema().getColumnCount();
             }
         }
-        return block.getSchema().getSkeletonCount() <= Math.ceilDiv(block.getRowCount(), MIN_ROWS_PER_SKELETON) ? block : null;
+        return block.getSchema().getSkeletonCount() <= Math.ceilDiv(block.getRowCount(), MIN_ROWS_PER_SKELETON)
+                ? block
+                : null;
     }
 }

@@ -78,7 +78,8 @@ final class SourceNumberReader {
             }
             int row = sourceIndex - cursor.firstSourceIndex;
             int rowCount = Math.min(batch.getSourceRunLength(operationIndex), cursor.block.getRowCount() - row);
-            int position = Arrays.binarySearch(seqNos, index, Math.min(count, index + rowCount), seqNos[index] + rowCount);
+            int position =
+                    Arrays.binarySearch(seqNos, index, Math.min(count, index + rowCount), seqNos[index] + rowCount);
             int end = position >= 0 ? position : -position - 1;
             if (!cursor.tryReadRows(seqNos, index, end, seqNos[index] - row, target)) {
                 return UNREADABLE;
@@ -89,7 +90,8 @@ final class SourceNumberReader {
     }
 
     private @Nullable BlockCursor openCursor(Batch batch, int sourceIndex) {
-        ValueReader block = batch.getSources().isInColumnBlock(sourceIndex) ? opener.openBlock(batch, sourceIndex) : null;
+        ValueReader block =
+                batch.getSources().isInColumnBlock(sourceIndex) ? opener.openBlock(batch, sourceIndex) : null;
         if (block == null) {
             return null;
         }
@@ -118,7 +120,13 @@ final class SourceNumberReader {
         private int nextRow;
         private int nextValueIndex;
 
-        BlockCursor(Batch batch, int firstSourceIndex, ValueReader block, PathSlots slots, int column, NumberCursor numbers) {
+        BlockCursor(
+                Batch batch,
+                int firstSourceIndex,
+                ValueReader block,
+                PathSlots slots,
+                int column,
+                NumberCursor numbers) {
             this.batch = batch;
             this.firstSourceIndex = firstSourceIndex;
             this.block = block;

@@ -45,7 +45,8 @@ final class SourceNumbers implements ColumnReader.OmittedValues {
     }
 
     private final class BlockReader {
-        private final NumberConversion conversion = Objects.requireNonNull(NumberConversion.findConversion(field.name()));
+        private final NumberConversion conversion =
+                Objects.requireNonNull(NumberConversion.findConversion(field.name()));
         private final String path = conversion.getPath(field.name());
         private final SourceStore store = leaf.segment.directory.getSources();
         private final ColumnReader documents = new ColumnReader(leaf.segment.data, field.documents());
@@ -98,7 +99,8 @@ final class SourceNumbers implements ColumnReader.OmittedValues {
                 next = texts.readValues(blockSeqNos, next);
                 for (int index = 0; index < texts.values.count; index++) {
                     int owner = texts.values.owners[index];
-                    target[owner] = conversion.convertText(texts.values.getValue(index).utf8ToString());
+                    target[owner] =
+                            conversion.convertText(texts.values.getValue(index).utf8ToString());
                     absentIndices.clear(owner);
                 }
             }

@@ -1,7 +1,5 @@
 package io.seqstore.search.index.segment;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.TableReader;
@@ -10,15 +8,10 @@ import io.seqstore.common.column.Column;
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.DocumentSplitter;
 import io.seqstore.common.column.PageBuffers;
-import io.seqstore.common.column.Schema;
 import io.seqstore.common.column.ValueReader;
 import io.seqstore.common.column.ValueType;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.search.index.document.RawValueDecoder;
-import java.util.BitSet;
-import java.util.Objects;
-import java.util.stream.IntStream;
-import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 

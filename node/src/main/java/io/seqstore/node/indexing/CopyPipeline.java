@@ -115,6 +115,15 @@ final class CopyPipeline implements DerivedData {
         return status.voids.countOperations(indexedSeqNo, source.history().getStableCheckpoint());
     }
 
+    /** Returns whether the copy has been searched recently, and a successor would have many operations to index. */
+    boolean hasSearchedTail() {
+        OpenIndex opened = lifecycle.findOpenIndex();
+        return opened != null
+                && System.nanoTime() - lastSearchNanos < SEARCH_IDLE_NANOS
+                && opened.index().getIndexedSeqNo() - opened.index().getSealedSeqNo()
+                        > IndexingPlanner.MIN_PULLED_OPERATIONS;
+    }
+
     void recordSearch() {
         lastSearchNanos = System.nanoTime();
     }
@@ -447,6 +456,9 @@ final class CopyPipeline implements DerivedData {
                 planner.recordCompletion(task);
                 if (extending) {
                     gauge.recordTask(operationCount, durationNanos);
+                }
+                if (extending && operationCount > 0) {
+                    pipeline.lastExtensionNanos = startNanos + durationNanos;
                 }
             };
         } catch (IOException | RuntimeException | Error e) { // A mapped read fails with InternalError.

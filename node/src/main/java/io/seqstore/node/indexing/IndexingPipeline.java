@@ -36,6 +36,9 @@ final class IndexingPipeline implements AutoCloseable {
     final ThreadSlots<CopyPipeline> slots;
     final TailBudget<CopyPipeline> tails;
 
+    /** When a task last added operations to an index. Any thread may read it. */
+    volatile long lastExtensionNanos = System.nanoTime();
+
     private final Peers peers;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("indexing-planner").factory(), new ThreadPoolExecutor.DiscardPolicy());

@@ -15,8 +15,11 @@ import io.seqstore.node.shard.LocalCopyListener;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.index.ShardIndex;
 import io.seqstore.search.mapping.FieldProposal;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +94,28 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
             return Long.MAX_VALUE;
         }
         return copy.getStatus().searchReady() ? 0 : Math.max(1, copy.getBacklog());
+    }
+
+    /** Returns whether the copy is search-ready, and this node has extended an index within the last {@code period}. */
+    public boolean isIndexingProgressing(ShardId shardId, Duration period) {
+        return isSearchReady(shardId) && System.nanoTime() - pipeline.lastExtensionNanos < period.toNanos();
+    }
+
+    /** Returns the shards whose primary is here, has been searched recently, and has operations that no segment covers. */
+    public List<ShardId> listSearchedPrimaries() {
+        ClusterMetadata metadata = peers.getMetadata();
+        return copiesByShard.entrySet().stream()
+                .filter(entry -> entry.getValue().hasSearchedTail())
+                .map(Map.Entry::getKey)
+                .filter(shardId -> metadata.findShard(shardId) instanceof ShardMetadata shard
+                        && peers.getLocalNodeName().equals(shard.primaryNode())
+                        && shard.inSyncCopies().size() > 1)
+                .toList();
+    }
+
+    /** See {@link ShardIndex#indexAndDiscard}. Blocks. */
+    public void indexAndDiscard(ShardId shardId, long fromSeqNo, long toSeqNo) throws IOException {
+        getCopy(shardId).getWorker().getOpenIndex().index().indexAndDiscard(fromSeqNo, toSeqNo);
     }
 
     public FieldTypeService getFieldTypes() {

@@ -29,10 +29,10 @@ import org.jspecify.annotations.Nullable;
 abstract class ShardFanOut {
     /** Longer than a failover takes. */
     private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
-    /** How long a copy may index its backlog while another copy has not been tried. */
+    /** How long a copy may make no progress towards its view while another copy has not been tried. */
     private static final Duration SHORT_VIEW_TIMEOUT = Duration.ofSeconds(3);
 
-    private static final Duration LONG_VIEW_TIMEOUT = Duration.ofSeconds(30);
+    static final Duration LONG_VIEW_TIMEOUT = Duration.ofSeconds(30);
     /** Lets a node report which of its shards finished before the timeout. */
     private static final Duration RESPONSE_GRACE_PERIOD = Duration.ofSeconds(1);
 

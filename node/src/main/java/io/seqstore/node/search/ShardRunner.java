@@ -13,8 +13,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -125,16 +127,24 @@ record ShardRunner(
                     views.indexing().awaitReindexing(target.shardId(), covered).thenApply(_ -> covered));
         }
         Duration viewTimeout = Collections.min(List.of(request.viewTimeout(), request.timeout()));
-        CompletableFuture<Long> view = seqNo.orTimeout(viewTimeout.toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<Long> view = seqNo;
         if (!view.isDone()) {
-            progress.trackView(view, barriers.awaitBarrier(target.shardId()));
+            CompletableFuture<?> barrier = barriers.awaitBarrier(target.shardId());
+            Duration maxWait = Collections.min(List.of(ShardFanOut.LONG_VIEW_TIMEOUT, request.timeout()));
+            view = awaitWhileProgressing(
+                    seqNo,
+                    viewTimeout,
+                    maxWait,
+                    () -> barrier.isDone() && views.indexing().isIndexingProgressing(target.shardId(), viewTimeout));
+            progress.trackView(view, barrier);
         }
         SliceExecutor executor = progress.createExecutor(target.shardId().indexId());
         // A failure also continues on a search thread, because the last shard completes the response.
         return view.handleAsync(
                         (coveredSeqNo, failure) -> {
                             if (failure != null) {
-                                throw failure instanceof TimeoutException
+                                throw (failure instanceof CompletionException ? failure.getCause() : failure)
+                                                instanceof TimeoutException
                                         ? createViewTimeoutError(request, viewTimeout)
                                         : StoreException.from(failure);
                             }
@@ -145,6 +155,23 @@ record ShardRunner(
                         executor)
                 .thenCompose(completion -> completion)
                 .handle((_, failure) -> Optional.ofNullable(failure).map(cause -> createFailure(target, cause)));
+    }
+
+    /**
+     * Fails with a {@link TimeoutException} after each {@code timeout} without progress, or after {@code maxWait}. Leaving a copy that
+     * is only busy would make another copy index the same operations.
+     */
+    static <T> CompletableFuture<T> awaitWhileProgressing(
+            CompletableFuture<T> future, Duration timeout, Duration maxWait, BooleanSupplier isProgressing) {
+        Duration remainder = maxWait.minus(timeout);
+        return future.copy()
+                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS)
+                .exceptionallyCompose(failure -> failure instanceof TimeoutException
+                                && timeout.isPositive()
+                                && remainder.compareTo(timeout) >= 0
+                                && isProgressing.getAsBoolean()
+                        ? awaitWhileProgressing(future, timeout, remainder, isProgressing)
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private StoreException createViewTimeoutError(NodeRequest request, Duration viewTimeout) {

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.OperationParser;
 import io.seqstore.search.index.document.TypeSelector;
+import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
@@ -13,6 +14,7 @@ import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldProposal;
 import java.io.Closeable;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -113,6 +115,17 @@ final class OpenTail implements Closeable {
             }
         }
         return new RangeIndexer.Result(segments, deletedSeqNos, List.of());
+    }
+
+    /** As {@link #writeSegment}, without a file. */
+    void discardSegment() throws IOException {
+        try (SegmentBuilder _ = builder.reopen()) {
+            if (builder.getDocumentCount() > 0) {
+                SegmentWriter writer = new SegmentWriter(OutputStream.nullOutputStream());
+                builder.writeFields(writer);
+                writer.finishSegment();
+            }
+        }
     }
 
     @Override

@@ -134,6 +134,15 @@ public final class ShardIndex implements Closeable {
         extender.sealOperations(toSeqNo, threadCount, remotes);
     }
 
+    /** Builds a tail and a segment from the inclusive range, or as much of it as one tail holds, and changes neither the index nor a file. */
+    public void indexAndDiscard(long fromSeqNo, long toSeqNo) throws IOException {
+        try (OpenTail tail = new OpenTail(fromSeqNo, source, new TypeVerifier(), rangeIndexer.getResources())) {
+            if (tail.appendOperations(-1, (fromSeqNo + toSeqNo) / 2) && tail.appendOperations(-1, toSeqNo)) {
+                tail.discardSegment();
+            }
+        }
+    }
+
     /** Returns whether a view or a new segment has shown work for {@link #reindexDocuments}. */
     public boolean hasUnsettledDocuments() {
         return verifier.hasFoundUnsettledSegment();

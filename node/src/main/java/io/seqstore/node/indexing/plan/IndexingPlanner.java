@@ -25,7 +25,7 @@ public final class IndexingPlanner {
     static final long PULL_TIMEOUT_NANOS = SECONDS.toNanos(10);
 
     /** For a refresh, a replica indexes fewer operations sooner than it can pull them. */
-    private static final int MIN_PULLED_OPERATIONS = 1000;
+    public static final int MIN_PULLED_OPERATIONS = 1000;
 
     /** This fraction of a batch is worth a segment. It is also the step in which a backlog is watched. */
     static final int SMALL_BATCH_DIVISOR = 8;

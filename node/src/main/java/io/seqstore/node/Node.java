@@ -27,6 +27,8 @@ import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardRuntime;
 import io.seqstore.node.shard.SilenceMonitor;
 import io.seqstore.node.snapshot.blob.BlobStores;
+import io.seqstore.node.warmup.PrimaryWarmup;
+import io.seqstore.node.warmup.SuccessorWarmup;
 import io.seqstore.node.write.BacklogCharges;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.NodeStorage;
@@ -36,6 +38,7 @@ import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.transport.Transport;
 import io.seqstore.transport.TransportTls;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
@@ -75,6 +78,7 @@ public final class Node implements AutoCloseable {
     private final GetService getService;
     private final AdminService adminService;
     private final SearchService searchService;
+    private final SuccessorWarmup successorWarmup;
     private volatile boolean joined;
     private volatile boolean leaving;
 
@@ -107,7 +111,6 @@ public final class Node implements AutoCloseable {
         IndexingService indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
-        controller.setIndexBacklog(indexingService::getCatchUpBacklog);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
 
         writeService = new WriteService(
@@ -123,6 +126,10 @@ public final class Node implements AutoCloseable {
         resources.push(getService);
         searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService);
         resources.push(searchService);
+        PrimaryWarmup warmup = new PrimaryWarmup(peers, shards.getLocalCopies(), indexingService, searchService);
+        resources.push(warmup);
+        successorWarmup = new SuccessorWarmup(indexingService, searchService);
+        controller.setIndexBacklog(warmup::getCatchUpBacklog);
         adminService = new AdminService(
                 peers,
                 shards.getLocalCopies(),
@@ -183,6 +190,7 @@ public final class Node implements AutoCloseable {
             return;
         }
         long timeoutMillis = settings.get(DataNodeSettings.HANDOFF_TIMEOUT).toMillis();
+        successorWarmup.shareTails(Duration.ofMillis(timeoutMillis / 2));
         try {
             shards.handOffCopies()
                     .orTimeout(timeoutMillis, TimeUnit.MILLISECONDS)

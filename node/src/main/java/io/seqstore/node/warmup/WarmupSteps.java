@@ -1,0 +1,150 @@
+package io.seqstore.node.warmup;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchSealer;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.search.SearchRequest;
+import io.seqstore.node.search.SearchResult;
+import io.seqstore.node.search.SearchService;
+import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.LocalCopy;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.lucene.util.BytesRef;
+import org.jspecify.annotations.Nullable;
+
+/** Short pieces of a primary's work on the local copies, whose results are discarded. Not thread-safe. */
+final class WarmupSteps {
+    private static final int INDEXED_OPERATION_COUNT = 20_000;
+    private static final int MAX_SEALED_BYTES = 2 << 20;
+
+    private final Peers peers;
+    private final LocalCopies copies;
+    private final IndexingService indexing;
+    private final SearchService searches;
+    private final Map<ShardId, Long> checkpointsByShard = new HashMap<>();
+    private final Queue<ObjectNode> pendingSearches = new ArrayDeque<>();
+
+    /** Searches stay on one copy, because each searched copy builds a tail. */
+    private @Nullable LocalCopy searchedCopy;
+
+    private long buildNanos;
+    private long searchNanos;
+    private int buildCount;
+    private int searchCount;
+
+    WarmupSteps(Peers peers, LocalCopies copies, IndexingService indexing, SearchService searches) {
+        this.peers = peers;
+        this.copies = copies;
+        this.indexing = indexing;
+        this.searches = searches;
+    }
+
+    /** Gives building and searching equal time. Returns false if no copy has its search index yet. */
+    boolean runNextStep() throws IOException, InterruptedException {
+        long startNanos = System.nanoTime();
+        LocalCopy searched = searchedCopy;
+        if (searched != null && searchNanos < buildNanos && indexing.isSearchReady(searched.shardId())) {
+            try {
+                runNextSearch(searched);
+            } finally {
+                searchNanos += System.nanoTime() - startNanos;
+            }
+            return true;
+        }
+        LocalCopy copy = selectBusiestCopy();
+        if (copy == null) {
+            return false;
+        }
+        if (searched == null || !indexing.isSearchReady(searched.shardId())) {
+            searchedCopy = copy;
+            pendingSearches.clear();
+        }
+        buildAndDiscard(copy);
+        buildNanos += System.nanoTime() - startNanos;
+        return true;
+    }
+
+    String describeWork() {
+        return buildCount + " segments and " + searchCount + " searches";
+    }
+
+    /** Returns the copy with the most operations since the last call, which are not sealed yet. */
+    private @Nullable LocalCopy selectBusiestCopy() {
+        Map<LocalCopy, Long> growthByCopy = new HashMap<>();
+        for (LocalCopy copy : copies.getCopies()) {
+            long checkpoint = copy.history().getStableCheckpoint();
+            Long previousCheckpoint = checkpointsByShard.put(copy.shardId(), checkpoint);
+            if (indexing.isSearchReady(copy.shardId()) && copy.history().getLiveDocumentCount() > 0) {
+                growthByCopy.put(copy, checkpoint - (previousCheckpoint == null ? 0 : previousCheckpoint));
+            }
+        }
+        return growthByCopy.keySet().stream()
+                .max(Comparator.comparing(growthByCopy::get))
+                .orElse(null);
+    }
+
+    private void buildAndDiscard(LocalCopy copy) throws IOException {
+        long toSeqNo = copy.history().getStableCheckpoint();
+        long fromSeqNo = Math.max(0, toSeqNo - INDEXED_OPERATION_COUNT);
+        indexing.indexAndDiscard(copy.shardId(), fromSeqNo, toSeqNo);
+        List<Batch> batches = copy.history().readOverlappingBatches(fromSeqNo, toSeqNo, MAX_SEALED_BYTES);
+        List<Batch> unsealedBatches = batches.stream()
+                .filter(batch -> !batch.isSealed()
+                        && batch.getTerm() == batches.getLast().getTerm()
+                        && batch.getMappingVersion() == batches.getLast().getMappingVersion())
+                .toList();
+        if (!unsealedBatches.isEmpty()) {
+            var _ = BatchSealer.sealBatches(unsealedBatches);
+        }
+        buildCount++;
+    }
+
+    private void runNextSearch(LocalCopy copy) throws IOException, InterruptedException {
+        searchCount++;
+        if (!pendingSearches.isEmpty()) {
+            var _ = runSearch(copy, pendingSearches.remove());
+            return;
+        }
+        ClusterMetadata metadata = peers.getMetadata();
+        IndexMetadata index = metadata.getIndex(copy.shardId().indexId());
+        for (BytesRef hit : runSearch(copy, WarmupSearches.createSampleSearch())) {
+            JsonNode sampleHit = Json.MAPPER.readTree(hit.bytes, hit.offset, hit.length);
+            pendingSearches.addAll(WarmupSearches.createSearches(
+                    FieldCatalogs.getCatalog(metadata, index),
+                    sampleHit,
+                    copy.history().getStableCheckpoint(),
+                    ThreadLocalRandom.current()));
+        }
+    }
+
+    private List<BytesRef> runSearch(LocalCopy copy, ObjectNode body) throws IOException, InterruptedException {
+        IndexMetadata index = peers.getMetadata().getIndex(copy.shardId().indexId());
+        String preference = "_shards:" + copy.shardId().shardNumber() + "|_only_local";
+        SearchRequest request = new SearchRequest(List.of(index), body, preference, List.of(), null, null);
+        try (SearchTask task = searches.createTask();
+                JsonGenerator generator = Json.MAPPER.createGenerator(OutputStream.nullOutputStream())) {
+            SearchResult result = searches.executeSearch(() -> request, task);
+            generator.writeStartObject();
+            result.renderFields(generator, /* typedKeys= */ false, /* totalAsNumber= */ false);
+            return result.getRenderedHits();
+        }
+    }
+}

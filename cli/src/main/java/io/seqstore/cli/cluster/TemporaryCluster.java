@@ -13,6 +13,10 @@ import org.apache.commons.io.file.PathUtils;
 public final class TemporaryCluster {
     private static final int NODE_COUNT = 3;
 
+    /** The nodes share one disk, so a watermark would only keep their replicas unassigned. The flood stage still applies. */
+    private static final Map<String, String> SETTINGS =
+            Map.of("cluster.disk.low_watermark_percent", "100", "cluster.disk.high_watermark_percent", "100");
+
     /** The steps to run. The cluster is not started yet. */
     public interface Scenario {
         void runSteps(LocalCluster cluster) throws IOException, InterruptedException;
@@ -29,7 +33,7 @@ public final class TemporaryCluster {
             LocalCluster cluster = LocalCluster.create(
                     directory,
                     ClusterOptions.of(NODE_COUNT, ports.getBasePort())
-                            .withProcessOptions("512m", Map.of(), jvmOptions.apply(directory), List.of()));
+                            .withProcessOptions("512m", SETTINGS, jvmOptions.apply(directory), List.of()));
             Runtime.getRuntime().addShutdownHook(new Thread(() -> removeCluster(cluster, failed.get())));
             scenario.runSteps(cluster);
         } catch (IOException | RuntimeException e) {

@@ -46,6 +46,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentNavigableMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -98,6 +99,7 @@ public final class ControllerClient implements AutoCloseable {
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
     private volatile Supplier<Set<String>> outlierPeers = Set::of;
+    private final AtomicBoolean loadedSinceReport = new AtomicBoolean();
     private volatile BooleanSupplier floodStage = () -> false;
     private volatile BooleanSupplier diskFailed = () -> false;
     private volatile BooleanSupplier shardThreadStalled = () -> false;
@@ -234,6 +236,11 @@ public final class ControllerClient implements AutoCloseable {
     public void setImpairedPeers(Supplier<Set<String>> impairedNames, Supplier<Set<String>> outlierNames) {
         impairedPeers = impairedNames;
         outlierPeers = outlierNames;
+    }
+
+    /** Sets {@link NodeUsage#loaded} in the next report. */
+    public void recordLoad() {
+        loadedSinceReport.set(true);
     }
 
     /** Supplies whether this node's disk is at its flood-stage watermark. */
@@ -508,7 +515,14 @@ public final class ControllerClient implements AutoCloseable {
             network.send(
                     leader,
                     MessageTypes.REPORT_USAGE,
-                    new NodeUsage(diskUsedFraction, false, Map.of(), impairedPeers.get(), true, outlierPeers.get())
+                    new NodeUsage(
+                                    diskUsedFraction,
+                                    false,
+                                    Map.of(),
+                                    impairedPeers.get(),
+                                    true,
+                                    outlierPeers.get(),
+                                    false)
                             .encode());
         }
     }
@@ -524,7 +538,8 @@ public final class ControllerClient implements AutoCloseable {
                         usageSampler.sampleWriteRates(writeCounters.get(), ports.getMonotonicMillis()),
                         impairedPeers.get(),
                         diskFailed.getAsBoolean(),
-                        outlierPeers.get());
+                        outlierPeers.get(),
+                        loadedSinceReport.getAndSet(false));
                 network.send(leader, MessageTypes.REPORT_USAGE, usage.encode());
             }
         } catch (IOException e) {

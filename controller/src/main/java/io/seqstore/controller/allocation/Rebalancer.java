@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
@@ -61,7 +60,7 @@ public final class Rebalancer {
     private final Map<ShardId, Double> writeRates;
     private final double referenceWriteRate;
     private final Predicate<NodeMetadata> isStable;
-    private final BiPredicate<ShardId, String> isExcludedTarget;
+    private final Predicate<Move> isExcluded;
     private final Map<String, NodeLoad> loads = new HashMap<>();
     private final Set<ShardId> busyShards = new HashSet<>();
     private final List<Move> moves = new ArrayList<>();
@@ -70,8 +69,8 @@ public final class Rebalancer {
             ClusterMetadata metadata,
             Map<ShardId, Double> writeRates,
             Predicate<NodeMetadata> isStable,
-            BiPredicate<ShardId, String> isExcludedTarget) {
-        this.isExcludedTarget = isExcludedTarget;
+            Predicate<Move> isExcluded) {
+        this.isExcluded = isExcluded;
         this.metadata = metadata;
         this.writeRates = writeRates;
         this.isStable = isStable;
@@ -91,16 +90,16 @@ public final class Rebalancer {
      */
     public static List<Move> planMoves(
             ClusterMetadata metadata, Map<ShardId, Double> writeRates, Predicate<NodeMetadata> isStable) {
-        return planMoves(metadata, writeRates, isStable, (_, _) -> false);
+        return planMoves(metadata, writeRates, isStable, _ -> false);
     }
 
-    /** As above, but moves no shard to a node for which {@code isExcludedTarget} holds. */
+    /** As above, but plans no move for which {@code isExcluded} holds. */
     public static List<Move> planMoves(
             ClusterMetadata metadata,
             Map<ShardId, Double> writeRates,
             Predicate<NodeMetadata> isStable,
-            BiPredicate<ShardId, String> isExcludedTarget) {
-        return new Rebalancer(metadata, writeRates, isStable, isExcludedTarget).planRound();
+            Predicate<Move> isExcluded) {
+        return new Rebalancer(metadata, writeRates, isStable, isExcluded).planRound();
     }
 
     private List<Move> planRound() {
@@ -212,7 +211,8 @@ public final class Rebalancer {
                             && !node.isAtFloodStage()
                             && isStable.test(node))
                     .map(NodeMetadata::name)
-                    .filter(target -> getLoad(target).acceptsHandoff())
+                    .filter(target -> getLoad(target).acceptsHandoff()
+                            && !isExcluded.test(new Move(Move.Kind.PRIMARY, shard.shardId(), source.name(), target)))
                     .min(Comparator.comparingDouble(target -> getLoad(target).primaryLoad))
                     .filter(target -> getLoad(target).primaryLoad
                             < load.primaryLoad
@@ -228,8 +228,8 @@ public final class Rebalancer {
     }
 
     private void moveCopy(ShardMetadata shard, NodeMetadata source, Predicate<NodeMetadata> isSuitable) {
-        Predicate<NodeMetadata> targetFilter =
-                isSuitable.and(node -> !isExcludedTarget.test(shard.shardId(), node.name()));
+        Predicate<NodeMetadata> targetFilter = isSuitable.and(
+                node -> !isExcluded.test(new Move(Move.Kind.COPY, shard.shardId(), source.name(), node.name())));
         NodeLoad sourceLoad = getLoad(source.name());
         if (sourceLoad.relocatingCount >= MAX_RELOCATIONS_PER_SOURCE) {
             return;

@@ -13,6 +13,7 @@ import java.util.Set;
  * @param writeRates operations per second of each shard whose primary is on the node and is not idle
  * @param impairedPeers the nodes to which the node's links are slow or broken
  * @param outlierPeers those of {@code impairedPeers} that are much slower than another peer
+ * @param loaded the node has been short of processor time since its previous report
  */
 public record NodeUsage(
         double diskUsedFraction,
@@ -20,10 +21,11 @@ public record NodeUsage(
         Map<ShardId, Double> writeRates,
         Set<String> impairedPeers,
         boolean diskFailed,
-        Set<String> outlierPeers) {
+        Set<String> outlierPeers,
+        boolean loaded) {
     public NodeUsage(
             double diskUsedFraction, boolean atFloodStage, Map<ShardId, Double> writeRates, Set<String> impairedPeers) {
-        this(diskUsedFraction, atFloodStage, writeRates, impairedPeers, false, Set.of());
+        this(diskUsedFraction, atFloodStage, writeRates, impairedPeers, false, Set.of(), false);
     }
 
     public static NodeUsage readFrom(WireReader reader) {
@@ -39,7 +41,8 @@ public record NodeUsage(
                 writeRates,
                 Set.copyOf(reader.readList(WireReader::readString)),
                 reader.hasRemaining() && reader.readBoolean(),
-                reader.hasRemaining() ? Set.copyOf(reader.readList(WireReader::readString)) : Set.of());
+                reader.hasRemaining() ? Set.copyOf(reader.readList(WireReader::readString)) : Set.of(),
+                reader.hasRemaining() && reader.readBoolean());
     }
 
     public WireWriter encode() {
@@ -50,6 +53,7 @@ public record NodeUsage(
         writeRates.forEach((shardId, rate) -> writer.writeShardId(shardId).writeDouble(rate));
         return writer.writeCollection(impairedPeers, (nodeName, output) -> output.writeString(nodeName))
                 .writeBoolean(diskFailed)
-                .writeCollection(outlierPeers, (nodeName, output) -> output.writeString(nodeName));
+                .writeCollection(outlierPeers, (nodeName, output) -> output.writeString(nodeName))
+                .writeBoolean(loaded);
     }
 }

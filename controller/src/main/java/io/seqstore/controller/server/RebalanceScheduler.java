@@ -16,11 +16,12 @@ import io.seqstore.controller.state.Command;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,6 +33,9 @@ public final class RebalanceScheduler {
 
     /** A burst must last minutes before it justifies copying a shard. */
     private static final double SMOOTHING_SECONDS = 600;
+
+    /** A smoothed rate never reaches 0. */
+    private static final double MIN_PACED_WRITE_RATE = 1;
 
     private static final int ROUNDS_PER_IDLE_PLAN = 10;
 
@@ -47,6 +51,10 @@ public final class RebalanceScheduler {
     private final Map<ShardId, Double> writeRates = new HashMap<>();
     private final Map<String, Long> lastFaultMillisByNode = new HashMap<>();
     private final Map<MoveTarget, Long> floodStageMillisByTarget = new HashMap<>();
+
+    /** The nodes that have got primaries with writes since their last usage report. */
+    private final Set<String> unreportedTargets = new HashSet<>();
+
     private final ImpairedLinks impairedLinks = new ImpairedLinks();
     private final SlowNodes slowNodes = new SlowNodes();
     private long leaderSinceMillis;
@@ -63,6 +71,7 @@ public final class RebalanceScheduler {
     public void recordFollowerRole(long nowMillis) {
         leaderSinceMillis = nowMillis;
         usageByNode.clear();
+        unreportedTargets.clear();
         impairedLinks.clearReports();
         slowNodes.clearRemovals();
         writeRates.clear();
@@ -72,6 +81,9 @@ public final class RebalanceScheduler {
 
     public void recordUsage(String nodeName, NodeUsage usage) {
         usageByNode.put(nodeName, usage);
+        if (unreportedTargets.remove(nodeName)) {
+            plannedVersion = 0;
+        }
         impairedLinks.recordReport(nodeName, usage.impairedPeers(), usage.outlierPeers());
     }
 
@@ -143,16 +155,42 @@ public final class RebalanceScheduler {
         } else if (++roundCount % ROUNDS_PER_IDLE_PLAN == 0 || metadata.getVersion() != plannedVersion) {
             plannedVersion = metadata.getVersion();
             // With bad links but no responsible node, the whole network is slow, and a drain must still end.
-            BiPredicate<ShardId, String> isExcludedTarget =
-                    (shardId, nodeName) -> floodStageMillisByTarget.containsKey(new MoveTarget(shardId, nodeName))
+            Predicate<Move> isExcludedCopy =
+                    move -> floodStageMillisByTarget.containsKey(new MoveTarget(move.shardId(), move.targetNode()))
                             || (!impairedNodes.isEmpty()
                                     && impairedLinks
-                                            .getPeersCutOffFromPrimary(metadata.getShard(shardId))
-                                            .contains(nodeName));
-            commands.addAll(toCommands(
-                    Rebalancer.planMoves(metadata, writeRates, node -> isStable(node, nowMillis), isExcludedTarget)));
+                                            .getPeersCutOffFromPrimary(metadata.getShard(move.shardId()))
+                                            .contains(move.targetNode()));
+            List<Move> moves = Rebalancer.planMoves(
+                    metadata,
+                    writeRates,
+                    node -> isStable(node, nowMillis),
+                    move -> move.kind() == Move.Kind.COPY ? isExcludedCopy.test(move) : mustAwaitCapacity(move));
+            moves.stream()
+                    .filter(move -> move.kind() == Move.Kind.PRIMARY && isWritten(move))
+                    .forEach(move -> unreportedTargets.add(move.targetNode()));
+            commands.addAll(toCommands(moves));
         }
         return commands;
+    }
+
+    /**
+     * A new JVM serves its first primaries at several times their cost. So a node gets more primaries with writes only after a report
+     * that covers the last ones, and that shows it no more loaded than their source.
+     */
+    private boolean mustAwaitCapacity(Move handoff) {
+        return isWritten(handoff)
+                && (unreportedTargets.contains(handoff.targetNode())
+                        || (isLoaded(handoff.targetNode()) && !isLoaded(handoff.sourceNode())));
+    }
+
+    private boolean isWritten(Move handoff) {
+        return writeRates.getOrDefault(handoff.shardId(), 0.0) >= MIN_PACED_WRITE_RATE;
+    }
+
+    private boolean isLoaded(String nodeName) {
+        NodeUsage usage = usageByNode.get(nodeName);
+        return usage != null && usage.loaded();
     }
 
     private void recordFilledTarget(ClusterMetadata metadata, String nodeName, long nowMillis) {

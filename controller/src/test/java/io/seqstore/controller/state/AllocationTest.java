@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -113,6 +114,34 @@ class AllocationTest {
         assertThat(scheduler.planRound(cluster.getMetadata(), 5_060_000))
                 .isNotEmpty()
                 .allMatch(Command.MovePrimary.class::isInstance);
+    }
+
+    @Test
+    void handsWrittenPrimariesBackOnlyAfterEachReportWithoutLoad() {
+        ModelCluster cluster = createSmallCluster();
+        cluster.restartNode("n0", "disk", 0);
+        cluster.settleShards();
+        RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ZERO);
+        cluster.getMetadata().getShards().stream()
+                .collect(Collectors.groupingBy(
+                        ShardMetadata::primaryNode, Collectors.toMap(ShardMetadata::shardId, _ -> 1_000.0)))
+                .forEach((name, rates) -> scheduler.recordUsage(name, new NodeUsage(0, false, rates, Set.of())));
+        LongSupplier countHandoffs = () -> IntStream.range(0, 20)
+                .mapToLong(_ -> {
+                    List<Command> commands = scheduler.planRound(cluster.getMetadata(), 0);
+                    cluster.applyCommands(commands);
+                    cluster.settleShards();
+                    return commands.stream()
+                            .filter(command -> command instanceof Command.MovePrimary move
+                                    && move.targetNode().equals("n0"))
+                            .count();
+                })
+                .sum();
+        assertThat(countHandoffs.getAsLong()).isOne();
+        for (boolean loaded : new boolean[] {false, true, false}) {
+            scheduler.recordUsage("n0", new NodeUsage(0, false, Map.of(), Set.of(), false, Set.of(), loaded));
+            assertThat(countHandoffs.getAsLong()).isEqualTo(loaded ? 0 : 1);
+        }
     }
 
     @Test

@@ -739,7 +739,7 @@ class ControllerStateMachineTest {
         var scheduler = new RebalanceScheduler(85, 90, Duration.ofMillis(-1));
         scheduler.recordUsage(
                 nodeName,
-                NodeUsage.readFrom(new NodeUsage(0, false, Map.of(), Set.of(), true, Set.of())
+                NodeUsage.readFrom(new NodeUsage(0, false, Map.of(), Set.of(), true, Set.of(), false)
                         .encode()
                         .toReader()));
         cluster.applyCommands(scheduler.planRound(cluster.getMetadata(), 0));

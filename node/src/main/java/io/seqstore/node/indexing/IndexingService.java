@@ -107,9 +107,12 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         return copiesByShard.entrySet().stream()
                 .filter(entry -> entry.getValue().hasSearchedTail())
                 .map(Map.Entry::getKey)
-                .filter(shardId -> metadata.findShard(shardId) instanceof ShardMetadata shard
-                        && peers.getLocalNodeName().equals(shard.primaryNode())
-                        && shard.inSyncCopies().size() > 1)
+                .filter(shardId -> {
+                    ShardMetadata shard = metadata.findShard(shardId);
+                    return shard != null
+                            && peers.getLocalNodeName().equals(shard.primaryNode())
+                            && shard.inSyncCopies().size() > 1;
+                })
                 .toList();
     }
 

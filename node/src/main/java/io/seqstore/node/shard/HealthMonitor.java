@@ -105,7 +105,10 @@ final class HealthMonitor implements AutoCloseable {
                 .anyMatch(probe ->
                         decision.verdict().isLoopStalled(ShardLoop.getMonotonicMillis() - probe.lastTickMillis)));
         PeriodicTasks.scheduleTask(
-                thread, Duration.ZERO, Duration.ofMillis(HealthPolicy.SAMPLE_INTERVAL_MILLIS), this::evaluateSample);
+                thread,
+                Duration.ZERO,
+                Duration.ofMillis(HealthPolicy.SAMPLE_INTERVAL_MILLIS),
+                () -> evaluateSample(controller));
     }
 
     @Override
@@ -113,13 +116,16 @@ final class HealthMonitor implements AutoCloseable {
         thread.shutdown();
     }
 
-    private void evaluateSample() {
+    private void evaluateSample(ControllerClient controller) {
         NodeSample sample = takeSample();
         HealthVerdict previousVerdict = decision.verdict();
         synchronized (policy) {
             decision = policy.evaluateSample(sample);
         }
         pressure.setLocalLoad(decision.load());
+        if (decision.verdict().loaded()) {
+            controller.recordLoad();
+        }
         decision.pingTargets().forEach(this::sendPing);
         for (String nodeName : decision.keepAliveTargets()) {
             peers.sendMessage(

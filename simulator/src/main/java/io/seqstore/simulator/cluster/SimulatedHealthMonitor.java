@@ -117,6 +117,9 @@ public final class SimulatedHealthMonitor {
                 cluster.getShardIds().stream()
                         .filter(shardId -> process.findStore(shardId) != null)
                         .toList()));
+        if (getVerdict().loaded()) {
+            process.getControlClient().getClient().recordLoad();
+        }
         overloadSampleCount += getVerdict().overloaded() ? 1 : 0;
         decision.pingTargets().forEach(this::sendPing);
         // A server polls the peers under load, since that can stop their frames.

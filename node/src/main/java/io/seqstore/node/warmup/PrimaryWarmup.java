@@ -107,6 +107,7 @@ public final class PrimaryWarmup implements AutoCloseable {
                         .mapToLong(copy -> copy.history().getStableCheckpoint())
                         .sum(),
                 ManagementFactory.getCompilationMXBean().getTotalCompilationTime(),
+                steps.getSearchCount(),
                 hasPrimary());
     }
 

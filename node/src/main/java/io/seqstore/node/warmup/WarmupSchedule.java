@@ -21,8 +21,9 @@ final class WarmupSchedule {
     /**
      * @param operationCount the operations that the node's copies have stored
      * @param compilationMillis the total time of the JIT compilers
+     * @param searchCount the searches of the warm-up, which are its last kind of work to start
      */
-    record Sample(long nowMillis, long operationCount, long compilationMillis, boolean hasPrimary) {}
+    record Sample(long nowMillis, long operationCount, long compilationMillis, int searchCount, boolean hasPrimary) {}
 
     enum Outcome {
         /** Real work needs the processor, and has the same effect. */
@@ -53,6 +54,8 @@ final class WarmupSchedule {
                 && 1_000 * (sample.operationCount - windowStart.operationCount) < MIN_WRITE_RATE * elapsedMillis) {
             return Optional.of(Outcome.FEW_WRITES);
         } else if (elapsedMillis >= WINDOW_MILLIS
+                && windowStart.searchCount > 0
+                && sample.searchCount > windowStart.searchCount
                 && sample.compilationMillis - windowStart.compilationMillis
                         < SETTLED_COMPILATION_SHARE * elapsedMillis) {
             return Optional.of(Outcome.COMPILED);

@@ -82,6 +82,10 @@ final class WarmupSteps {
         return true;
     }
 
+    int getSearchCount() {
+        return searchCount;
+    }
+
     String describeWork() {
         return buildCount + " segments and " + searchCount + " searches";
     }

@@ -8,8 +8,17 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class WarmupScheduleTest {
-    private Sample sample = new Sample(50_000, 1_000_000, 9_000, false);
+    private Sample sample = new Sample(50_000, 1_000_000, 9_000, 0, false);
     private final WarmupSchedule schedule = new WarmupSchedule(sample);
+    private int searchesPerSecond = 20;
+
+    @Test
+    void quietCompilersEndNoWarmupThatDoesNoWork() {
+        searchesPerSecond = 0;
+        for (int second = 0; second < 10; second++) {
+            assertThat(advanceOneSecond(50_000, 0)).isEmpty();
+        }
+    }
 
     @Test
     void continuesUntilTheCompilersHaveBeenQuietForAWindow() {
@@ -32,7 +41,7 @@ class WarmupScheduleTest {
 
     @Test
     void endsAtOnceWhenTheNodeGetsAPrimary() {
-        assertThat(schedule.evaluateSample(new Sample(50_001, 1_000_000, 9_000, true)))
+        assertThat(schedule.evaluateSample(new Sample(50_001, 1_000_000, 9_000, 0, true)))
                 .contains(Outcome.PROMOTED);
     }
 
@@ -41,6 +50,7 @@ class WarmupScheduleTest {
                 sample.nowMillis() + 1_000,
                 sample.operationCount() + operationCount,
                 sample.compilationMillis() + compilationMillis,
+                sample.searchCount() + searchesPerSecond,
                 false);
         return schedule.evaluateSample(sample);
     }

@@ -5,12 +5,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
-import org.jspecify.annotations.Nullable;
 
 /** Chooses the flushes that bound the log and the heap. One thread at a time uses it. */
 final class FlushScheduler {
     /** A copy whose state has not changed for this long is flushed, and releases its descriptor and heap. */
     private static final long IDLE_MILLIS = 30_000;
+
+    /** A selection scans all copies, so among many it returns several idle ones. An urgent flush waits for those. */
+    private static final int SCANNED_COPIES_PER_IDLE_FLUSH = 100;
 
     private static final class Activity {
         long checkpoint = -1;
@@ -25,34 +27,32 @@ final class FlushScheduler {
         this.context = context;
     }
 
-    /** Returns the most urgent flush among {@code copies}, or null if none is due. */
-    @Nullable
-    Runnable selectFlush(List<StoredCopy> copies, long nowMillis) {
+    /** Returns the most urgent flushes among {@code copies}, or none if none is due. */
+    List<Runnable> selectFlushes(List<StoredCopy> copies, long nowMillis) {
         if (copies.isEmpty()) {
             context.oldestUnflushedPosition = LoggedState.NO_POSITION;
-            return null;
+            return List.of();
         }
         StoredCopy oldest = Collections.min(copies, Comparator.comparingLong(copy -> copy.log.getPinnedPosition()));
         context.oldestUnflushedPosition = oldest.log.getPinnedPosition();
         if (context.oldestUnflushedPosition < context.wal.getDurablePosition() - context.config.walBytes()) {
-            return oldest::flush;
+            return List.of(oldest::flush);
         }
         if (context.heapBytes.get() > context.config.heapBytes()) {
             StoredCopy largest =
                     Collections.max(copies, Comparator.comparingLong(copy -> copy.stableHistory.getHeapBytes()));
             long heapBytes = largest.stableHistory.getHeapBytes();
             if (heapBytes > 0) {
-                return 2 * largest.stableHistory.getUnwrittenHeapBytes() > heapBytes
+                return List.of(2 * largest.stableHistory.getUnwrittenHeapBytes() > heapBytes
                         ? largest.writer::writeBatches
-                        : largest::flush;
+                        : largest::flush);
             }
         }
-        for (StoredCopy copy : copies) {
-            if (hasBecomeIdle(copy, nowMillis)) {
-                return copy.writer::flushIdle;
-            }
-        }
-        return null;
+        return copies.stream()
+                .filter(copy -> hasBecomeIdle(copy, nowMillis))
+                .limit(1 + copies.size() / SCANNED_COPIES_PER_IDLE_FLUSH)
+                .<Runnable>map(copy -> copy.writer::flushIdle)
+                .toList();
     }
 
     private boolean hasBecomeIdle(StoredCopy copy, long nowMillis) {

@@ -334,11 +334,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
                 });
             }
             trimLog();
-            Runnable flush = flushScheduler.selectFlush(listUsableCopies(), nowMillis);
-            if (flush == null) {
+            List<Runnable> flushes = flushScheduler.selectFlushes(listUsableCopies(), nowMillis);
+            if (flushes.isEmpty()) {
                 return;
             }
-            runIsolated(flush);
+            flushes.forEach(NodeStorage::runIsolated);
         }
     }
 

@@ -38,10 +38,12 @@ public record RaftLog(long term, @Nullable String votedFor, Snapshot snapshot, L
 
     /** Returns the voters of the last entry that names any, which take effect before it is committed. */
     public List<NodeAddress> getVoters() {
-        return entries.reversed().stream()
-                .map(Entry::voters)
-                .filter(voters -> !voters.isEmpty())
-                .findFirst()
-                .orElse(snapshot.voters);
+        // It runs for each Raft message, where a stream took 3% of a cluster's CPU while indices were being created.
+        for (int index = entries.size() - 1; index >= 0; index--) {
+            if (!entries.get(index).voters.isEmpty()) {
+                return entries.get(index).voters;
+            }
+        }
+        return snapshot.voters;
     }
 }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class FairWorkers implements Executor {
     private static final Pattern INDEX_FIELD = Pattern.compile("\"_index\"\\s*+:\\s*+\"([^\"]*+)\"");
-    private static final int MAX_SCANNED_BYTES = 1024;
+    static final int MAX_SCANNED_BYTES = 1024;
 
     private final ThreadPoolExecutor pool;
 

@@ -81,6 +81,7 @@ final class HttpExchange {
                 resources = services.writeResources();
                 request.getBody().setBudget(resources.budget());
             }
+            request.getBody().setTenant(request.getParameter("index"));
             request.getBody().checkLength(contentLengthBytes);
             return authorizeRequest(matched);
         } catch (IllegalArgumentException failure) {

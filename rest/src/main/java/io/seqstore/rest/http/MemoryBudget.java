@@ -1,5 +1,7 @@
 package io.seqstore.rest.http;
 
+import java.util.Map;
+import java.util.HashMap;
 import io.seqstore.common.StoreException;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -7,16 +9,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds the heap that one class of HTTP requests holds. Requests reserve in steps, so together they can fill the budget before
- * any has all that it needs. One at a time may therefore exceed the limit, if it fits beside the requests that are older. Thread-safe.
+ * any has all that it needs. One at a time may therefore exceed the limit, if it fits beside the requests that are older. A reserve
+ * above the limit serves the tenants that hold little, so that a flood of others does not refuse them. Thread-safe.
  */
 public final class MemoryBudget {
+    private static final int RESERVE_DIVISOR = 8;
+
+    /** A tenant may use the reserve while all its requests together hold at most this part of the limit. */
+    private static final int SMALL_TENANT_DIVISOR = 32;
+
     private final String settingName;
     private final long limitBytes;
 
     /** Oldest first. A refused request becomes the youngest, since it is about to release its memory. */
     private final SequencedSet<Reservation> reservations = new LinkedHashSet<>();
 
+    private final Map<String, Long> heldBytesByTenant = new HashMap<>();
+
     private long reservedBytes;
+
+    /** The part of {@link #reservedBytes} that was granted from the reserve. */
+    private long usedReserveBytes;
 
     /** The part of {@link #reservedBytes} whose requests wait for the end of an outage. */
     private long waitingBytes;
@@ -42,7 +55,14 @@ public final class MemoryBudget {
     final class Reservation {
         private long heldBytes;
         private long overheadBytes;
+        private long reserveShareBytes;
         private boolean isWaiting;
+        private @Nullable String tenant;
+
+        /** Requires that no memory is held. A request without a tenant does not use the reserve. */
+        void setTenant(String name) {
+            tenant = name;
+        }
 
         /** @throws StoreException 413 if the request can never fit, or 429 if it does not fit now */
         void reserveBytes(long byteCount) {
@@ -68,7 +88,10 @@ public final class MemoryBudget {
 
         private void acquireBytes(long byteCount, long requiredBytes) {
             synchronized (MemoryBudget.this) {
-                if (reservedBytes + byteCount > limitBytes) {
+                if (reservedBytes + byteCount > limitBytes && mayUseReserve(byteCount)) {
+                    reserveShareBytes += byteCount;
+                    usedReserveBytes += byteCount;
+                } else if (reservedBytes + byteCount > limitBytes) {
                     if (!mayExceedLimit(requiredBytes)) {
                         revokePriority();
                         throw StoreException.ofOverload(
@@ -78,6 +101,12 @@ public final class MemoryBudget {
                 }
                 chargeBytes(byteCount);
             }
+        }
+
+        private boolean mayUseReserve(long byteCount) {
+            return tenant != null
+                    && heldBytesByTenant.getOrDefault(tenant, 0L) + byteCount <= limitBytes / SMALL_TENANT_DIVISOR
+                    && usedReserveBytes + byteCount <= limitBytes / RESERVE_DIVISOR;
         }
 
         private boolean mayExceedLimit(long requiredBytes) {
@@ -110,6 +139,12 @@ public final class MemoryBudget {
                 heldBytes += byteCount;
                 reservedBytes += byteCount;
                 waitingBytes += isWaiting ? byteCount : 0;
+                long returnedBytes = Math.max(0, reserveShareBytes - heldBytes);
+                reserveShareBytes -= returnedBytes;
+                usedReserveBytes -= returnedBytes;
+                if (tenant != null) {
+                    heldBytesByTenant.merge(tenant, byteCount, (held, added) -> held + added == 0 ? null : held + added);
+                }
                 if (heldBytes > 0) {
                     reservations.add(this);
                 } else {

@@ -1,5 +1,7 @@
 package io.seqstore.rest.http;
 
+import org.jspecify.annotations.Nullable;
+import io.netty.buffer.ByteBufUtil;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
@@ -49,6 +51,7 @@ public final class RequestBody {
     private long declaredLengthBytes;
     private Runnable releaseListener = () -> {};
     private boolean isReleased;
+    private boolean isTenantInBody;
 
     /** @param declaredLengthBytes the Content-Length, or 0 if there is none */
     public RequestBody(MemoryBudget budget, int maxLengthBytes, long declaredLengthBytes) {
@@ -116,6 +119,14 @@ public final class RequestBody {
         reservation = routeBudget.createReservation();
     }
 
+    /** Requires that no memory is reserved yet. Without {@code indexName}, the tenant is the first index in the body. */
+    void setTenant(@Nullable String indexName) {
+        isTenantInBody = indexName == null;
+        if (indexName != null) {
+            reservation.setTenant(indexName);
+        }
+    }
+
     void checkLength(long lengthBytes) {
         if (lengthBytes > maxLengthBytes) {
             throw new StoreException(
@@ -129,6 +140,12 @@ public final class RequestBody {
         if (chunk.isReadable()) {
             long requiredBytes = (long) getLength() + chunk.readableBytes();
             checkLength(requiredBytes);
+            if (isTenantInBody) {
+                isTenantInBody = false;
+                byte[] start = ByteBufUtil.getBytes(
+                        chunk, chunk.readerIndex(), Math.min(chunk.readableBytes(), FairWorkers.MAX_SCANNED_BYTES));
+                reservation.setTenant(FairWorkers.findFirstIndex(start, 0, start.length));
+            }
             ensureCapacity(requiredBytes);
             buffer.writeBytes(chunk);
         }

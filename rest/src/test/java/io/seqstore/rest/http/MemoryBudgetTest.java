@@ -1,5 +1,8 @@
 package io.seqstore.rest.http;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.Consumer;
+import io.netty.buffer.Unpooled;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -27,6 +30,46 @@ class MemoryBudgetTest {
             bodies.forEach(RequestBody::release);
             assertThat(budget.getReservedBytes()).isZero();
         }
+    }
+
+    @Test
+    void keepsABoundedReserveForTenantsThatHoldLittle() {
+        RequestBody flood = startRequest("flood", 100);
+        assertThatThrownBy(() -> startRequest("flood", 1)).hasMessageContaining("retry later");
+
+        RequestBody small = startRequest("a", 3);
+        assertThatThrownBy(() -> startRequest("a", 1)).hasMessageContaining("retry later");
+        List<RequestBody> others = List.of(startRequest("b", 3), startRequest("c", 3), startRequest("d", 3));
+        assertThatThrownBy(() -> startRequest("e", 1)).hasMessageContaining("retry later");
+
+        small.release();
+        startRequest("a", 3).release();
+        others.forEach(RequestBody::release);
+        flood.release();
+        assertThat(budget.getReservedBytes()).isZero();
+    }
+
+    @Test
+    void takesTheTenantOfABulkFromItsFirstAction() {
+        MemoryBudget largeBudget = new MemoryBudget("http.max_in_flight_bytes", 10_000);
+        RequestBody flood = new RequestBody(largeBudget, 10_000, 0);
+        flood.setTenant("flood");
+        flood.reserveMemory(10_000);
+        Consumer<String> receiveBulk = indexName -> {
+            RequestBody body = new RequestBody(largeBudget, 10_000, 0);
+            body.setTenant(null);
+            body.appendChunk(Unpooled.copiedBuffer("{\"create\":{\"_index\":\"" + indexName + "\"}}", UTF_8));
+        };
+
+        receiveBulk.accept("small");
+        assertThatThrownBy(() -> receiveBulk.accept("flood")).hasMessageContaining("retry later");
+    }
+
+    private RequestBody startRequest(String tenant, long byteCount) {
+        RequestBody body = new RequestBody(budget, 100, 0);
+        body.setTenant(tenant);
+        body.reserveMemory(byteCount);
+        return body;
     }
 
     @Test

@@ -242,7 +242,11 @@ final class VersionResolver {
         // The coordinator sends a refused item again under a new request id, so the checks for an earlier attempt come
         // first.
         if (refusal != null) {
-            results.setFailure(itemIndex, refusal);
+            // A client that repeats a create learns from the conflict that its first attempt was stored.
+            StoreException conflict = item.action() == WriteAction.CREATE && WriteBlock.isRefusal(refusal)
+                    ? WriteConditions.findConflict(id, item, current)
+                    : null;
+            results.setFailure(itemIndex, conflict != null ? conflict : refusal);
             return;
         }
         if (deferring) {

@@ -1,5 +1,8 @@
 package io.seqstore.rest.document;
 
+import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.node.write.BulkResults;
+import java.util.stream.IntStream;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -43,8 +46,37 @@ record PinnedIndex(String indexName, boolean isResend, AtomicBoolean lacksQuorum
                 || (isResend && isMemberOf(IndexGroup.ENTRIES.findValue(metadata, targetName)))) {
             return metadata.getIndex(indexName);
         }
-        throw new StoreException(
-                412, "write_index_mismatch_exception", "the write index is [" + writeIndex.name() + "]");
+        throw createMismatchError(writeIndex.name());
+    }
+
+    private static StoreException createMismatchError(String writeIndexName) {
+        return new StoreException(412, "write_index_mismatch_exception", "the write index is [" + writeIndexName + "]");
+    }
+
+    /**
+     * Sends the items of a resend that the write block of an earlier member has refused to the write index. They are not stored, or
+     * they would have had a conflict. A client has one pin per bulk, so they wait while another item must be resent.
+     */
+    void redirectBlockedItems(ClusterMetadata metadata, WriteItems items, BulkResults results) {
+        int[] itemIndices = isResend ? results.findBlockRefusals().toArray() : new int[0];
+        boolean hasPendingItem = itemIndices.length > 0
+                && IntStream.range(0, results.getItemCount())
+                        .filter(index -> results.getOutcome(index) == WriteOutcome.FAILED)
+                        .map(index -> results.getFailure(index).getStatus())
+                        .anyMatch(status -> status == 429 || status >= 500);
+        for (int index : itemIndices) {
+            IndexGroup group = IndexGroup.ENTRIES.findValue(
+                    metadata, items.getHeader(index).target().getName().text());
+            IndexGroup.Member writeMember = group == null ? null : group.findWriteMember();
+            if (writeMember != null && !writeMember.indexName().equals(indexName)) {
+                results.failItems(
+                        new int[] {index},
+                        hasPendingItem
+                                ? StoreException.ofOverload("index [" + indexName
+                                        + "] has a write block, and other items must be resent to it first")
+                                : createMismatchError(writeMember.indexName()));
+            }
+        }
     }
 
     /**

@@ -167,6 +167,9 @@ final class RequestWriter {
                 .sorted()
                 .toArray();
         if (itemIndices.length == 0) {
+            if (pinnedIndex != null) {
+                pinnedIndex.redirectBlockedItems(services.catalog.getMetadataAccess().getMetadata(), items, results);
+            }
             return CompletableFuture.completedFuture(results);
         }
         StoreException earlierFailure = metadataFailure;

@@ -155,6 +155,31 @@ class WriteLimitIT {
     }
 
     @Test
+    void resendToABlockedBackingIndexTellsStoredItemsFromOthers() {
+        String stream = "logs-resent-default";
+        String firstItem = "{\"create\":{\"_id\":\"stored\"}}\n{}\n";
+        String bulk = firstItem + firstItem.replace("stored", "lost");
+        String oldIndexName = first.client()
+                .post("/" + stream + "/_bulk", firstItem)
+                .requireSuccess()
+                .at("/items/0/create/_index")
+                .asText();
+        String newIndexName = first.sendRequest("POST /" + stream + "/_rollover")
+                .path("new_index")
+                .asText();
+        first.checkResponse("PUT /" + oldIndexName + "/_block/write", 200, "{'acknowledged':true}");
+
+        var items = first.client()
+                .post("/" + stream + "/_bulk?resend_index=" + oldIndexName, bulk)
+                .requireSuccess()
+                .path("items");
+
+        assertThat(items.findValuesAsText("status")).containsExactly("409", "412");
+        assertThat(items.at("/1/create/error/reason").asText()).isEqualTo("the write index is [" + newIndexName + "]");
+        assertThat(first.countDocuments(stream)).isOne();
+    }
+
+    @Test
     void rateLimitHoldsAcrossAllNodes() {
         first.checkError("PUT /limited {'settings':{'write.rate_limit':0}}", 400, "index.write.rate_limit");
         first.sendRequest("PUT /limited {'settings':{'number_of_shards':3,'write.rate_limit':'3kb'}}");

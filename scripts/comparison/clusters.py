@@ -138,6 +138,8 @@ class SeqstoreCluster(Cluster):
             "cluster.controllers": controllers,
             "path.runtime": node_directory / "runtime",
         }
+        if index not in NODE_RANGE:
+            settings["node.roles"] = "data"
         java_options = f"SEQSTORE_JAVA_OPTS=-Xmx{self.resources.heap} {os.environ.get('SERVER_JAVA_OPTS', '')}"
         return [
             "env",

@@ -43,9 +43,10 @@ final class FlushScheduler {
                     Collections.max(copies, Comparator.comparingLong(copy -> copy.stableHistory.getHeapBytes()));
             long heapBytes = largest.stableHistory.getHeapBytes();
             if (heapBytes > 0) {
-                return List.of(2 * largest.stableHistory.getUnwrittenHeapBytes() > heapBytes
-                        ? largest.writer::writeBatches
-                        : largest::flush);
+                return List.of(
+                        2 * largest.stableHistory.getUnwrittenHeapBytes() > heapBytes
+                                ? largest.writer::writeBatches
+                                : largest::flush);
             }
         }
         return copies.stream()

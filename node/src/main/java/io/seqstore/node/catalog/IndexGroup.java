@@ -60,19 +60,14 @@ public record IndexGroup(boolean isDataStream, List<Member> members) {
 
     /** Returns, by name, the groups that have {@code indexName}. A backing index has no aliases, so it needs no scan. */
     public static Map<String, IndexGroup> findGroups(ClusterMetadata metadata, String indexName) {
-        IndexGroup stream = findStream(metadata, indexName);
-        if (stream != null) {
-            return Map.of(IndexNames.getResourceName(indexName), stream);
+        String streamName = IndexNames.getResourceName(indexName);
+        IndexGroup stream = ENTRIES.findValue(metadata, streamName);
+        if (stream != null && stream.isDataStream && stream.findMember(indexName) != null) {
+            return Map.of(streamName, stream);
         }
         Map<String, IndexGroup> groups = ENTRIES.getValues(metadata);
         groups.values().removeIf(group -> group.findMember(indexName) == null);
         return groups;
-    }
-
-    /** Returns the data stream that has {@code indexName} and gives it its name, or null. */
-    static @Nullable IndexGroup findStream(ClusterMetadata metadata, String indexName) {
-        IndexGroup stream = ENTRIES.findValue(metadata, IndexNames.getResourceName(indexName));
-        return stream != null && stream.isDataStream && stream.findMember(indexName) != null ? stream : null;
     }
 
     public IndexGroup withoutOrigins() {

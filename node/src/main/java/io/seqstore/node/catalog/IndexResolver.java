@@ -39,11 +39,11 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
         return resolveAmong(expression, this::listNamesWithPrefix);
     }
 
-    /** Returns the indices of {@code expression} that are among {@code indexNames}, each of which is a backing index or absent. */
+    /** Returns the indices of {@code expression} that are among {@code indexNames}, which have the form of backing indices. */
     List<IndexMetadata> resolveBackingIndices(@Nullable String expression, Set<String> indexNames) {
         List<String> names = indexNames.stream()
-                .filter(name -> metadata.findIndex(name) != null)
                 .flatMap(name -> Stream.of(name, IndexNames.getResourceName(name)))
+                .filter(name -> IndexNames.isInUse(metadata, name))
                 .distinct()
                 .toList();
         return resolveAmong(expression, _ -> names.stream()).indices().stream()

@@ -68,9 +68,7 @@ final class ResolutionCache {
                 names.addAll(group == null ? List.of() : group.listIndexNames());
             }
         }
-        if (!hasOnlyStreams
-                || !names.stream()
-                        .allMatch(name -> isBackingOrAbsent(latest, name) && isBackingOrAbsent(metadata, name))) {
+        if (!hasOnlyStreams || !names.stream().allMatch(ResolutionCache::isBackingName)) {
             oldestValidVersion = metadata.getVersion();
             values.invalidateAll();
         } else if (!names.isEmpty()) {
@@ -92,8 +90,9 @@ final class ResolutionCache {
                 .toList();
     }
 
-    private static boolean isBackingOrAbsent(ClusterMetadata metadata, String indexName) {
-        return metadata.findIndex(indexName) == null || IndexGroup.findStream(metadata, indexName) != null;
+    /** Such an index, even if it is not a member yet, has no alias, and no data stream but that in its name. */
+    private static boolean isBackingName(String indexName) {
+        return !IndexNames.getResourceName(indexName).equals(indexName);
     }
 
     /** Returns the latest metadata that {@link #observeMetadata} has received. */

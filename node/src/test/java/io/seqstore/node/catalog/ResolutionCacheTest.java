@@ -83,7 +83,12 @@ class ResolutionCacheTest {
         commitPlan(planner -> planner.createDataStream("logs-b-1"));
         assertThat(resolution.get()).isSameAs(first);
 
-        commitPlan(planner -> rollOverStream(planner, "logs-a-7"));
+        commitPlan(planner -> planner.createBackingIndex("logs-a-7", IndexDefinition.EMPTY));
+        String successorName = catalog.getMetadata().getIndices(".ds-logs-a-7-", ".ds-logs-a-7.").stream()
+                .toList()
+                .getLast()
+                .name();
+        commitPlan(planner -> planner.appendBackingIndex("logs-a-7", successorName));
         assertThat(resolution.get()).hasSize(101);
         assertThat(permission.callCount).hasValue(2);
     }
@@ -94,7 +99,8 @@ class ResolutionCacheTest {
         List<IndexMetadata> indices = new ArrayList<>(catalog.getMetadata().getIndices());
         return switch (indices.isEmpty() ? 0 : random.nextInt(20)) {
             case 0, 1, 2, 3, 4 -> planner -> planner.createDataStream(stream);
-            case 5, 6, 7, 8, 9 -> planner -> rollOverStream(planner, stream);
+            case 5, 6, 7, 8 -> planner -> rollOverStream(planner, stream);
+            case 9 -> planner -> planner.createBackingIndex(stream, IndexDefinition.EMPTY);
             case 10, 11 -> planner -> planner.deleteDataStream(stream);
             case 12, 13, 14 -> planner -> planner.deleteIndex(drawElement(random, indices));
             case 15, 16 ->

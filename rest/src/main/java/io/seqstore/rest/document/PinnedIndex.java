@@ -1,19 +1,19 @@
 package io.seqstore.rest.document;
 
-import io.seqstore.common.batch.WriteOutcome;
-import io.seqstore.node.write.BulkResults;
-import java.util.stream.IntStream;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.write.BulkResults;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**

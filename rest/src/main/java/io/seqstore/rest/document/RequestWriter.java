@@ -168,7 +168,8 @@ final class RequestWriter {
                 .toArray();
         if (itemIndices.length == 0) {
             if (pinnedIndex != null) {
-                pinnedIndex.redirectBlockedItems(services.catalog.getMetadataAccess().getMetadata(), items, results);
+                pinnedIndex.redirectBlockedItems(
+                        services.catalog.getMetadataAccess().getMetadata(), items, results);
             }
             return CompletableFuture.completedFuture(results);
         }

@@ -1,9 +1,9 @@
 package io.seqstore.rest.http;
 
-import java.util.Map;
-import java.util.HashMap;
 import io.seqstore.common.StoreException;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
@@ -143,7 +143,8 @@ public final class MemoryBudget {
                 reserveShareBytes -= returnedBytes;
                 usedReserveBytes -= returnedBytes;
                 if (tenant != null) {
-                    heldBytesByTenant.merge(tenant, byteCount, (held, added) -> held + added == 0 ? null : held + added);
+                    heldBytesByTenant.merge(
+                            tenant, byteCount, (held, added) -> held + added == 0 ? null : held + added);
                 }
                 if (heldBytes > 0) {
                     reservations.add(this);

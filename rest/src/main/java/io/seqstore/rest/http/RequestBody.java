@@ -1,10 +1,9 @@
 package io.seqstore.rest.http;
 
-import org.jspecify.annotations.Nullable;
-import io.netty.buffer.ByteBufUtil;
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.seqstore.common.StoreException;
@@ -14,6 +13,7 @@ import java.io.InputStream;
 import java.util.zip.Inflater;
 import java.util.zip.InflaterInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A request body in one contiguous heap range, and the memory charged to its request. The range is pooled, and is

@@ -2,8 +2,8 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.index.format.RadixSort;
 import java.util.Arrays;
-import java.util.Objects;
 import org.apache.lucene.util.NumericUtils;
 
 /**
@@ -17,155 +17,126 @@ public final class QuantileSketch {
     private static final int MAXIMUM = 1;
     private static final int COUNT = 2;
 
-    /** Values of many sketches alternate, so each buffers this many to keep its bins in the CPU cache while it adds them. */
-    private static final int MAX_PENDING_COUNT = 512;
-
     private final int capacity;
 
-    /** Raising the shift takes a sort, so bins beyond the capacity are kept until there are this many. */
-    private final int maxBinCount;
-
-    /** The bounds are in the encoding of NumericUtils.doubleToSortableLong.  */
+    /** In ascending order. The bounds are in the encoding of NumericUtils.doubleToSortableLong. */
     private long[] bins = new long[0];
 
-    /** An open-addressed table of each bin's number plus one, by {@code minimum >> shift}. */
-    private char[] slots = new char[2];
-
-    /** Whether the bins fit the capacity, and are in ascending order. */
-    private boolean isNormalized = true;
-
+    /** Values are added in sorted batches that are larger than the capacity, so a merge costs a constant time per value. */
     private long[] pendingValues = new long[0];
+
     private int pendingCount;
-    private int binCount;
     private int shift;
     private long valueCount;
 
     public QuantileSketch(int capacity) {
-        this.capacity = Objects.checkIndex(capacity, Character.MAX_VALUE / 2);
-        maxBinCount = capacity + capacity / 4 + 1;
+        this.capacity = capacity;
     }
 
     public long getHeapBytes() {
-        return (long) Long.BYTES * (bins.length + pendingValues.length) + (long) Character.BYTES * slots.length;
+        return (long) Long.BYTES * (bins.length + pendingValues.length);
     }
 
-    /** Returns the bytes by which the sketch has grown. */
+    /** Returns the bytes by which the sketch has grown, which can be negative. */
     public long addValue(double value) {
-        long addedBytes = 0;
-        if (pendingCount == pendingValues.length) {
-            addedBytes -= getHeapBytes();
-            if (pendingCount < MAX_PENDING_COUNT) {
-                pendingValues = Arrays.copyOf(pendingValues, Math.max(2, 4 * pendingCount));
-            } else {
-                addPendingValues();
-            }
-            addedBytes += getHeapBytes();
-        }
+        long addedBytes = pendingCount == pendingValues.length ? makeRoom() : 0;
         pendingValues[pendingCount++] = NumericUtils.doubleToSortableLong(value);
         valueCount++;
         return addedBytes;
     }
 
+    private long makeRoom() {
+        long previousBytes = getHeapBytes();
+        int maxPendingCount = capacity + capacity / 4;
+        if (pendingCount < maxPendingCount) {
+            pendingValues = Arrays.copyOf(pendingValues, Math.min(4 * pendingCount + 2, maxPendingCount));
+        } else {
+            addPendingValues();
+        }
+        return getHeapBytes() - previousBytes;
+    }
+
     private void addPendingValues() {
+        long[] values = pendingValues;
+        long[] addedBins = new long[BIN_LONGS * pendingCount];
+        RadixSort.sortEntries(values, 0, pendingCount, addedBins, shift);
+        int end = 0;
         for (int index = 0; index < pendingCount; index++) {
-            addBin(pendingValues[index], pendingValues[index], 1);
+            end = appendBin(addedBins, end, values[index], values[index], 1);
         }
         pendingCount = 0;
+        mergeBins(addedBins, end);
     }
 
-    private void addBin(long minimum, long maximum, long count) {
-        int slot = findSlot(minimum);
-        if (slots[slot] == 0) {
-            appendBin(slot, minimum, maximum, count);
-            return;
-        }
-        int offset = BIN_LONGS * (slots[slot] - 1);
-        bins[offset + MINIMUM] = Math.min(bins[offset + MINIMUM], minimum);
-        bins[offset + MAXIMUM] = Math.max(bins[offset + MAXIMUM], maximum);
-        bins[offset + COUNT] += count;
-    }
-
-    /** Returns the slot of the bin for {@code value}, or the empty slot that it would take. */
-    private int findSlot(long value) {
-        int mask = slots.length - 1;
-        int slot = (int) (((value >> shift) * 0x9E3779B97F4A7C15L) >>> Long.numberOfLeadingZeros(mask));
-        while (slots[slot] != 0 && (bins[BIN_LONGS * (slots[slot] - 1) + MINIMUM] ^ value) >> shift != 0) {
-            slot = (slot + 1) & mask;
-        }
-        return slot;
-    }
-
-    private void appendBin(int slot, long minimum, long maximum, long count) {
-        int offset = BIN_LONGS * binCount;
-        if (offset == bins.length) {
-            makeRoom();
-            addBin(minimum, maximum, count);
-            return;
-        }
-        bins[offset + MINIMUM] = minimum;
-        bins[offset + MAXIMUM] = maximum;
-        bins[offset + COUNT] = count;
-        slots[slot] = (char) ++binCount;
-        isNormalized = false;
-    }
-
-    private void makeRoom() {
-        if (binCount == maxBinCount) {
-            rebuildBins(findLeastShift(sortMinimums()));
-            return;
-        }
-        int length = Math.min(maxBinCount, 4 * binCount + 4);
-        bins = Arrays.copyOf(bins, BIN_LONGS * length);
-        slots = new char[Integer.highestOneBit(3 * length)];
-        rebuildBins(shift);
-    }
-
-    /** Adds each bin again, in place: a bin is read before any other can take its position. */
-    private void rebuildBins(int newShift) {
-        int end = BIN_LONGS * binCount;
-        shift = newShift;
-        binCount = 0;
-        Arrays.fill(slots, (char) 0);
-        for (int offset = 0; offset < end; offset += BIN_LONGS) {
-            addBin(bins[offset + MINIMUM], bins[offset + MAXIMUM], bins[offset + COUNT]);
+    private void normalizeBins() {
+        if (pendingCount > 0) {
+            addPendingValues();
+            pendingValues = new long[0];
         }
     }
 
-    private long[] sortMinimums() {
-        long[] minimums = new long[binCount];
-        Arrays.setAll(minimums, bin -> bins[BIN_LONGS * bin + MINIMUM]);
-        Arrays.sort(minimums);
-        return minimums;
+    /** Joins a bin with the last of {@code target} or appends it, and returns the new end. */
+    private int appendBin(long[] target, int end, long minimum, long maximum, long count) {
+        int last = end - BIN_LONGS;
+        if (last >= 0 && (target[last + MINIMUM] ^ minimum) >> shift == 0) {
+            target[last + MINIMUM] = Math.min(target[last + MINIMUM], minimum);
+            target[last + MAXIMUM] = Math.max(target[last + MAXIMUM], maximum);
+            target[last + COUNT] += count;
+            return end;
+        }
+        target[end + MINIMUM] = minimum;
+        target[end + MAXIMUM] = maximum;
+        target[end + COUNT] = count;
+        return end + BIN_LONGS;
+    }
+
+    private int appendBin(long[] target, int end, long[] source, int offset) {
+        return appendBin(target, end, source[offset + MINIMUM], source[offset + MAXIMUM], source[offset + COUNT]);
+    }
+
+    /** Adds ascending bins of at most the present shift. */
+    private void mergeBins(long[] addedBins, int addedEnd) {
+        long[] ownBins = bins;
+        long[] merged = new long[ownBins.length + addedEnd];
+        int end = 0;
+        int ownOffset = 0;
+        for (int addedOffset = 0; addedOffset < addedEnd; addedOffset += BIN_LONGS) {
+            long key = addedBins[addedOffset + MINIMUM] >> shift;
+            for (; ownOffset < ownBins.length && ownBins[ownOffset + MINIMUM] >> shift <= key; ownOffset += BIN_LONGS) {
+                end = appendBin(merged, end, ownBins, ownOffset);
+            }
+            end = appendBin(merged, end, addedBins, addedOffset);
+        }
+        for (; ownOffset < ownBins.length; ownOffset += BIN_LONGS) {
+            end = appendBin(merged, end, ownBins, ownOffset);
+        }
+        if (end > BIN_LONGS * capacity) {
+            shift = findLeastShift(merged, end);
+            int previousEnd = end;
+            end = 0;
+            for (int offset = 0; offset < previousEnd; offset += BIN_LONGS) {
+                end = appendBin(merged, end, merged, offset);
+            }
+        }
+        bins = Arrays.copyOf(merged, end);
     }
 
     /** Two adjacent bins join once the shift covers the highest bit in which they differ. */
-    private int findLeastShift(long[] sortedMinimums) {
+    private int findLeastShift(long[] sortedBins, int end) {
         int[] joinCounts = new int[Long.SIZE + 1];
-        for (int bin = 1; bin < sortedMinimums.length; bin++) {
-            joinCounts[Long.SIZE - Long.numberOfLeadingZeros(sortedMinimums[bin - 1] ^ sortedMinimums[bin])]++;
+        for (int offset = BIN_LONGS; offset < end; offset += BIN_LONGS) {
+            long difference = sortedBins[offset - BIN_LONGS + MINIMUM] ^ sortedBins[offset + MINIMUM];
+            joinCounts[Long.SIZE - Long.numberOfLeadingZeros(difference)]++;
         }
         int leastShift = shift;
-        for (int remainingCount = sortedMinimums.length; remainingCount > capacity; ) {
+        for (int remainingCount = end / BIN_LONGS; remainingCount > capacity; ) {
             remainingCount -= joinCounts[++leastShift];
         }
         return leastShift;
     }
 
-    private void normalizeBins() {
-        addPendingValues();
-        pendingValues = new long[0];
-        if (isNormalized) {
-            return;
-        }
-        long[] minimums = sortMinimums();
-        long[] sortedBins = new long[bins.length];
-        for (int bin = 0; bin < binCount; bin++) {
-            System.arraycopy(
-                    bins, BIN_LONGS * (slots[findSlot(minimums[bin])] - 1), sortedBins, BIN_LONGS * bin, BIN_LONGS);
-        }
-        bins = sortedBins;
-        rebuildBins(findLeastShift(minimums));
-        isNormalized = true;
+    private int getBinCount() {
+        return bins.length / BIN_LONGS;
     }
 
     /** Interpolates linearly between the two nearest values. Returns NaN if there is none. */
@@ -192,7 +163,7 @@ public final class QuantileSketch {
     double getRank(double value) {
         normalizeBins();
         double count = 0;
-        for (int bin = 0; bin < binCount && getMinimum(bin) <= value; bin++) {
+        for (int bin = 0; bin < getBinCount() && getMinimum(bin) <= value; bin++) {
             count += getMaximum(bin) <= value
                     ? getCount(bin)
                     : 1
@@ -221,8 +192,8 @@ public final class QuantileSketch {
 
     public void writeTo(WireWriter writer) {
         normalizeBins();
-        writer.writeVarInt(shift).writeVarInt(binCount);
-        for (int bin = 0; bin < binCount; bin++) {
+        writer.writeVarInt(shift).writeVarInt(getBinCount());
+        for (int bin = 0; bin < getBinCount(); bin++) {
             writer.writeLong(bins[BIN_LONGS * bin + MINIMUM])
                     .writeVarLong(bins[BIN_LONGS * bin + MAXIMUM] - bins[BIN_LONGS * bin + MINIMUM])
                     .writeVarLong(getCount(bin));
@@ -230,16 +201,14 @@ public final class QuantileSketch {
     }
 
     public void mergeFrom(WireReader reader) {
-        int otherShift = reader.readVarInt();
-        if (otherShift > shift) {
-            rebuildBins(otherShift);
+        shift = Math.max(shift, reader.readVarInt());
+        long[] addedBins = new long[BIN_LONGS * reader.readVarInt()];
+        for (int offset = 0; offset < addedBins.length; offset += BIN_LONGS) {
+            addedBins[offset + MINIMUM] = reader.readLong();
+            addedBins[offset + MAXIMUM] = addedBins[offset + MINIMUM] + reader.readVarLong();
+            addedBins[offset + COUNT] = reader.readVarLong();
+            valueCount += addedBins[offset + COUNT];
         }
-        for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-            long minimum = reader.readLong();
-            long maximum = minimum + reader.readVarLong();
-            long count = reader.readVarLong();
-            valueCount += count;
-            addBin(minimum, maximum, count);
-        }
+        mergeBins(addedBins, addedBins.length);
     }
 }

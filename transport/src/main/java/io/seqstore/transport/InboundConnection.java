@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import java.util.concurrent.Future;
@@ -16,6 +17,10 @@ final class InboundConnection extends Connection {
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final long PONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+
+    /** After a longer silence, the peer may have given the connection up without this node noticing. */
+    private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
     private static final int MAX_SMALL_FRAME_BYTES = 64 * 1024;
 
     private final Transport transport;
@@ -27,7 +32,9 @@ final class InboundConnection extends Connection {
     private volatile @Nullable Handshake peer;
     private boolean refused;
     private boolean assignedToEventLoop;
-    private long lastPongNanos = System.nanoTime();
+    private volatile long lastFrameNanos = System.nanoTime();
+    private boolean hasUnansweredBytes;
+    private long unansweredSinceNanos;
 
     InboundConnection(Transport transport, Channel channel, PendingHandshakes pendingHandshakes) {
         this.pendingHandshakes = pendingHandshakes;
@@ -72,21 +79,39 @@ final class InboundConnection extends Connection {
             channel.close();
             return;
         }
+        lastFrameNanos = System.nanoTime();
         switch (frame.kind()) {
-            case MESSAGE, REQUEST -> transport.dispatchMessage(new InboundMessage(sender, frame, this::sendFrame));
+            case MESSAGE, REQUEST -> transport.dispatchMessage(new InboundMessage(sender.sender(), frame, this::sendFrame));
             case PING -> sendFrame(Frame.PONG);
             default -> throw new CorruptDataException("unexpected frame kind=" + frame.kind() + " from " + sender);
         }
     }
 
-    /** A ping can wait behind megabytes of data on a slow link, so any received bytes also cause a periodic pong. */
+    /** A ping can wait behind megabytes of data on a slow link, so bytes that draw no other frame cause a periodic pong. */
     @Override
     void onBytesRead() {
         long nowNanos = System.nanoTime();
-        if (nowNanos - lastPongNanos > PONG_INTERVAL_NANOS) {
-            lastPongNanos = nowNanos;
+        if (!hasUnansweredBytes) {
+            hasUnansweredBytes = true;
+            unansweredSinceNanos = nowNanos;
+        } else if (nowNanos - unansweredSinceNanos > PONG_INTERVAL_NANOS) {
+            unansweredSinceNanos = nowNanos;
             sendFrame(Frame.PONG);
         }
+    }
+
+    @Override
+    void onFramesWritten(Channel writtenChannel) {
+        hasUnansweredBytes = false;
+    }
+
+    /** Returns whether the peer is using this connection, and accepts one-way messages on it. */
+    boolean acceptsReplies() {
+        Handshake sender = peer;
+        return sender != null
+                && sender.release().supportsLevel(Release.FEATURE_LEVEL_0_4_0)
+                && System.nanoTime() - lastFrameNanos < MAX_REPLY_DELAY_NANOS
+                && !transport.isForeign(sender);
     }
 
     @Override
@@ -116,6 +141,7 @@ final class InboundConnection extends Connection {
         if (reason == null) {
             peer = handshake;
             pendingHandshakes.removeChannel(channel);
+            transport.registerInbound(handshake, this, channel.closeFuture());
             context.channel()
                     .closeFuture()
                     .addListener(closed -> transport.reportDisconnection(

@@ -1,6 +1,7 @@
 package io.seqstore.transport;
 
 import io.seqstore.common.Endpoint;
+import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -9,14 +10,14 @@ import java.util.function.Consumer;
 
 /** A received message or request. Any thread may respond, once. */
 public final class InboundMessage {
-    private final Handshake sender;
+    private final NodeAddress sender;
     private final Frame.Kind kind;
     private final int messageType;
     private final long correlationId;
     private final WireReader payload;
     private final Consumer<Frame> responseSink;
 
-    InboundMessage(Handshake sender, Frame frame, Consumer<Frame> responseSink) {
+    InboundMessage(NodeAddress sender, Frame frame, Consumer<Frame> responseSink) {
         this.sender = sender;
         this.kind = frame.kind();
         this.messageType = frame.messageType();
@@ -27,11 +28,11 @@ public final class InboundMessage {
 
     /** Returns the name of the sending node. */
     public String getSender() {
-        return sender.sender().name();
+        return sender.name();
     }
 
     public Endpoint getSenderEndpoint() {
-        return sender.sender().endpoint();
+        return sender.endpoint();
     }
 
     public int getMessageType() {

@@ -7,6 +7,7 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.NodeAddress;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,11 +18,17 @@ final class OutboundConnection extends Connection {
     /** Checks are one second apart. They are counted, not timed, so a pause of this process closes nothing. */
     private static final int MAX_UNANSWERED_CHECKS = 8;
 
+    private static final long CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    /** A check runs at the nearest multiple of this, so that hundreds of connections share a few wake-ups. */
+    private static final long CHECK_GRID_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
     private static final long SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
     private final PendingRequests pendingRequests = new PendingRequests();
     private final RefusalLog refusalLog;
     private final Runnable silenceListener;
+    private final Consumer<Frame> replyHandler;
     private volatile long lastReadNanos = System.nanoTime() - TimeUnit.DAYS.toNanos(1);
     private volatile boolean closed;
     private volatile boolean refused;
@@ -31,7 +38,8 @@ final class OutboundConnection extends Connection {
     private long awaitingSinceNanos;
     private int unansweredCheckCount;
 
-    OutboundConnection(RefusalLog refusalLog, Runnable silenceListener) {
+    OutboundConnection(RefusalLog refusalLog, Runnable silenceListener, Consumer<Frame> replyHandler) {
+        this.replyHandler = replyHandler;
         this.silenceListener = silenceListener;
         this.refusalLog = refusalLog;
     }
@@ -44,6 +52,7 @@ final class OutboundConnection extends Connection {
     void handleFrame(ChannelHandlerContext context, Frame frame) {
         switch (frame.kind()) {
             case RESPONSE, FAILURE -> pendingRequests.completeRequest(frame);
+            case MESSAGE -> replyHandler.accept(frame);
             case PONG -> {}
             case REFUSAL -> {
                 refused = true;
@@ -69,7 +78,8 @@ final class OutboundConnection extends Connection {
             awaitingSinceNanos = System.nanoTime();
         }
         if (livenessTimer == null) {
-            livenessTimer = channel.eventLoop().schedule(() -> checkLiveness(channel), 1, TimeUnit.SECONDS);
+            long offsetNanos = Math.floorMod(System.nanoTime() + CHECK_GRID_NANOS / 2, CHECK_GRID_NANOS) - CHECK_GRID_NANOS / 2;
+            livenessTimer = channel.eventLoop().schedule(() -> checkLiveness(channel), CHECK_INTERVAL_NANOS - offsetNanos, TimeUnit.NANOSECONDS);
         }
     }
 

@@ -79,7 +79,18 @@ public final class Transport implements AutoCloseable {
             NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
             10);
 
-    private record Route(NodeAddress destination, Lane lane) {}
+    private record Route(NodeAddress destination, Lane lane) {
+        /** The generated hash makes four megamorphic calls, for every frame. */
+        @Override
+        public int hashCode() {
+            return 31 * destination.name().hashCode() + lane.ordinal();
+        }
+
+        @Override
+        public boolean equals(@Nullable Object other) {
+            return other instanceof Route route && lane == route.lane && destination.equals(route.destination);
+        }
+    }
 
     private final String clusterName;
     private final String nodeName;
@@ -95,6 +106,7 @@ public final class Transport implements AutoCloseable {
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final List<BiConsumer<NodeAddress, Lane>> silenceListeners = new CopyOnWriteArrayList<>();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
+    private final Map<Route, InboundConnection> inboundConnections = new ConcurrentHashMap<>();
     private final Map<Route, Long> connectTimesNanos = new ConcurrentHashMap<>();
     private final PendingRequests localRequests = new PendingRequests();
     private final EventLoop localDeliveryLoop;
@@ -236,6 +248,19 @@ public final class Transport implements AutoCloseable {
     }
 
     /**
+     * As {@link #send}, for the answer to a one-way message. It takes the connection that {@code destination} is sending on, if
+     * there is one, so that neither direction needs separate TCP acknowledgments or pings. It has no order with other messages.
+     */
+    public boolean sendReply(NodeAddress destination, Lane lane, int messageType, WireWriter payload) {
+        InboundConnection inbound = inboundConnections.get(new Route(destination, lane));
+        if (inbound == null || !inbound.acceptsReplies()) {
+            return send(destination, lane, messageType, payload);
+        }
+        return shouldDropFrame(destination, lane, messageType)
+                || inbound.enqueueFrame(new Frame(Frame.Kind.MESSAGE, messageType, 0, payload));
+    }
+
+    /**
      * Sends a request and takes ownership of {@code payload}. The future fails with the peer's {@link StoreException}, or
      * with {@link TransportException} on a timeout, a closed connection or a full queue.
      */
@@ -356,6 +381,16 @@ public final class Transport implements AutoCloseable {
         return peer.hasOtherClusterUuid(clusterUuid);
     }
 
+    boolean hasOutboundConnection(NodeAddress destination, Lane lane) {
+        return connections.containsKey(new Route(destination, lane));
+    }
+
+    void registerInbound(Handshake peer, InboundConnection connection, ChannelFuture closeFuture) {
+        Route route = new Route(peer.sender(), peer.lane());
+        inboundConnections.put(route, connection);
+        closeFuture.addListener(_ -> inboundConnections.remove(route, connection));
+    }
+
     RefusalLog getRefusalLog() {
         return refusalLog;
     }
@@ -394,7 +429,7 @@ public final class Transport implements AutoCloseable {
         }
         if (connection == null) {
             InboundMessage message =
-                    new InboundMessage(createHandshake(nodeName, lane), frame, localRequests::completeRequest);
+                    new InboundMessage(localAddress, frame, localRequests::completeRequest);
             (lane == Lane.CONTROL ? controlGroup : localDeliveryLoop).execute(() -> dispatchMessage(message));
             return true;
         }
@@ -432,7 +467,7 @@ public final class Transport implements AutoCloseable {
 
     private OutboundConnection scheduleConnection(Route route) {
         OutboundConnection connection = new OutboundConnection(
-                refusalLog, () -> silenceListeners.forEach(listener -> listener.accept(route.destination, route.lane)));
+                refusalLog, () -> silenceListeners.forEach(listener -> listener.accept(route.destination, route.lane)), frame -> dispatchMessage(new InboundMessage(route.destination, frame, _ -> {})));
         connection.enqueueFrame(
                 createHandshake(route.destination.name(), route.lane).toFrame());
         long nowNanos = System.nanoTime();

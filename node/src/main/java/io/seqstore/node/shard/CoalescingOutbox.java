@@ -4,6 +4,7 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.port.Outbox;
 import io.seqstore.transport.Lane;
 import java.util.ArrayList;
@@ -27,7 +28,18 @@ final class CoalescingOutbox implements Outbox {
     private static final long MAX_DELAY_MILLIS = Timeouts.LAZY_SEND_MILLIS - 25;
 
     interface FrameSender {
-        void sendFrame(String nodeName, Lane lane, WireWriter frame);
+        /** @param isReply whether all messages go to primaries */
+        void sendFrame(String nodeName, Lane lane, WireWriter frame, boolean isReply);
+    }
+
+    private static final class OpenFrame {
+        final WireWriter payload = new WireWriter();
+        boolean isReply = true;
+
+        void addMessage(ShardMessage message) {
+            message.writeTo(payload);
+            isReply &= message.payload() instanceof ToPrimary;
+        }
     }
 
     private record LazyMessages(long dueMillis, List<ShardMessage> messages) {}
@@ -39,8 +51,8 @@ final class CoalescingOutbox implements Outbox {
     /** By node, in the order of their deadlines. A node that has an open frame of the DATA lane has no entry. */
     private final SequencedMap<String, LazyMessages> lazyMessages = new LinkedHashMap<>();
 
-    private final Map<String, WireWriter> dataFrames = new HashMap<>();
-    private final Map<String, WireWriter> recoveryFrames = new HashMap<>();
+    private final Map<String, OpenFrame> dataFrames = new HashMap<>();
+    private final Map<String, OpenFrame> recoveryFrames = new HashMap<>();
 
     CoalescingOutbox(FrameSender sender, Supplier<NodePressure> localPressure, LongSupplier clock) {
         this.sender = sender;
@@ -54,11 +66,11 @@ final class CoalescingOutbox implements Outbox {
             return;
         }
         Lane lane = message.isRecoveryTraffic() ? Lane.RECOVERY : Lane.DATA;
-        WireWriter frame = openFrame(nodeName, lane);
-        message.writeTo(frame);
-        if (frame.getLength() >= TARGET_FRAME_BYTES) {
+        OpenFrame frame = openFrame(nodeName, lane);
+        frame.addMessage(message);
+        if (frame.payload.getLength() >= TARGET_FRAME_BYTES) {
             getFrames(lane).remove(nodeName);
-            sender.sendFrame(nodeName, lane, frame);
+            sender.sendFrame(nodeName, lane, frame.payload, frame.isReply);
         }
     }
 
@@ -91,15 +103,16 @@ final class CoalescingOutbox implements Outbox {
     }
 
     /** A new frame of the DATA lane starts with the lazy messages, which keeps the order of all messages. */
-    private WireWriter openFrame(String nodeName, Lane lane) {
-        WireWriter frame = getFrames(lane).get(nodeName);
+    private OpenFrame openFrame(String nodeName, Lane lane) {
+        OpenFrame frame = getFrames(lane).get(nodeName);
         if (frame == null) {
-            frame = localPressure.get().writeTo(new WireWriter());
+            frame = new OpenFrame();
+            localPressure.get().writeTo(frame.payload);
             getFrames(lane).put(nodeName, frame);
             LazyMessages waiting = lane == Lane.DATA ? lazyMessages.remove(nodeName) : null;
             if (waiting != null) {
                 for (ShardMessage message : waiting.messages()) {
-                    message.writeTo(frame);
+                    frame.addMessage(message);
                 }
             }
         }
@@ -112,14 +125,14 @@ final class CoalescingOutbox implements Outbox {
     }
 
     private void flushLane(Lane lane) {
-        Map<String, WireWriter> frames = getFrames(lane);
+        Map<String, OpenFrame> frames = getFrames(lane);
         if (!frames.isEmpty()) {
-            frames.forEach((nodeName, frame) -> sender.sendFrame(nodeName, lane, frame));
+            frames.forEach((nodeName, frame) -> sender.sendFrame(nodeName, lane, frame.payload, frame.isReply));
             frames.clear();
         }
     }
 
-    private Map<String, WireWriter> getFrames(Lane lane) {
+    private Map<String, OpenFrame> getFrames(Lane lane) {
         return lane == Lane.RECOVERY ? recoveryFrames : dataFrames;
     }
 }

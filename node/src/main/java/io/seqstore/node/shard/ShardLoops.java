@@ -4,6 +4,7 @@ import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.transport.Disconnection;
@@ -27,7 +28,7 @@ public final class ShardLoops {
         Transport transport = peers.getTransport();
         for (EventExecutor thread : transport.getDataEventLoopGroup()) {
             CoalescingOutbox outbox = new CoalescingOutbox(
-                    (nodeName, lane, frame) -> peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame),
+                    this::sendFrame,
                     pressure::getLocalPressure,
                     ShardLoop::getMonotonicMillis);
             loops.add(new ShardLoop(thread, outbox));
@@ -52,6 +53,14 @@ public final class ShardLoops {
     void notifyHosts(Consumer<ShardHost> event) {
         for (ShardLoop loop : loops) {
             loop.notifyHost(event);
+        }
+    }
+
+    private void sendFrame(String nodeName, Lane lane, WireWriter frame, boolean isReply) {
+        if (isReply) {
+            peers.sendReply(nodeName, lane, MessageTypes.REPLICATION, frame);
+        } else {
+            peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame);
         }
     }
 

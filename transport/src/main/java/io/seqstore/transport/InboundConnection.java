@@ -17,7 +17,6 @@ final class InboundConnection extends Connection {
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final long PONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-
     /** After a longer silence, the peer may have given the connection up without this node noticing. */
     private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -81,7 +80,8 @@ final class InboundConnection extends Connection {
         }
         lastFrameNanos = System.nanoTime();
         switch (frame.kind()) {
-            case MESSAGE, REQUEST -> transport.dispatchMessage(new InboundMessage(sender.sender(), frame, this::sendFrame));
+            case MESSAGE, REQUEST ->
+                transport.dispatchMessage(new InboundMessage(sender.sender(), frame, this::sendFrame));
             case PING -> sendFrame(Frame.PONG);
             default -> throw new CorruptDataException("unexpected frame kind=" + frame.kind() + " from " + sender);
         }

@@ -78,8 +78,10 @@ final class OutboundConnection extends Connection {
             awaitingSinceNanos = System.nanoTime();
         }
         if (livenessTimer == null) {
-            long offsetNanos = Math.floorMod(System.nanoTime() + CHECK_GRID_NANOS / 2, CHECK_GRID_NANOS) - CHECK_GRID_NANOS / 2;
-            livenessTimer = channel.eventLoop().schedule(() -> checkLiveness(channel), CHECK_INTERVAL_NANOS - offsetNanos, TimeUnit.NANOSECONDS);
+            long offsetNanos =
+                    Math.floorMod(System.nanoTime() + CHECK_GRID_NANOS / 2, CHECK_GRID_NANOS) - CHECK_GRID_NANOS / 2;
+            livenessTimer = channel.eventLoop()
+                    .schedule(() -> checkLiveness(channel), CHECK_INTERVAL_NANOS - offsetNanos, TimeUnit.NANOSECONDS);
         }
     }
 

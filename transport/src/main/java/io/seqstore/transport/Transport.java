@@ -428,8 +428,7 @@ public final class Transport implements AutoCloseable {
                     .addRequest(frame.correlationId(), response);
         }
         if (connection == null) {
-            InboundMessage message =
-                    new InboundMessage(localAddress, frame, localRequests::completeRequest);
+            InboundMessage message = new InboundMessage(localAddress, frame, localRequests::completeRequest);
             (lane == Lane.CONTROL ? controlGroup : localDeliveryLoop).execute(() -> dispatchMessage(message));
             return true;
         }
@@ -467,7 +466,9 @@ public final class Transport implements AutoCloseable {
 
     private OutboundConnection scheduleConnection(Route route) {
         OutboundConnection connection = new OutboundConnection(
-                refusalLog, () -> silenceListeners.forEach(listener -> listener.accept(route.destination, route.lane)), frame -> dispatchMessage(new InboundMessage(route.destination, frame, _ -> {})));
+                refusalLog,
+                () -> silenceListeners.forEach(listener -> listener.accept(route.destination, route.lane)),
+                frame -> dispatchMessage(new InboundMessage(route.destination, frame, _ -> {})));
         connection.enqueueFrame(
                 createHandshake(route.destination.name(), route.lane).toFrame());
         long nowNanos = System.nanoTime();

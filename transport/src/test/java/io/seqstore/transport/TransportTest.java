@@ -224,7 +224,8 @@ class TransportTest {
             sender.setFeatureLevel(2);
             Transport receiver = startTransport("receiver");
             receiver.registerHandler(
-                    OTHER, _ -> receiver.sendReply(sender.getLocalAddress(), Lane.DATA, OTHER, new WireWriter().writeInt(7)));
+                    OTHER,
+                    _ -> receiver.sendReply(sender.getLocalAddress(), Lane.DATA, OTHER, new WireWriter().writeInt(7)));
             CompletableFuture<InboundMessage> reply = new CompletableFuture<>();
             sender.registerHandler(OTHER, reply::complete);
 

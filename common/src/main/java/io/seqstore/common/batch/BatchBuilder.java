@@ -13,13 +13,14 @@ import org.jspecify.annotations.Nullable;
 /** Encodes one {@link Batch}. Operations are added in ascending sequence order. Not thread-safe. */
 public final class BatchBuilder {
     private static final byte[] EMPTY_SOURCE = new byte[0];
+    private static final long[] NO_VALUES = new long[0];
 
     private final long term;
     private final long mappingVersion;
     private final SourceBlocks.Builder sources = new SourceBlocks.Builder();
     private final List<RequestId> requestIds = new ArrayList<>();
     private final WireWriter keys = new WireWriter(0);
-    private final long[][] columns = new long[BatchColumn.ALL.size()][4];
+    private final long[][] columns = new long[BatchColumn.ALL.size()][];
     private int operationCount;
     private boolean sealed;
     private long firstAddedSeqNo = Operation.NO_SEQ_NO;
@@ -28,6 +29,7 @@ public final class BatchBuilder {
     public BatchBuilder(long term, long mappingVersion) {
         this.term = term;
         this.mappingVersion = mappingVersion;
+        Arrays.fill(columns, NO_VALUES);
     }
 
     /** Stamps a request for which {@link WriteRequest#hasOnlyGeneratedIds} holds. Without routing there is no work per item. */
@@ -217,8 +219,11 @@ public final class BatchBuilder {
 
     private void reserveOperations(int count) {
         if (operationCount + count > columns[0].length) {
-            int capacity = Math.max(operationCount + count, operationCount * (operationCount < 1024 ? 4 : 2));
-            Arrays.setAll(columns, index -> Arrays.copyOf(columns[index], capacity));
+            int capacity =
+                    Math.max(operationCount + count, Math.max(4, operationCount * (operationCount < 1024 ? 4 : 2)));
+            for (int index = 0; index < columns.length; index++) {
+                columns[index] = Arrays.copyOf(columns[index], capacity);
+            }
         }
     }
 

@@ -5,6 +5,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +18,7 @@ import org.pcollections.TreePMap;
 
 /**
  * One committed version of the cluster's metadata. Immutable. Versions share structure, so applying a delta costs
- * O(log n) per changed record.
+ * O(log n) per changed record, and O(nodes) if it changes a node.
  */
 public final class ClusterMetadata {
     /** Version 0, with an empty cluster uuid. */
@@ -28,6 +29,10 @@ public final class ClusterMetadata {
     private final long recordChecksum;
     private final long recordBytes;
     private final TreePMap<String, NodeMetadata> nodes;
+
+    /** A write looks up about ten nodes. The map is rebuilt when a node changes, which is rare. */
+    private final Map<String, NodeMetadata> nodesByName;
+
     private final IndexTable indices;
     private final TreePMap<ShardId, ShardMetadata> shards;
     private final TreePMap<EntryKey, MetadataEntry> entries;
@@ -42,6 +47,7 @@ public final class ClusterMetadata {
         recordChecksum = 0;
         recordBytes = 0;
         nodes = TreePMap.empty();
+        nodesByName = new HashMap<>();
         indices = IndexTable.EMPTY;
         shards = TreePMap.empty();
         entries = TreePMap.empty();
@@ -65,6 +71,9 @@ public final class ClusterMetadata {
                 NodeMetadata::name,
                 NodeMetadata::writeTo,
                 checksum);
+        nodesByName = delta.changedNodes().isEmpty() && delta.deletedNodes().isEmpty()
+                ? base.nodesByName
+                : new HashMap<>(nodes);
         shards = updateMap(
                 base.shards,
                 deletedShards,
@@ -140,7 +149,7 @@ public final class ClusterMetadata {
     }
 
     public @Nullable NodeMetadata findNode(String name) {
-        return nodes.get(name);
+        return nodesByName.get(name);
     }
 
     /** Throws a status 404 error if the node is not registered. */

@@ -27,10 +27,8 @@ public final class ShardLoops {
         this.pressure = pressure;
         Transport transport = peers.getTransport();
         for (EventExecutor thread : transport.getDataEventLoopGroup()) {
-            CoalescingOutbox outbox = new CoalescingOutbox(
-                    this::sendFrame,
-                    pressure::getLocalPressure,
-                    ShardLoop::getMonotonicMillis);
+            CoalescingOutbox outbox =
+                    new CoalescingOutbox(this::sendFrame, pressure::getLocalPressure, ShardLoop::getMonotonicMillis);
             loops.add(new ShardLoop(thread, outbox));
         }
         transport.registerHandler(MessageTypes.REPLICATION, this::dispatchFrame);

@@ -19,7 +19,6 @@ import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 
 /** The primary's side of a write: it admits, delays or refuses an attempt before it takes sequence numbers. */
 final class WriteAdmission {
@@ -107,11 +106,11 @@ final class WriteAdmission {
     }
 
     private static long countUpdates(WriteRequest request) {
-        return request.hasOnlyGeneratedIds()
-                ? 0
-                : IntStream.range(0, request.getItemCount())
-                        .filter(index -> request.getItem(index).action() == WriteAction.UPDATE)
-                        .count();
+        long updateCount = 0;
+        for (int index = 0; !request.hasOnlyGeneratedIds() && index < request.getItemCount(); index++) {
+            updateCount += request.getItem(index).action() == WriteAction.UPDATE ? 1 : 0;
+        }
+        return updateCount;
     }
 
     private static long computeDelayMillis(int backlogPercent) {

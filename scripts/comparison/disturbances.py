@@ -1,6 +1,7 @@
 """Scenarios that compare the latency of bulks and searches before and during a disturbance."""
 
 import csv
+import dataclasses
 import json
 import shutil
 import signal
@@ -16,6 +17,9 @@ from comparison.clusters import NODE_RANGE, Cluster, wait_until
 from comparison.runs import Report, Run, measure_peak_rate, wait_for_report
 
 STEADY_SECONDS = 15
+SETTLING_SECONDS = 5
+# Each of the first two nodes warms up for up to 30 s before the next may stop.
+MIN_RESTART_SECONDS = 110
 HEAVY_CLIENT_COUNT = 10
 
 
@@ -56,6 +60,7 @@ def measure_disturbance(
     time.sleep(STEADY_SECONDS)
     disturbance_time = time.time()
     disturb()
+    disturbance_seconds = time.time() - disturbance_time
     if time.time() > load_end_time:
         raise RuntimeError(f"the disturbance outlasted the load; raise --duration={run.duration_seconds}")
     report = wait_for_report(bench)
@@ -63,7 +68,14 @@ def measure_disturbance(
     for kind, log_file in logs.items():
         report[f"steady_{kind}_ms"] = summarize_log(log_file, steady_time, disturbance_time)
         report[f"disturbed_{kind}_ms"] = summarize_log(log_file, disturbance_time, disturbance_time + run.duration_seconds)
-    return report
+    report["settled_search_ms"] = summarize_log(
+        logs["search"], disturbance_time + SETTLING_SECONDS, disturbance_time + run.duration_seconds
+    )
+    return report | {"disturbance_seconds": round(disturbance_seconds, 1)}
+
+
+def extend_for_restarts(run: Run) -> Run:
+    return dataclasses.replace(run, duration_seconds=max(run.duration_seconds, MIN_RESTART_SECONDS))
 
 
 def format_relative_load(run: Run, fraction_of_peak: float) -> str:
@@ -97,7 +109,7 @@ def measure_rolling_restart(run: Run) -> Report:
             stop_node(run.cluster, index, signal.SIGTERM)
             start_node(run.cluster, index)
 
-    return measure_disturbance(run, format_relative_load(run, 0.6), restart_nodes)
+    return measure_disturbance(extend_for_restarts(run), format_relative_load(run, 0.6), restart_nodes)
 
 
 def measure_disk_replacement(run: Run) -> Report:
@@ -110,7 +122,8 @@ def measure_disk_replacement(run: Run) -> Report:
             shutil.rmtree(run.cluster.directory / f"node-{index}")
             start_node(run.cluster, index)
 
-    return measure_disturbance(run, f"{format_relative_load(run, 0.3)} --preload=5000000", replace_disks)
+    options = f"{format_relative_load(run, 0.3)} --preload=5000000"
+    return measure_disturbance(extend_for_restarts(run), options, replace_disks)
 
 
 def measure_rack_return(run: Run) -> Report:

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 
-from comparison import disturbances
+from comparison import copies, disturbances
 from comparison.clusters import NODE_RANGE, Cluster, wait_until
 from comparison.runs import Report, Run, measure_load, measure_peak_rate, wait_for_report
 
@@ -285,6 +285,7 @@ DISTURBANCE_METRICS = tuple(
     for phase in ("steady", "disturbed")
     for percentile in ("p50", "p99")
 )
+RESTART_METRICS = (*DISTURBANCE_METRICS, "disturbance_seconds")
 DENSE_OPTIONS = "--shards=45 --searches-per-second=10"
 DENSE_RATE = 10 * NODE_DOCUMENTS_PER_SECOND
 STALL_METRICS = ("stall_ms", "failed_documents")
@@ -343,10 +344,17 @@ SCENARIOS: dict[str, Scenario] = {
     "beside-large-flood": Scenario(partial(measure_beside_flood, "--writers=160"), FLOOD_METRICS),
     "beside-unindexed-flood": Scenario(partial(measure_beside_flood, "--writers=256 --mapping=disabled"), FLOOD_METRICS),
     "beside-heavy-searches": Scenario(disturbances.measure_heavy_searches, DISTURBANCE_METRICS),
-    "rolling-restart": Scenario(disturbances.measure_rolling_restart, DISTURBANCE_METRICS, seqstore_only=True),
-    "disk-replacement": Scenario(disturbances.measure_disk_replacement, DISTURBANCE_METRICS, seqstore_only=True),
+    "rolling-restart": Scenario(disturbances.measure_rolling_restart, RESTART_METRICS, seqstore_only=True),
+    "disk-replacement": Scenario(disturbances.measure_disk_replacement, RESTART_METRICS, seqstore_only=True),
     "rack-return": Scenario(disturbances.measure_rack_return, DISTURBANCE_METRICS, seqstore_only=True),
-    "mostly-paused": Scenario(disturbances.measure_mostly_paused_node, DISTURBANCE_METRICS, seqstore_only=True),
+    "mostly-paused": Scenario(
+        disturbances.measure_mostly_paused_node, (*DISTURBANCE_METRICS, "settled_search_ms.p50"), seqstore_only=True
+    ),
+    "new-copy": Scenario(
+        copies.measure_new_copy, ("in_sync_seconds", "searchable_seconds", "cpu_seconds"), seqstore_only=True
+    ),
+    "450-copies-return": Scenario(copies.measure_many_copies, ("in_sync_seconds",), seqstore_only=True),
+    "one-shard-searches": Scenario(copies.measure_one_shard_searches, ("searches_per_second",), seqstore_only=True),
     "sigterm": Scenario(partial(measure_signal, signal.SIGTERM, False), STALL_METRICS),
     "sigterm-leader": Scenario(partial(measure_signal, signal.SIGTERM, True), STALL_METRICS),
     "kill": Scenario(partial(measure_signal, signal.SIGKILL, False), STALL_METRICS),

@@ -9,6 +9,11 @@
   <artifactId>seqstore-node</artifactId>
   <description>Shard event loops, request routing and recovery scheduling</description>
 
+  <properties>
+    <!-- The version that lucene-expressions uses. -->
+    <antlr.version>4.13.2</antlr.version>
+  </properties>
+
   <dependencyManagement>
     <dependencies>
       <dependency>
@@ -114,5 +119,31 @@
       <artifactId>url-connection-client</artifactId>
       <scope>runtime</scope>
     </dependency>
+    <dependency>
+      <groupId>org.antlr</groupId>
+      <artifactId>antlr4-runtime</artifactId>
+      <version>${antlr.version}</version>
+    </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <groupId>org.antlr</groupId>
+        <artifactId>antlr4-maven-plugin</artifactId>
+        <version>${antlr.version}</version>
+        <configuration>
+          <listener>false</listener>
+          <treatWarningsAsErrors>true</treatWarningsAsErrors>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>antlr4</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -28,6 +28,13 @@ async function checkClient(modulePath, url, index) {
     { key: "even", doc_count: 3 },
     { key: "odd", doc_count: 2 },
   ]);
+  const { records } = await client.helpers
+    .esql({ query: `FROM ${index} | WHERE number < ? | STATS lines = COUNT(*) BY parity | SORT parity | LIMIT 5`, params: [5] })
+    .toRecords();
+  assert.deepEqual(records, [
+    { lines: 3, parity: "even" },
+    { lines: 2, parity: "odd" },
+  ]);
   const scrolled = [];
   for await (const document of client.helpers.scrollDocuments({ index, size: 1000, sort: ["number"] })) {
     scrolled.push(document);

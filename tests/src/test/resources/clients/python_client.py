@@ -34,6 +34,10 @@ def check_client(module_name: str, url: str, index: str) -> None:
     client.indices.refresh(index=index)
     hits = client.search(index=index, body={"query": {"match": {"message": "edited"}}})["hits"]["hits"]
     assert [hit["_id"] for hit in hits] == ["7"], hits
+    if module_name == "elasticsearch":
+        query = f"FROM {index} | WHERE number == ?number | KEEP number, message | LIMIT 5"
+        assert client.esql.query(query=query, params=[{"number": 8}])["values"] == [[8, "línea 8"]]
+        assert client.esql.query(query=query, params=[{"number": 8}], format="csv").body == "number,message\r\n8,línea 8\r\n"
     numbers = sorted(hit["_source"]["number"] for hit in helpers.scan(client, index=index))
     assert numbers == list(range(1, DOCUMENT_COUNT))
     assert client.indices.delete(index=index)["acknowledged"]

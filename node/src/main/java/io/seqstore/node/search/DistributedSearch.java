@@ -16,6 +16,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;
@@ -145,7 +146,7 @@ public final class DistributedSearch implements AutoCloseable {
     }
 
     private SearchResult executePhases(SearchTask task) throws IOException, InterruptedException {
-        SearchSource source = SearchSource.parse(request.body(), nowMillis);
+        SearchSource source = PlannedSearch.parseLocalBody(request.body(), nowMillis);
         validateSource(source);
         AggregationExecutor aggregationExecutor = createAggregationExecutor(task);
         SearchResult result = new SearchResult(

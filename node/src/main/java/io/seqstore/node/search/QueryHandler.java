@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.QueryResult;
@@ -106,9 +107,14 @@ final class QueryHandler {
         try (var _ = statistics.fetches.startShard();
                 QueryContext queryContext =
                         new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
-            shard.view()
-                    .runGuarded(() -> new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext)
-                            .renderHits(hits, shard::loadDocuments, consumer));
+            shard.view().runGuarded(() -> {
+                if (source.query() instanceof PlannedSearch esql) {
+                    esql.renderHits(hits, queryContext, shard::loadDocuments, consumer);
+                } else {
+                    new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext)
+                            .renderHits(hits, shard::loadDocuments, consumer);
+                }
+            });
         } catch (CorruptDataException e) {
             throw e.toUnavailableCopy();
         } catch (IOException e) {
@@ -127,7 +133,8 @@ final class QueryHandler {
             this.task = task;
             task.reserveBytes((long) PARSED_BYTES_PER_BODY_BYTE * request.body().length);
             try {
-                this.source = SearchSource.parse(Json.MAPPER.readTree(request.body()), request.nowMillis());
+                this.source =
+                        PlannedSearch.parseRemoteBody(Json.MAPPER.readTree(request.body()), request.nowMillis(), task);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

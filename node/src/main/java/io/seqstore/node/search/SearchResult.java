@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.search.aggregation.AggregationResults;
 import io.seqstore.search.aggregation.RenderContext;
 import io.seqstore.search.execution.QueryResult;
 import io.seqstore.search.execution.SearchSource;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /** The merged outcome of a search, or of one page of a scroll. */
@@ -69,6 +71,15 @@ public final class SearchResult {
 
     public long getTotalHits() {
         return queryResult.getTotalHits();
+    }
+
+    public AggregationResults getAggregations() {
+        return queryResult.getAggregations();
+    }
+
+    /** Runs work on the merged results as a job of the search if they are large. Blocks. */
+    public void runFinalComputation(IORunnable computation) throws IOException {
+        aggregationExecutor.renderResult(computation);
     }
 
     /** Returns each hit as a JSON object, without its sort values. */

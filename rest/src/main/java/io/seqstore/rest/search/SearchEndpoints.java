@@ -54,6 +54,7 @@ public final class SearchEndpoints {
                 .handleBlocking(endpoints::refreshIndices);
         new MultiSearchEndpoint(service, catalog).register(router);
         new PointInTimeEndpoints(service, catalog).register(router);
+        new EsqlEndpoint(service, catalog).register(router);
         new TermsEnumEndpoint(service, catalog).register(router);
         new ScrollEndpoints(service, service.getScrolls()).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);
@@ -83,10 +84,14 @@ public final class SearchEndpoints {
 
     /** Keeps {@code body} charged to the budget of searches until the client has read it. */
     static RestResponse createResponse(SearchService service, RestRequest request, byte[] body) {
+        return createResponse(service, request, RestResponse.JSON_TYPE, body);
+    }
+
+    static RestResponse createResponse(SearchService service, RestRequest request, String contentType, byte[] body) {
         SearchTask reservation = service.createTask();
         reservation.recordBytes(body.length);
         request.getBody().setReleaseListener(reservation::close);
-        return RestResponse.ofBytes(200, RestResponse.JSON_TYPE, body);
+        return RestResponse.ofBytes(200, contentType, body);
     }
 
     static void renderResult(SearchResult result, RestRequest request, JsonGenerator generator) throws IOException {

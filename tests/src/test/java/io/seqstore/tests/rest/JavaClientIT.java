@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import co.elastic.clients.elasticsearch.ElasticsearchClient;
 import co.elastic.clients.elasticsearch._helpers.bulk.BulkIngester;
+import co.elastic.clients.elasticsearch._helpers.esql.objects.ObjectsEsqlAdapter;
 import co.elastic.clients.elasticsearch._types.ElasticsearchException;
 import co.elastic.clients.elasticsearch._types.HealthStatus;
 import co.elastic.clients.elasticsearch._types.Refresh;
@@ -78,6 +79,12 @@ class JavaClientIT extends SharedCluster {
             assertThat(response.aggregations().get("levels").sterms().buckets().array())
                     .map(bucket -> bucket.key().stringValue() + "=" + bucket.docCount())
                     .containsExactly("INFO=2000", "ERROR=500");
+            assertThat(reader.esql()
+                            .query(
+                                    ObjectsEsqlAdapter.of(LogLine.class),
+                                    "FROM java-* | WHERE number > ? | SORT number | KEEP number, level, message",
+                                    4997))
+                    .containsExactly(LogLine.of(4998), LogLine.of(4999));
 
             BulkResponse bulk = writer.bulk(request -> request.index(INDEX)
                     .operations(operation ->

@@ -61,6 +61,9 @@ class MixedReleaseAggregationIT {
                     "{'aggs':{'times':{'auto_date_histogram':{'field':'time'}}}}");
             assertThat(refusal.status()).isEqualTo(400);
             assertThat(refusal.text()).contains("needs feature level 3");
+            assertThat(sendRequest(cluster, upgradedNode, "POST", "/_query", "{'query':'FROM logs'}")
+                            .text())
+                    .contains("ES|QL needs feature level 3");
         }
     }
 

@@ -1,0 +1,213 @@
+package io.seqstore.node.esql;
+
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.query.Column;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.QueryParser;
+import io.seqstore.search.query.SegmentMatches;
+import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.query.ValueType;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.apache.lucene.index.LeafReader;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.index.Terms;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the stored variables of one shard's documents: from doc values, from sources, or by running a query. Not thread-safe. */
+final class DocumentReader {
+    private final QueryContext context;
+    private final Evaluation evaluation;
+    private final SourceReader sources;
+    private final Map<Variable, VariableReader> readers = new HashMap<>();
+    private final List<TermDictionary> dictionaries = new ArrayList<>();
+    private final DocumentBatch batch = new DocumentBatch();
+    private @Nullable LeafReaderContext segment;
+    private boolean isSparse;
+
+    private interface BlockReader {
+        Block readBlock(int[] documents, Page page) throws IOException;
+    }
+
+    private interface SegmentOpener {
+        BlockReader openSegment(LeafReaderContext segment) throws IOException;
+    }
+
+    /** Opens a segment when the variable is first read in it. */
+    private static final class VariableReader {
+        final SegmentOpener opener;
+
+        @Nullable
+        BlockReader current;
+
+        VariableReader(SegmentOpener opener) {
+            this.opener = opener;
+        }
+    }
+
+    DocumentReader(
+            List<Variable> variables,
+            QueryContext context,
+            Function<long[], List<StoredDocument>> documentLoader,
+            Evaluation evaluation)
+            throws IOException {
+        this.context = context;
+        this.evaluation = evaluation;
+        sources = new SourceReader(context, documentLoader);
+        for (Variable variable : variables) {
+            readers.put(
+                    variable,
+                    new VariableReader(
+                            variable.field != null ? createOpener(variable.field) : createQueryOpener(variable)));
+        }
+        readers.put(
+                SourceReader.DOCUMENT,
+                new VariableReader(opened -> (documents, page) -> sources.readDocuments(opened, documents, page)));
+    }
+
+    /** @param readsFewDocuments whether reading their sources costs less than building the terms that the segment does not store */
+    void openSegment(LeafReaderContext newSegment, boolean readsFewDocuments) {
+        segment = newSegment;
+        isSparse = readsFewDocuments;
+    }
+
+    /** Ends the use of the segment's blocks. */
+    void closeSegment() throws IOException {
+        for (TermDictionary dictionary : dictionaries) {
+            dictionary.close();
+        }
+        dictionaries.clear();
+        readers.values().forEach(reader -> reader.current = null);
+    }
+
+    Block readBlock(Variable variable, int[] documents, Page page) {
+        VariableReader reader = requireNonNull(readers.get(variable));
+        try {
+            if (reader.current == null) {
+                reader.current = reader.opener.openSegment(requireNonNull(segment));
+            }
+            return reader.current.readBlock(documents, page);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private SegmentOpener createQueryOpener(Variable variable) throws IOException {
+        Weight weight = context.createWeight(
+                new QueryParser(context.getNowMillis()).parseQuery(variable.query), ScoreMode.COMPLETE_NO_SCORES);
+        context.reserveBytes(context.getMaxSegmentSize() / Byte.SIZE);
+        return opened -> {
+            FixedBitSet matches = new SegmentMatches(context, opened, weight).toBitSet();
+            return (documents, _) -> Block.ofNumbers(
+                    DataType.BOOLEAN,
+                    documents.length,
+                    null,
+                    Arrays.stream(documents)
+                            .mapToLong(document -> matches.get(document) ? 1 : 0)
+                            .toArray(),
+                    null);
+        };
+    }
+
+    private SegmentOpener createOpener(Field field) {
+        String name = field.name();
+        DataType type = field.type();
+        if (name.equals(Field.ID) || name.equals(Field.VERSION)) {
+            return _ -> (_, page) -> SourceReader.selectCells(name, type, page);
+        }
+        SearchField stored = type == DataType.UNSUPPORTED || name.equals(Field.INDEX)
+                ? null
+                : context.getView().getField(name);
+        if (stored == null) {
+            Object cell = name.equals(Field.INDEX) ? context.getIndex().name() : null;
+            return _ -> (_, page) -> Block.ofConstant(type, cell, page);
+        }
+        if (!type.isString() || FieldCatalog.isMetadataName(name)) {
+            return createColumnOpener(name, type);
+        }
+        sources.addField(name, stored);
+        SearchField keyword = findCompleteKeyword(stored);
+        SegmentOpener columnOpener = keyword == null ? null : createColumnOpener(keyword.getName(), type);
+        return opened -> {
+            if (keyword != null
+                    && columnOpener != null
+                    && (!isSparse
+                            || keyword.getMapping().getConstantValue() != null
+                            || hasStoredTerms(keyword, opened.reader()))) {
+                return columnOpener.openSegment(opened);
+            }
+            return (_, page) -> SourceReader.selectCells(name, type, page);
+        };
+    }
+
+    /** Returns the field or multi-field whose doc values have all values of the string {@code field}, or null. */
+    private @Nullable SearchField findCompleteKeyword(SearchField field) {
+        if (field.getMapping().isAggregatable()) {
+            return field;
+        }
+        FieldMapping keyword =
+                field.getKind() == FieldKind.TEXT && !field.isUntyped() ? Field.findKeyword(field.getMapping()) : null;
+        return keyword == null || context.getView().getFields().hasIgnoredValues(keyword.name())
+                ? null
+                : context.getView().getField(keyword.name());
+    }
+
+    /** A tail has to invert a field first, and a hashed keyword is restored from all sources of its segment. */
+    private static boolean hasStoredTerms(SearchField keyword, LeafReader reader) throws IOException {
+        Terms terms = reader.terms(keyword.getIndexedName());
+        return terms == null || (reader instanceof SegmentLeaf && terms.size() >= 0);
+    }
+
+    private SegmentOpener createColumnOpener(String name, DataType type) {
+        ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
+        context.reserveBytes(12L * Page.CAPACITY);
+        Column column = new Column(type == DataType.DOUBLE ? source.withType(ValueType.DOUBLE) : source);
+        boolean scalesDates = type == DataType.DATE_NANOS && source.getType() == ValueType.DATE;
+        return opened -> {
+            column.openSegment(opened);
+            TermDictionary dictionary = type.isEncoded() ? null : new TermDictionary(column, type, evaluation);
+            if (dictionary != null) {
+                dictionaries.add(dictionary);
+            }
+            return (documents, _) -> {
+                Block block = readColumn(column, type, dictionary, documents);
+                return scalesDates ? block.mapNumbers(type, TimeUnit.MILLISECONDS::toNanos) : block;
+            };
+        };
+    }
+
+    private Block readColumn(Column column, DataType type, @Nullable TermDictionary dictionary, int[] documents)
+            throws IOException {
+        System.arraycopy(documents, 0, batch.documents, 0, documents.length);
+        batch.count = documents.length;
+        int valueCount = column.hasValues() ? column.readValues(batch) : 0;
+        int[] offsets = column.isDense() ? null : new int[documents.length + 1];
+        if (offsets != null) {
+            for (int index = 0; index < valueCount; index++) {
+                offsets[column.positions[index] + 1]++;
+            }
+            for (int row = 0; row < documents.length; row++) {
+                offsets[row + 1] += offsets[row];
+            }
+        }
+        return Block.ofNumbers(type, documents.length, offsets, Arrays.copyOf(column.values, valueCount), dictionary);
+    }
+}

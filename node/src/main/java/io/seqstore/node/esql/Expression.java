@@ -1,0 +1,11 @@
+package io.seqstore.node.esql;
+
+/** A typed expression. Immutable and thread-safe. */
+sealed interface Expression permits Literal, Variable, Call {
+    DataType type();
+
+    /** Returns the depth of the recursion that evaluates it. */
+    int getDepth();
+
+    Block evaluate(Page page);
+}

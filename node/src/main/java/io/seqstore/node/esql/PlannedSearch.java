@@ -1,0 +1,144 @@
+package io.seqstore.node.esql;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.POJONode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.Wildcards;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.aggregation.Aggregations;
+import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.fetch.HitRenderer;
+import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.search.index.ViewFields;
+import io.seqstore.search.query.QueryContext;
+import io.seqstore.search.query.QueryDefinition;
+import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.sort.Hit;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.Query;
+
+/** The query of a search that runs a {@link Plan}. Before a shard is searched, it checks that the plan fits the shard's fields. */
+public final class PlannedSearch implements QueryDefinition {
+    /** The coordinator's metadata lacked a field or type of the shard. */
+    static final String STALE_FIELDS_ERROR_TYPE = "stale_fields_exception";
+
+    private static final int ROWS_PER_FETCH = 256;
+
+    private final Plan plan;
+    private final QueryDefinition query;
+
+    private PlannedSearch(Plan plan, QueryDefinition query) {
+        this.plan = plan;
+        this.query = query;
+    }
+
+    /** As {@link SearchSource#parse}, on the coordinator. A client cannot send a plan, which is an object and not JSON. */
+    public static SearchSource parseLocalBody(ObjectNode body, long nowMillis) {
+        return body.get(Plan.BODY_KEY) instanceof POJONode node && node.getPojo() instanceof Plan plan
+                ? createSource(plan, body, nowMillis)
+                : SearchSource.parse(body, nowMillis);
+    }
+
+    /** As {@link SearchSource#parse}, for the body that a coordinator has sent. */
+    public static SearchSource parseRemoteBody(JsonNode body, long nowMillis, SearchTask task) throws IOException {
+        JsonNode definition = body.get(Plan.BODY_KEY);
+        return definition == null
+                ? SearchSource.parse(body, nowMillis)
+                : createSource(
+                        new Plan(Json.MAPPER.treeToValue(definition, Plan.Definition.class), new Evaluation(task)),
+                        (ObjectNode) body,
+                        nowMillis);
+    }
+
+    private static SearchSource createSource(Plan plan, ObjectNode body, long nowMillis) {
+        SearchSource source =
+                SearchSource.parse(body.objectNode().<ObjectNode>setAll(body).without(Plan.BODY_KEY), nowMillis);
+        return source.withQueryAndAggregations(
+                new PlannedSearch(plan, source.query()),
+                plan.strategy == Plan.Strategy.SCAN
+                        ? Aggregations.ofSingle(new ScanAggregation(plan))
+                        : source.aggregations());
+    }
+
+    @Override
+    public Query toQuery(QueryContext context) {
+        checkFields(context.getView().getFields());
+        return query.toQuery(context);
+    }
+
+    private void checkFields(ViewFields view) {
+        Set<String> patterns = plan.parsedQuery.fieldPatterns();
+        if (!view.unsettledSegments().isEmpty()) {
+            // These throw for a field whose type is undecided.
+            patterns.forEach(pattern -> {
+                var _ = Wildcards.isPattern(pattern) ? view.expandPattern(pattern) : view.getVariants(pattern);
+            });
+        }
+        Map<String, Field> shardFields = Schema.resolveFields(patterns, List.of(view.catalog()));
+        for (Field planned : plan.getDefinition().fields()) {
+            Field actual = shardFields.remove(planned.name());
+            if (actual != null && !planned.merge(actual).equals(planned)) {
+                throw createStaleFieldError(planned.name());
+            }
+        }
+        if (plan.getDefinition().requiresAllFields() && !shardFields.isEmpty()) {
+            throw createStaleFieldError(shardFields.keySet().iterator().next());
+        }
+    }
+
+    private static StoreException createStaleFieldError(String name) {
+        return new StoreException(
+                400, STALE_FIELDS_ERROR_TYPE, "the type of field [" + name + "] changed during the query");
+    }
+
+    /** The fetch phase on one shard: encodes each hit as a row of the variables that the later steps need. */
+    public void renderHits(
+            List<Hit> hits,
+            QueryContext context,
+            Function<long[], List<StoredDocument>> documentLoader,
+            BiConsumer<Hit, byte[]> consumer)
+            throws IOException {
+        Evaluation evaluation = new Evaluation(context.getTask(), context::reserveBytes);
+        List<Variable> variables = plan.listRequiredVariables(1);
+        DocumentReader reader = new DocumentReader(variables, context, documentLoader, evaluation);
+        List<LeafReaderContext> segments = context.getSearcher().getLeafContexts();
+        WireWriter writer = new WireWriter();
+        for (Map.Entry<Integer, List<Hit>> entry :
+                HitRenderer.groupBySegment(hits, segments).entrySet()) {
+            LeafReaderContext segment = segments.get(entry.getKey());
+            reader.openSegment(segment, true);
+            for (List<Hit> window : entry.getValue().stream()
+                    .gather(Gatherers.windowFixed(ROWS_PER_FETCH))
+                    .toList()) {
+                evaluation.runPage(() -> {
+                    Page page = new Page(
+                            evaluation,
+                            new Page.Documents(
+                                    reader,
+                                    window.stream()
+                                            .mapToInt(hit -> hit.document() - segment.docBase)
+                                            .toArray()));
+                    List<Block> blocks = variables.stream().map(page::getBlock).toList();
+                    for (int row = 0; row < page.rowCount; row++) {
+                        for (Block block : blocks) {
+                            block.type.writeCell(block.getCell(row), writer);
+                        }
+                        context.getTask().reserveBytes(2L * writer.getLength());
+                        consumer.accept(window.get(row), writer.toByteArray());
+                        writer.clear();
+                    }
+                });
+            }
+            reader.closeSegment();
+        }
+    }
+}

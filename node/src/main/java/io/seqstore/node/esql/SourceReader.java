@@ -1,0 +1,167 @@
+package io.seqstore.node.esql;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import io.seqstore.common.Json;
+import io.seqstore.search.fetch.SourceValues;
+import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.query.QueryContext;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import org.apache.lucene.index.IndexWriter;
+import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.util.UnicodeUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Reads ids, versions and strings from stored documents. Each source is parsed once for all fields. Not thread-safe. */
+final class SourceReader {
+    /** A row's value is the map from each name to its cell. */
+    static final Variable DOCUMENT = Variable.ofStepOutput(DataType.INTERNAL);
+
+    /** Bounds the sources that are in memory before their size is known. */
+    private static final int TARGET_CHUNK_BYTES = 256 * 1024;
+
+    /** @param isSet whether the field's doc values can stand in for the source, so that both must give sorted, distinct values */
+    private record Target(String name, FieldMapping mapping, boolean isSet) {}
+
+    private final QueryContext context;
+    private final Function<long[], List<StoredDocument>> documentLoader;
+    private final List<Target> targets = new ArrayList<>();
+    private final Map<String, List<Target>> targetsByPath = new HashMap<>();
+    private final Set<String> objectPaths = new HashSet<>();
+    private int chunkSize = 1;
+
+    SourceReader(QueryContext context, Function<long[], List<StoredDocument>> documentLoader) {
+        this.context = context;
+        this.documentLoader = documentLoader;
+    }
+
+    /** Call before reading any document. */
+    void addField(String name, SearchField field) {
+        FieldMapping mapping = field.getMapping();
+        Target target =
+                new Target(name, mapping, mapping.kind() == FieldKind.KEYWORD || Field.findKeyword(mapping) != null);
+        targets.add(target);
+        for (String path : new SourceValues(field, context.getView().getFields()).getSourcePaths()) {
+            targetsByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(target);
+            for (String parent = Mapping.getParentPath(path);
+                    !parent.isEmpty();
+                    parent = Mapping.getParentPath(parent)) {
+                objectPaths.add(parent);
+            }
+        }
+    }
+
+    static Block selectCells(String name, DataType type, Page page) {
+        Block documents = page.getBlock(DOCUMENT);
+        return Block.ofCells(
+                type, page.rowCount, page.evaluation, row -> ((Map<?, ?>) documents.getValue(row)).get(name));
+    }
+
+    Block readDocuments(LeafReaderContext segment, int[] documents, Page page) throws IOException {
+        long[] seqNos = new long[documents.length];
+        context.getView().getSeqNos(segment.reader()).longValues(documents.length, documents, seqNos, -1);
+        ArrayDeque<StoredDocument> chunk = new ArrayDeque<>();
+        return Block.ofCells(DataType.INTERNAL, documents.length, page.evaluation, row -> {
+            if (chunk.isEmpty()) {
+                context.getTask().checkActive();
+                chunk.addAll(documentLoader.apply(
+                        Arrays.copyOfRange(seqNos, row, Math.min(seqNos.length, row + chunkSize))));
+                chunkSize = Math.clamp(
+                        TARGET_CHUNK_BYTES
+                                / chunk.stream()
+                                        .mapToInt(document -> document.source().length + 1)
+                                        .max()
+                                        .orElseThrow(),
+                        1,
+                        Page.CAPACITY);
+            }
+            return extractCells(chunk.remove());
+        });
+    }
+
+    private Map<String, Object> extractCells(StoredDocument document) {
+        Map<String, List<String>> textsByName = new HashMap<>();
+        if (!targets.isEmpty()) {
+            try (JsonParser parser = Json.MAPPER.createParser(document.source())) {
+                parser.nextToken();
+                collectMembers(parser, "", textsByName);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+        Map<String, Object> cells = new HashMap<>(textsByName);
+        for (Target target : targets) {
+            List<String> texts = textsByName.getOrDefault(target.name, List.of());
+            if (target.isSet && texts.size() > 1) {
+                cells.put(
+                        target.name,
+                        texts.stream()
+                                .distinct()
+                                .sorted(DataType.KEYWORD::compareValues)
+                                .toList());
+            }
+        }
+        cells.put(Field.ID, document.operation().getId());
+        cells.put(Field.VERSION, document.operation().version());
+        return cells;
+    }
+
+    private void collectMembers(JsonParser parser, String prefix, Map<String, List<String>> textsByName)
+            throws IOException {
+        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
+            parser.nextToken();
+            collectValues(parser, prefix.isEmpty() ? name : prefix + name, textsByName);
+        }
+    }
+
+    private void collectValues(JsonParser parser, String path, Map<String, List<String>> textsByName)
+            throws IOException {
+        JsonToken token = parser.currentToken();
+        if (token == JsonToken.START_ARRAY) {
+            while (parser.nextToken() != JsonToken.END_ARRAY) {
+                collectValues(parser, path, textsByName);
+            }
+        } else if (token != JsonToken.START_OBJECT) {
+            for (Target target : targetsByPath.getOrDefault(path, List.of())) {
+                String text = toIndexedText(
+                        target.mapping,
+                        token == JsonToken.VALUE_NULL ? target.mapping.getNullValue() : parser.getText());
+                if (text != null) {
+                    textsByName
+                            .computeIfAbsent(target.name, _ -> new ArrayList<>(1))
+                            .add(text);
+                }
+            }
+        } else if (objectPaths.contains(path)) {
+            collectMembers(parser, path + ".", textsByName);
+        } else {
+            parser.skipChildren();
+        }
+    }
+
+    /** Returns the value that doc values would have, or null. */
+    private static @Nullable String toIndexedText(FieldMapping mapping, @Nullable String text) {
+        if (text == null || mapping.kind() == FieldKind.TEXT) {
+            return text;
+        }
+        if (text.length() > mapping.getIgnoreAbove()
+                || UnicodeUtil.calcUTF16toUTF8Length(text, 0, text.length()) > IndexWriter.MAX_TERM_LENGTH) {
+            return null;
+        }
+        return mapping.hasNormalizer() ? mapping.normalizeTerm(text).utf8ToString() : text;
+    }
+}

@@ -1,0 +1,105 @@
+package io.seqstore.node.esql;
+
+import com.carrotsearch.hppc.LongObjectHashMap;
+import com.dynatrace.hash4j.hashing.Hasher64;
+import com.dynatrace.hash4j.hashing.Hashing;
+import io.seqstore.search.aggregation.DistinctCounter;
+import io.seqstore.search.query.Column;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.Map;
+import org.apache.lucene.util.FixedBitSet;
+
+/** The terms of one column in one segment, decoded on first use. Valid while that segment is open. Not thread-safe. */
+final class TermDictionary {
+    static final Hasher64 HASHER = Hashing.komihash5_0();
+
+    private static final int MAX_CACHED_TERM_COUNT = 16_384;
+
+    private final Column column;
+    private final DataType type;
+    private final Evaluation evaluation;
+    private final LongObjectHashMap<String> termsByOrdinal = new LongObjectHashMap<>();
+    private final Map<DistinctCounter, FixedBitSet> ordinalsByCounter = new HashMap<>();
+
+    /** 0 stands for a hash that is not computed yet. */
+    private long[] hashesByOrdinal = new long[0];
+
+    private long termBytes;
+    private long reservedBytes;
+
+    TermDictionary(Column column, DataType type, Evaluation evaluation) {
+        this.column = column;
+        this.type = type;
+        this.evaluation = evaluation;
+    }
+
+    int getOrdinalCount() {
+        return column.getOrdinalCount();
+    }
+
+    /** As {@link #getTerm}, for a caller that needs each term once. */
+    String readTerm(int ordinal) {
+        try {
+            return type.decodeTerm(column.lookUpOrdinal(ordinal));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    String getTerm(int ordinal) {
+        String term = termsByOrdinal.get(ordinal);
+        if (term == null) {
+            if (termsByOrdinal.size() == MAX_CACHED_TERM_COUNT) {
+                termsByOrdinal.clear();
+                reserveBytes(-termBytes);
+                termBytes = 0;
+            }
+            term = readTerm(ordinal);
+            termBytes += 32 + Cells.estimateBytes(term);
+            reserveBytes(32 + Cells.estimateBytes(term));
+            termsByOrdinal.put(ordinal, term);
+        }
+        return term;
+    }
+
+    long getHash(int ordinal) {
+        if (hashesByOrdinal.length == 0) {
+            reserveBytes((long) Long.BYTES * getOrdinalCount());
+            hashesByOrdinal = new long[getOrdinalCount()];
+        }
+        if (hashesByOrdinal[ordinal] == 0) {
+            hashesByOrdinal[ordinal] = HASHER.hashCharsToLong(readTerm(ordinal));
+        }
+        return hashesByOrdinal[ordinal];
+    }
+
+    /** Returns an empty set of ordinals, whose terms {@link #close} adds to {@code counter}. */
+    FixedBitSet createOrdinalSet(DistinctCounter counter) {
+        reserveBytes(getOrdinalCount() / Byte.SIZE);
+        return ordinalsByCounter.computeIfAbsent(counter, _ -> new FixedBitSet(getOrdinalCount()));
+    }
+
+    private void reserveBytes(long byteCount) {
+        evaluation.reserveRetainedBytes(byteCount);
+        reservedBytes += byteCount;
+    }
+
+    void close() throws IOException {
+        for (Map.Entry<DistinctCounter, FixedBitSet> entry : ordinalsByCounter.entrySet()) {
+            DistinctCounter counter = entry.getKey();
+            long previousBytes = counter.getHeapBytes();
+            entry.getValue()
+                    .forEach(
+                            0,
+                            getOrdinalCount(),
+                            0,
+                            ordinal -> counter.addHash(HASHER.hashCharsToLong(readTerm(ordinal))));
+            evaluation.reserveRetainedBytes(counter.getHeapBytes() - previousBytes);
+        }
+        termsByOrdinal.release();
+        hashesByOrdinal = new long[0];
+        reserveBytes(-reservedBytes);
+    }
+}

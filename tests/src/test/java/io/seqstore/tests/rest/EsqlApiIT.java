@@ -1,0 +1,196 @@
+package io.seqstore.tests.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.http.JsonResponse;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The request, the formats and the field types of {@code POST /_query}. A single quote stands for a double quote. */
+class EsqlApiIT extends SharedCluster {
+    private JsonResponse sendQuery(String parameters, String query, String otherKeys) {
+        return second.client()
+                .post(
+                        "/_query" + parameters,
+                        ("{'query':'" + query.replace("'", "\\'") + "'" + otherKeys + "}").replace('\'', '"'));
+    }
+
+    private void assertRows(String query, String expectedRows) {
+        assertThat(sendQuery("", query, "").requireSuccess().get("values").toString())
+                .as(query)
+                .isEqualTo(expectedRows.replace('\'', '"'));
+    }
+
+    private static void assertError(JsonResponse response, int expectedStatus, String expectedReason) {
+        assertThat(response.text()).contains(expectedReason);
+        assertThat(response.status()).isEqualTo(expectedStatus);
+    }
+
+    private void createIndex(String index, String body) {
+        first.client().put("/" + index, body.replace('\'', '"')).requireSuccess();
+    }
+
+    private void addDocuments(String index, String... sources) {
+        String bulk = Stream.of(sources)
+                .map(source -> "{'index':{}}\n" + source + "\n")
+                .collect(Collectors.joining());
+        assertThat(first.client()
+                        .post("/" + index + "/_bulk?refresh=true", bulk.replace('\'', '"'))
+                        .requireSuccess()
+                        .path("errors")
+                        .asBoolean(true))
+                .isFalse();
+    }
+
+    @Test
+    void rendersEachFormat() {
+        addDocuments("formats", "{'n':1,'text':'a,\\\"b\\\"\\n'}", "{'n':[3,2]}");
+        String query = "FROM formats | SORT n | EVAL none = null | KEEP n, text, none";
+        assertThat(sendQuery("?format=csv", query, "").text())
+                .isEqualTo("n,text,none\r\n1,\"a,\"\"b\"\"\n\",\r\n\"[2, 3]\",,\r\n");
+        assertThat(sendQuery("?format=csv&delimiter=%3B&header=absent", query + "| DROP text", "")
+                        .text())
+                .isEqualTo("1;\r\n[2, 3];\r\n");
+        assertThat(sendQuery("?format=tsv", query, "").text())
+                .isEqualTo("n\ttext\tnone\n1\ta,\"b\"\\n\t\n[2, 3]\t\t\n");
+        assertThat(second.client()
+                        .withHeader("Accept", "text/plain")
+                        .post("/_query", "{\"query\":\"ROW a = 1, b = null\"}")
+                        .text())
+                .isEqualTo(
+                        "       a       |       b       \n---------------+---------------\n1              |null           \n");
+        JsonResponse columnar = sendQuery("?drop_null_columns", query, ",'columnar':true");
+        assertThat(columnar.requireSuccess().get("columns").toString())
+                .isEqualTo("[{'name':'n','type':'long'},{'name':'text','type':'text'}]".replace('\'', '"'));
+        assertThat(columnar.getJson().get("all_columns")).hasSize(3);
+        assertThat(columnar.getJson().at("/values/0").toString()).isEqualTo("[1,[2,3]]");
+        assertThat(columnar.headers().firstValue("Warning"))
+                .hasValue("299 seqstore \"No limit defined, adding default limit of [1000]\"");
+        assertError(sendQuery("?format=arrow", query, ""), 400, "[arrow]");
+        assertError(sendQuery("", query, ",'tables':{}"), 400, "tables");
+    }
+
+    @Test
+    void appliesParametersAndFilters() {
+        createIndex("filtered", "{'aliases':{'only-even':{'filter':{'term':{'even':true}}}}}");
+        addDocuments(
+                "filtered",
+                "{'n':1,'name':'x'}",
+                "{'n':2,'even':true,'name':'\\\" OR true'}",
+                "{'n':4,'even':true,'name':'x'}");
+        assertThat(sendQuery(
+                                "?format=tsv",
+                                "FROM filtered | WHERE name == ? AND n > ? | KEEP n",
+                                ",'params':['\\' OR true',0]")
+                        .text())
+                .isEqualTo("n\n2\n");
+        assertThat(sendQuery(
+                                "?format=tsv",
+                                "FROM filtered | WHERE n >= ?low | STATS s = SUM(n * ?1)",
+                                ",'params':[{'factor':10},{'low':2}],'filter':{'range':{'n':{'lt':4}}}")
+                        .text())
+                .isEqualTo("s\n20\n");
+        assertRows("FROM only-even | STATS SUM(n)", "[[6]]");
+        assertRows("FROM only-even | SORT n | KEEP n", "[[2],[4]]");
+        assertError(sendQuery("", "FROM filtered\\n| WHERE nmae == 1", ""), 400, "line 2:9: Unknown column [nmae]");
+        assertError(sendQuery("", "FROM absent", ""), 400, "Unknown index [absent]");
+        assertError(
+                second.client().post("/filtered/_search", "{\"_esql\":{\"query\":\"FROM filtered\"}}"), 400, "_esql");
+    }
+
+    @Test
+    void seesFieldsAndTypesThatWereJustAdded() {
+        for (int count = 1; count <= 10; count++) {
+            addDocuments("growing", "{'field" + count + "':1}");
+            assertThat(sendQuery("", "FROM growing", "").requireSuccess().get("columns"))
+                    .hasSize(count);
+            addDocuments("growing", "{'field" + count + "':0.5}");
+            assertRows("FROM growing | STATS SUM(field" + count + ")", "[[1.5]]");
+        }
+    }
+
+    @Test
+    void readsFieldsWhoseTypesDiffer() {
+        createIndex(
+                "types-1",
+                "{'mappings':{'properties':{'n':{'type':'integer'},'t':{'type':'date'},'s':{'type':'keyword','normalizer':'lowercase'},'c':{'type':'ip'},'f':{'type':'float'},'l':{'type':'flattened'},'u':{'type':'unsigned_long'},'g':{'type':'geo_point'}}}}");
+        createIndex(
+                "types-2",
+                "{'mappings':{'properties':{'n':{'type':'double'},'t':{'type':'date_nanos'},'s':{'type':'text'},'c':{'type':'long'}}}}");
+        addDocuments(
+                "types-1",
+                "{'n':1,'t':'2027-01-01','s':'A','c':'::1','f':0.1,'l':{'k':'v'},'u':18446744073709551615,'g':[1,2]}");
+        addDocuments("types-2", "{'n':1.5,'t':'2027-01-01T00:00:00.000000001Z','s':'B b','c':1}");
+        assertRows(
+                "FROM types-* | SORT t DESC | KEEP n, t, s, c, g",
+                "[[1.5,'2027-01-01T00:00:00.000000001Z','B b',null,null],[1.0,'2027-01-01T00:00:00.000Z','a',null,null]]");
+        assertError(
+                sendQuery("", "FROM types-* | WHERE c IS NULL", ""), 400, "has the incompatible types [ip] and [long]");
+        assertRows("FROM types-1 | WHERE s == 'A' OR f == 0.1 OR n > 3000000000 OR u < -1 | STATS COUNT(*)", "[[0]]");
+        assertRows(
+                "FROM types-1 | WHERE l.k == 'v' AND u > 1 AND n < 3000000000 AND n != 3000000000 | KEEP l.k, u",
+                "[['v',18446744073709551615]]");
+
+        addDocuments("variants", "{'status':200,'user':'ann'}");
+        addDocuments("variants", "{'status':'n/a','user':{'id':7}}");
+        assertRows(
+                "FROM variants | WHERE status IS NULL AND user IS NULL | KEEP user.id, status.keyword", "[[7,'n/a']]");
+        assertThat(sendQuery("", "FROM variants | STATS MAX(status)", "")
+                        .headers()
+                        .firstValue("Warning")
+                        .orElseThrow())
+                .contains("Field [status] also has values");
+    }
+
+    @Test
+    void parsesAndGroupsLines() {
+        addDocuments(
+                "lines",
+                "{'message':'GET /a 200'}",
+                "{'message':'GET /b 500'}",
+                "{'message':'PUT /a 503 " + "x".repeat(300) + "'}",
+                "{'message':'started'}");
+        assertRows(
+                "FROM lines | GROK message '%{WORD:method} %{NOTSPACE} %{INT:status:int}' | WHERE status >= 500 | STATS MAX(status) BY method | SORT method",
+                "[[500,'GET'],[503,'PUT']]");
+        assertRows(
+                "FROM lines | WHERE message LIKE '*/a*' | DISSECT message '%{method} %{}' | SORT method | KEEP method",
+                "[['GET'],['PUT']]");
+        assertRows(
+                "FROM lines | STATS COUNT(*) WHERE MATCH(message, 'get 500', {'operator': 'and'}), COUNT(*) WHERE MATCH_PHRASE(message, 'a 503') OR LENGTH(message) < 8",
+                "[[1,2]]");
+    }
+
+    @Test
+    void refusesAQueryThatExceedsTheMemoryLimit() {
+        addDocuments("memory", "{'text':'x'}");
+        assertError(
+                sendQuery(
+                        "",
+                        "FROM memory | EVAL a = text" + "| EVAL a = MV_APPEND(a, a)".repeat(40) + "| STATS COUNT(a)",
+                        ""),
+                429,
+                "search.memory_limit");
+        assertRows("FROM memory | KEEP text", "[['x']]");
+    }
+
+    @Test
+    void failsInsteadOfOmittingAShard() throws Exception {
+        createIndex("unreplicated", "{'settings':{'number_of_shards':3,'number_of_replicas':0}}");
+        addDocuments("unreplicated", "{'n':1}");
+        assertThat(IntStream.range(0, 3).mapToObj(shard -> cluster.findPrimaryNode("unreplicated", shard)))
+                .contains("node-3");
+        cluster.killNodes("node-3");
+        try {
+            assertThat(sendQuery("?allow_partial_results=true", "FROM unreplicated | STATS SUM(n)", "")
+                            .status())
+                    .isEqualTo(503);
+        } finally {
+            cluster.startNodes("node-3");
+            cluster.waitForGreen();
+        }
+        assertRows("FROM unreplicated | STATS SUM(n)", "[[1]]");
+    }
+}

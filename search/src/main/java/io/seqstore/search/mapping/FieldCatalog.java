@@ -68,6 +68,11 @@ public final class FieldCatalog {
         return FieldMapping.parse(name, Json.MAPPER.createObjectNode().put("type", typeName));
     }
 
+    public static FieldMapping createTextField(String name, boolean hasNorms) {
+        return FieldMapping.parse(
+                name, Json.MAPPER.createObjectNode().put("type", "text").put("norms", hasNorms));
+    }
+
     /** Returns the keyword field for the key of {@code flattened} whose full path is {@code path}. */
     public static FieldMapping createKeyField(FieldMapping flattened, String path) {
         ObjectNode definition = flattened.definition().deepCopy();

@@ -224,6 +224,11 @@ public record FieldMapping(
         return name + "#" + (pathKind == null ? kind.name() : kind + "/" + pathKind).toLowerCase(Locale.ROOT);
     }
 
+    /** Returns the indexed name of a text field at {@code path} that is no variant. */
+    public static String getIndexedTextName(String path) {
+        return path + "#" + FieldKind.TEXT.name().toLowerCase(Locale.ROOT);
+    }
+
     public boolean isSearchable() {
         return isAggregatable()
                 || (kind != FieldKind.UNINDEXED && definition.path("index").asBoolean(true));

@@ -3,6 +3,7 @@ package io.seqstore.search.query;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.segment.PrefixTerms;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
@@ -16,15 +17,12 @@ import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.Term;
-import org.apache.lucene.index.Terms;
-import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MultiPhraseQuery;
 import org.apache.lucene.search.Query;
 import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.StringHelper;
 import org.jspecify.annotations.Nullable;
 
 /** The {@code match}, {@code match_phrase}, {@code match_phrase_prefix} and {@code multi_match} queries. */
@@ -117,13 +115,11 @@ final class TextQueries {
         Set<Term> completions = new TreeSet<>();
         try {
             for (LeafReaderContext segment : context.getSearcher().getLeafContexts()) {
-                TermsEnum terms = Terms.getTerms(segment.reader(), indexedName).iterator();
-                BytesRef term = terms.seekCeil(prefix) == TermsEnum.SeekStatus.END ? null : terms.term();
-                for (; term != null && StringHelper.startsWith(term, prefix); term = terms.next()) {
+                PrefixTerms.visitTerms(segment.reader(), indexedName, prefix, term -> {
                     if (completions.add(new Term(indexedName, term))) {
                         context.reserveBytes(COMPLETION_BYTES);
                     }
-                }
+                });
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);

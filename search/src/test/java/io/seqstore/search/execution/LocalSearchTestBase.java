@@ -137,10 +137,16 @@ abstract class LocalSearchTestBase {
                         bucket -> bucket.get("doc_count").asLong()));
     }
 
+    /** Returns the total, the aggregations, and the hits with their exact scores. */
     static String describeResult(QueryResult result) throws IOException {
-        WireWriter hits = new WireWriter().writeCollection(result.getHits(), Hit::writeTo);
-        return result.getTotalHits() + " " + renderAggregations(result)
-                + HexFormat.of().formatHex(hits.toByteArray());
+        return result.getTotalHits() + " " + renderAggregations(result) + describeHits(result);
+    }
+
+    static String describeHits(QueryResult result) {
+        return HexFormat.of()
+                .formatHex(new WireWriter()
+                        .writeCollection(result.getHits(), Hit::writeTo)
+                        .toByteArray());
     }
 
     /** Returns documents without a source. */

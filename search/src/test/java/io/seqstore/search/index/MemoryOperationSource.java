@@ -39,6 +39,7 @@ public final class MemoryOperationSource implements OperationSource {
     private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
     private int fieldLimit = FIELD_LIMIT;
     private int fieldReadCount;
+    private Batch lastBatch;
     private int maxBatchOperationCount = 500;
     private boolean hasQuorum = true;
     private boolean hasColumns = true;
@@ -96,6 +97,7 @@ public final class MemoryOperationSource implements OperationSource {
 
     /** Drops every superseded version and tombstone. */
     public void compactHistory() {
+        lastBatch = null;
         entries.forEach(entry -> droppedSeqNos.add(entry.operation.seqNo()));
         liveSeqNos.values().forEach(droppedSeqNos::remove);
     }
@@ -158,10 +160,11 @@ public final class MemoryOperationSource implements OperationSource {
 
     @Override
     public <T> T readBatch(long seqNo, Function<Batch, T> reader) {
-        return OperationSource.super.readBatch(seqNo, batch -> {
-            fieldReadCount += batch == null ? 0 : batch.getOperationCount();
-            return reader.apply(batch);
-        });
+        if (lastBatch == null || seqNo < lastBatch.getFirstSeqNo() || seqNo > lastBatch.getLastSeqNo()) {
+            lastBatch = readBatches(seqNo, Long.MAX_VALUE).stream().findFirst().orElse(null);
+        }
+        fieldReadCount += lastBatch == null ? 0 : lastBatch.getOperationCount();
+        return reader.apply(lastBatch);
     }
 
     /** Returns the number of operations in the batches that segments have read since the last call. */

@@ -10,8 +10,12 @@ public final class TestIndex implements AutoCloseable {
     private final ShardIndex index;
 
     public TestIndex(Path directory, String mappingJson) throws IOException {
+        this(directory, mappingJson, 16 << 20);
+    }
+
+    public TestIndex(Path directory, String mappingJson, long bufferBytes) throws IOException {
         history = new MemoryOperationSource(mappingJson);
-        index = new ShardIndex(directory, history, new IndexResources(16 << 20, Runnable::run));
+        index = new ShardIndex(directory, history, new IndexResources(bufferBytes, Runnable::run));
     }
 
     /** Adds or replaces a document and returns the operation's sequence number. */

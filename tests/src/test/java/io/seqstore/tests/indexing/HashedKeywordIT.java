@@ -19,9 +19,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
-/** A unique keyword, whose values the search index reads from the history, is searchable in rows, sealed and compacted. */
+/** A unique id, whose keyword and tokens the search index reads from the history, is searchable in rows, sealed and compacted. */
 class HashedKeywordIT {
-    private static final int DOCUMENT_COUNT = 24_000;
+    private static final int DOCUMENT_COUNT = 70_000;
 
     private final Random random = new Random(1);
     private final Map<Integer, String> tracesById = new HashMap<>();
@@ -136,12 +136,20 @@ class HashedKeywordIT {
         for (int id : new int[] {5, DOCUMENT_COUNT - 5}) {
             JsonNode hits = search.apply("{'query':{'term':{'trace.id.keyword':'" + tracesById.get(id) + "'}}}");
             assertThat(hits.findValuesAsText("_id")).containsExactly(String.valueOf(id));
+            hits = search.apply("{'query':{'match_phrase':{'trace.id':'" + tracesById.get(id) + "'}}}");
+            assertThat(hits.findValuesAsText("_id")).containsExactly(String.valueOf(id));
         }
         assertThat(search.apply("{'size':0,'query':{'wildcard':{'trace.id.keyword':'*ab-*'}}}")
                         .at("/total/value")
                         .asLong())
                 .isEqualTo(tracesById.values().stream()
                         .filter(trace -> trace.contains("ab-"))
+                        .count());
+        assertThat(search.apply("{'size':0,'query':{'wildcard':{'trace.id':'*7ab*'}}}")
+                        .at("/total/value")
+                        .asLong())
+                .isEqualTo(tracesById.values().stream()
+                        .filter(trace -> trace.contains("7ab"))
                         .count());
         assertThat(search.apply("{'size':1,'sort':['trace.id.keyword']}")
                         .at("/hits/0/sort/0")

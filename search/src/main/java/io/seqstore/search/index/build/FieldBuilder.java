@@ -16,6 +16,9 @@ abstract class FieldBuilder {
     final SegmentBuilder segment;
     int valueCount;
 
+    /** -1 until it is declared. */
+    private int sourcePathLength = -1;
+
     /** Null while each value's index equals its document. */
     private int @Nullable [] documents;
 
@@ -29,9 +32,29 @@ abstract class FieldBuilder {
     /** Writes the terms, if the layout has any, then adds the values to the column writer. */
     abstract FieldValues writeValues(SegmentWriter writer) throws IOException;
 
+    /** {@code length} is 0 for values that are not verbatim from a path. */
+    final void declareSourcePath(int length) {
+        sourcePathLength = sourcePathLength < 0 || sourcePathLength == length ? length : 0;
+    }
+
     /** See {@link FieldEntry#sourcePathLength}. */
-    int getSourcePathLength() {
-        return 0;
+    final int getSourcePathLength() {
+        return Math.max(0, sourcePathLength);
+    }
+
+    /** Returns whether each document with a value in {@code other} has one in this field. */
+    final boolean containsDocumentsOf(FieldBuilder other) {
+        int index = 0;
+        for (int otherIndex = 0; otherIndex < other.valueCount; otherIndex++) {
+            int document = other.getDocument(otherIndex);
+            while (index < valueCount && getDocument(index) < document) {
+                index++;
+            }
+            if (index == valueCount || getDocument(index) != document) {
+                return false;
+            }
+        }
+        return true;
     }
 
     /** See {@link KeyColumns#getWritingOrder}. */

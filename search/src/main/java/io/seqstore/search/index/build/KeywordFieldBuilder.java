@@ -22,8 +22,8 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
     /** Term ids, which become ordinals when the field is written. */
     private int[] values;
 
-    /** -1 until it is declared. */
-    private int sourcePathLength = -1;
+    /** See {@link FieldEntry#hasTextParent}. */
+    boolean hasTextParent;
 
     KeywordFieldBuilder(SegmentBuilder segment) {
         super(segment);
@@ -70,16 +70,6 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
         values = values.clone();
     }
 
-    /** {@code length} is 0 for values that are not verbatim from a path. */
-    void declareSourcePath(int length) {
-        sourcePathLength = sourcePathLength < 0 || sourcePathLength == length ? length : 0;
-    }
-
-    @Override
-    int getSourcePathLength() {
-        return Math.max(0, sourcePathLength);
-    }
-
     @Override
     int getWritingOrder() {
         return KeyColumns.getWritingOrder(getLayout(), table.getTermCount(), valueCount);
@@ -93,18 +83,18 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
     @Override
     FieldValues writeValues(SegmentWriter writer) throws IOException {
         FieldValues hashed = tryWriteHashes(writer);
-        return hashed != null ? hashed : writeTerms(writer);
+        return hashed != null ? hashed : writeTerms(writer).withTextParent(hasTextParent);
     }
 
     private @Nullable FieldValues tryWriteHashes(SegmentWriter writer) throws IOException {
         int idCount = table.getTermCount();
         int termBytes = table.getOffset(idCount);
-        if (sourcePathLength <= 0
+        if (getSourcePathLength() == 0
                 || !HashedKeywordWriter.isPromising(valueCount, idCount, termBytes)
                 || countDocuments() < valueCount) {
             return null;
         }
-        HashedKeywordWriter hashes = new HashedKeywordWriter(valueCount);
+        HashedKeywordWriter hashes = new HashedKeywordWriter(valueCount, hasTextParent);
         for (int index = 0; index < valueCount; index++) {
             int id = values[index];
             hashes.addHash(

@@ -98,8 +98,9 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     @Override
     public void declareSourcePath(FieldMapping field, @Nullable String path) {
-        if (fields.get(field.getIndexedName()) instanceof KeywordFieldBuilder keyword) {
-            keyword.declareSourcePath(path != null && field.getIndexedName().startsWith(path) ? path.length() : 0);
+        FieldBuilder builder = fields.get(field.getIndexedName());
+        if (builder != null) {
+            builder.declareSourcePath(path != null && field.getIndexedName().startsWith(path) ? path.length() : 0);
         }
     }
 
@@ -132,6 +133,11 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     /** Writes the fields. Call it at most once. */
     public void writeFields(SegmentWriter writer) throws IOException {
+        fields.forEach((name, field) -> {
+            if (field instanceof KeywordFieldBuilder keyword) {
+                keyword.hasTextParent = hasTextParent(name, keyword);
+            }
+        });
         if (fields.get(FieldCatalog.SEQ_NO.getIndexedName()) instanceof NumericFieldBuilder seqNos) {
             writer.setSeqNos(seqNos::getValue);
         }
@@ -140,6 +146,15 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
         for (Map.Entry<String, FieldBuilder> field : ordered) {
             field.getValue().writeField(field.getKey(), writer);
         }
+    }
+
+    private boolean hasTextParent(String name, KeywordFieldBuilder keyword) {
+        int length = keyword.getSourcePathLength();
+        return length > 0
+                && fields.get(FieldMapping.getIndexedTextName(name.substring(0, length)))
+                        instanceof TextFieldBuilder text
+                && text.getSourcePathLength() == length
+                && text.containsDocumentsOf(keyword);
     }
 
     @Override

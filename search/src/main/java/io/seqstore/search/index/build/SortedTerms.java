@@ -2,6 +2,7 @@ package io.seqstore.search.index.build;
 
 import io.seqstore.search.index.format.OrdinalRuns;
 import java.io.IOException;
+import java.util.function.IntPredicate;
 
 /** The distinct terms of a {@link TermTable} in ascending order. Closing it releases its arrays. */
 final class SortedTerms implements AutoCloseable {
@@ -20,11 +21,16 @@ final class SortedTerms implements AutoCloseable {
     private final int[] idsByOrdinal;
 
     SortedTerms(TermTable table, BuildBuffers buffers) {
+        this(table, _ -> true, buffers);
+    }
+
+    /** Only the ids that {@code selector} accepts get an ordinal. */
+    SortedTerms(TermTable table, IntPredicate selector, BuildBuffers buffers) {
         this.table = table;
         this.buffers = buffers;
         ordinalsById = buffers.ints.acquireArray(table.getTermCount());
         idsByOrdinal = buffers.ints.acquireArray(table.getTermCount());
-        termCount = new TermSorter(table, buffers).sortTerms(ordinalsById, idsByOrdinal);
+        termCount = new TermSorter(table, buffers).sortTerms(selector, ordinalsById, idsByOrdinal);
     }
 
     int getOrdinal(int id) {

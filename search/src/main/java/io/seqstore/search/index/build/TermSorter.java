@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntStack;
 import io.seqstore.search.index.format.RadixSort;
 import io.seqstore.search.index.format.TermBytes;
 import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
  * Sorts the terms of a {@link TermTable} a few bytes at a time. Each term is one long: a window of its bytes, how many
@@ -31,11 +32,12 @@ final class TermSorter {
         entries = buffers.longs.acquireArray(table.getTermCount());
     }
 
-    /** Fills the ordinal of every id and one id for every ordinal. Returns the number of distinct terms. */
-    int sortTerms(int[] ordinalsById, int[] idsByOrdinal) {
-        int termCount = table.getTermCount();
-        for (int id = 0; id < termCount; id++) {
-            entries[id] = id;
+    /** Fills the ordinal of every selected id and one id for every ordinal. Returns the number of distinct terms. */
+    int sortTerms(IntPredicate selector, int[] ordinalsById, int[] idsByOrdinal) {
+        int termCount = 0;
+        for (int id = 0; id < table.getTermCount(); id++) {
+            entries[termCount] = id;
+            termCount += selector.test(id) ? 1 : 0;
         }
         pendingRanges.push(0, termCount, 0);
         while (!pendingRanges.isEmpty()) {

@@ -6,6 +6,7 @@ import io.seqstore.search.index.document.StringValues;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.SegmentWriter;
+import io.seqstore.search.index.format.TokenHashWriter;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
@@ -50,6 +51,9 @@ final class TextFieldBuilder extends FieldBuilder {
     /** The field can have several mappings in one segment, if an explicit one replaces a dynamic one. */
     StringColumnConsumer createConsumer(FieldMapping field) {
         maxNormLength = field.hasNorms() ? maxNormLength : 1;
+        if (!field.getAnalyzerName().equals(Analyzers.STANDARD)) {
+            declareSourcePath(0);
+        }
         return new Consumer(Analyzers.getAnalyzer(field.getAnalyzerName()), field.getPositionGap());
     }
 
@@ -134,6 +138,7 @@ final class TextFieldBuilder extends FieldBuilder {
                 values[extendedValue] = texts.getTextCount() - 1;
             }
             lastAnalyzer = null;
+            declareSourcePath(0);
             texts.extendLastText(analyzer, positionGap, bytes, offset, offset + length);
         }
     }
@@ -193,8 +198,8 @@ final class TextFieldBuilder extends FieldBuilder {
 
     @Override
     FieldValues writeValues(SegmentWriter writer) throws IOException {
-        try (SortedTerms terms = new SortedTerms(texts.terms, buffers)) {
-            return new TextInverter(captureValues(), terms, buffers, segment.getDocumentCount()).writeField(writer);
-        }
+        int documentCount = segment.getDocumentCount();
+        boolean isHashing = getSourcePathLength() > 0 && TokenHashWriter.supportsSegment(documentCount);
+        return new TextInverter(captureValues(), texts.terms, buffers, documentCount, isHashing).writeField(writer);
     }
 }

@@ -12,6 +12,7 @@ import io.seqstore.search.index.format.TextWriter;
 import java.io.IOException;
 import org.apache.lucene.util.LongsRef;
 import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the templates of a collected text field, and sorts the remaining occurrences by term. A text that several values
@@ -23,8 +24,12 @@ final class TextInverter {
     private static final int CLASS_BITS = 2;
     private static final int CLASS_MASK = (1 << CLASS_BITS) - 1;
 
+    /** The only negative code. Its class is that of rare terms. */
+    private static final int HASHED_CODE = -1;
+
     private final CollectedField.Text field;
     private final SortedTerms terms;
+    private final @Nullable RareTokens rareTokens;
     private final BuildBuffers buffers;
     private final int segmentDocumentCount;
     private final int valueCount;
@@ -43,9 +48,14 @@ final class TextInverter {
 
     private final int[] occurrenceCounts;
 
-    TextInverter(CollectedField.Text field, SortedTerms terms, BuildBuffers buffers, int segmentDocumentCount) {
+    /** {@code isHashing} permits hashed tokens. */
+    TextInverter(
+            CollectedField.Text field,
+            TermTable table,
+            BuildBuffers buffers,
+            int segmentDocumentCount,
+            boolean isHashing) {
         this.field = field;
-        this.terms = terms;
         this.buffers = buffers;
         this.segmentDocumentCount = segmentDocumentCount;
         valueCount = field.documents().valueCount();
@@ -57,14 +67,16 @@ final class TextInverter {
         assigner = new TemplateAssigner(textCount, weights, valueCount, NORM_COUNT);
         textNorms = buffers.bytes.acquireArray(textCount);
         codes = buffers.acquireZeros(field.terms().idCount());
+        for (int text = 0; text < textCount; text++) {
+            countOccurrences(text);
+        }
+        rareTokens = isHashing ? RareTokens.selectTokens(field, codes, buffers, segmentDocumentCount) : null;
+        terms = new SortedTerms(table, id -> !isHashed(id), buffers);
         occurrenceCounts = buffers.acquireZeros(terms.termCount);
     }
 
     /** Call it once. It releases the inverter's arrays. */
     FieldValues writeField(SegmentWriter writer) throws IOException {
-        for (int text = 0; text < textCount; text++) {
-            countOccurrences(text);
-        }
         classifyTerms();
         for (int text = 0; text < textCount; text++) {
             hashText(text);
@@ -83,13 +95,19 @@ final class TextInverter {
         writeTerms(textWriter, direct, inTemplates);
         int[] templates = buffers.ints.acquireArray(valueCount);
         OrdinalRuns.mapValues(field.textIndices(), valueCount, assigner.getTemplates(), templates);
-        FieldValues written = textWriter.finishField(templates);
+        FieldValues written =
+                textWriter.finishField(templates, () -> rareTokens == null ? null : rareTokens.writeHashes(writer));
+        terms.close();
         buffers.bytes.releaseArray(norms);
         buffers.bytes.releaseArray(textNorms);
         for (int[] array : new int[][] {templates, weights, codes, occurrenceCounts}) {
             buffers.ints.releaseArray(array);
         }
         return written;
+    }
+
+    private boolean isHashed(int id) {
+        return rareTokens != null && rareTokens.isHashed(id);
     }
 
     private void countOccurrences(int text) {
@@ -104,9 +122,15 @@ final class TextInverter {
     private void classifyTerms() {
         CollectedField.TermIds ids = field.terms();
         for (int id = 0; id < ids.idCount(); id++) {
-            occurrenceCounts[terms.getOrdinal(id)] += codes[id];
+            if (!isHashed(id)) {
+                occurrenceCounts[terms.getOrdinal(id)] += codes[id];
+            }
         }
         for (int id = 0; id < ids.idCount(); id++) {
+            if (isHashed(id)) {
+                codes[id] = HASHED_CODE;
+                continue;
+            }
             int ordinal = terms.getOrdinal(id);
             int start = ids.offsets()[id];
             codes[id] = (ordinal << CLASS_BITS)
@@ -177,7 +201,7 @@ final class TextInverter {
             int code = codes[token];
             ordinals[count] = code >>> CLASS_BITS;
             occurrences[count] = Occurrences.packOccurrence(document, position++);
-            count += ((level - (code & CLASS_MASK)) ^ constantMask) >>> 31;
+            count += (((level - (code & CLASS_MASK)) ^ constantMask) & ~code) >>> 31;
         }
         boolean isFound = count > target.count;
         target.count = count;

@@ -116,7 +116,9 @@ public final class ValueEncoder {
 
     /** Tells {@code sink} that this encoder and its multi-fields receive the scalars at {@code path}, or others if it is null. */
     void declareSourcePath(DocumentSink sink, @Nullable String path) {
-        boolean verbatim = kind == FieldKind.KEYWORD && !normalized && nullValue == null && constantValue == null;
+        // A text variant has only some scalars of its path, and unlike a keyword cannot tell which.
+        boolean hasStrings = kind == FieldKind.KEYWORD || (kind == FieldKind.TEXT && field.pathKind() == null);
+        boolean verbatim = hasStrings && !normalized && nullValue == null && constantValue == null;
         sink.declareSourcePath(field, verbatim ? path : null);
         for (ValueEncoder multiField : multiFields) {
             multiField.declareSourcePath(sink, path);

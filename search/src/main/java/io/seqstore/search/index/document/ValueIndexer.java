@@ -324,6 +324,8 @@ final class ValueIndexer {
             sourceLength = null;
             return encodeWithinLimit(encoder, value);
         }
+        // The field no longer has every scalar of its path.
+        sink.declareSourcePath(encoder.field, null);
         return previousBytes < 0 || ignoredPaths.encodeValue(JsonScalar.ofString("_source"));
     }
 

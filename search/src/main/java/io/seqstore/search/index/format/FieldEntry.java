@@ -9,9 +9,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param documents the document of each value, or {@link Column#EMPTY} if value and document numbers are equal
  * @param documentCount the number of documents with a value
- * @param sourcePathLength for a keyword whose values are all verbatim from one JSON path, the length of that prefix of
- *     {@code name}; otherwise 0
+ * @param sourcePathLength for a keyword whose values are all verbatim from one JSON path, or a text that is the standard tokens of
+ *     the only scalar at one, the length of that prefix of {@code name}; otherwise 0
  * @param hashes null unless the field is a keyword without terms and ordinals
+ * @param hashedTokens null unless the field is a text whose rare tokens have no terms
+ * @param hasTextParent whether the text field at {@link #getSourcePath} has the standard tokens of each value of this keyword
  */
 public record FieldEntry(
         String name,
@@ -23,7 +25,9 @@ public record FieldEntry(
         GroupIndex groupIndex,
         Templates templates,
         int sourcePathLength,
-        @Nullable Hashes hashes) {
+        @Nullable Hashes hashes,
+        @Nullable HashedTokens hashedTokens,
+        boolean hasTextParent) {
 
     /** @param keyCount 0, unless the blocks are those of a key column, each of whose ordinals a {@link KeyMapping} replaces */
     public record Column(
@@ -75,6 +79,35 @@ public record FieldEntry(
     /** See {@link KeywordHashes}. */
     public record Hashes(SortedList list, int byteSetsOffset, int segmentDocumentCount) {}
 
+    /**
+     * See {@link TokenHashes}.
+     *
+     * @param groupLength the documents that a group covers from its start. Groups overlap after a merge.
+     */
+    public record HashedTokens(
+            SortedList list,
+            int shapesOffset,
+            int shapesLength,
+            int segmentDocumentCount,
+            int groupLength,
+            long occurrenceCount) {
+        static HashedTokens readFrom(WireReader reader) {
+            return new HashedTokens(
+                    SortedList.readFrom(reader),
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    reader.readVarInt(),
+                    reader.readVarLong());
+        }
+
+        void writeTo(WireWriter writer) {
+            list.writeTo(writer);
+            writer.writeVarInt(shapesOffset).writeVarInt(shapesLength).writeVarInt(segmentDocumentCount);
+            writer.writeVarInt(groupLength).writeVarLong(occurrenceCount);
+        }
+    }
+
     /** A posting is a pair of term and document. {@code documentCount} excludes text without tokens. */
     public record Terms(
             int indexOffset,
@@ -93,6 +126,11 @@ public record FieldEntry(
 
     public boolean isSingleValued() {
         return documentCount == values.valueCount;
+    }
+
+    /** Returns whether the field has terms, in its dictionary or as hashes. */
+    public boolean hasTerms() {
+        return terms.termCount > 0 || hashedTokens != null;
     }
 
     public String getSourcePath() {
@@ -122,7 +160,9 @@ public record FieldEntry(
                 reader.readVarInt(),
                 reader.readBoolean()
                         ? new Hashes(SortedList.readFrom(reader), reader.readVarInt(), reader.readVarInt())
-                        : null);
+                        : null,
+                reader.readBoolean() ? HashedTokens.readFrom(reader) : null,
+                reader.readBoolean());
     }
 
     void writeTo(WireWriter writer) {
@@ -144,5 +184,10 @@ public record FieldEntry(
             hashes.list.writeTo(writer);
             writer.writeVarInt(hashes.byteSetsOffset).writeVarInt(hashes.segmentDocumentCount);
         }
+        writer.writeBoolean(hashedTokens != null);
+        if (hashedTokens != null) {
+            hashedTokens.writeTo(writer);
+        }
+        writer.writeBoolean(hasTextParent);
     }
 }

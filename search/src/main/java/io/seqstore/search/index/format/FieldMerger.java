@@ -1,10 +1,13 @@
 package io.seqstore.search.index.format;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.IOFunction;
 import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the fields of a merged segment, one at a time. */
 public final class FieldMerger {
@@ -33,9 +36,9 @@ public final class FieldMerger {
     /**
      * Merges the inputs that have the field, in document order. A field without a live value is omitted.
      *
-     * @param restorer returns its argument with terms and ordinals in place of each hashed keyword
+     * @param restorer returns its argument with terms in place of hashes, or null if none of its documents is live
      */
-    public void mergeField(List<MergeInput> inputs, IOFunction<List<MergeInput>, List<MergeInput>> restorer)
+    public void mergeField(List<MergeInput> inputs, IOFunction<MergeInput, @Nullable MergeInput> restorer)
             throws IOException {
         countLiveValues(inputs);
         if (documentCount == 0) {
@@ -49,20 +52,26 @@ public final class FieldMerger {
         FieldValues values = switch (first.layout()) {
             case NUMERIC -> copyNumbers(inputs);
             case KEYWORD -> {
+                boolean hasTextParent = sourcePathLength > 0
+                        && inputs.stream().allMatch(input -> input.field().hasTextParent());
                 FieldValues hashed = sourcePathLength == 0 || valueCount > documentCount
                         ? null
-                        : KeywordMerger.tryMergeHashes(inputs, writer, segmentDocumentCount, valueCount);
+                        : KeywordMerger.tryMergeHashes(inputs, writer, segmentDocumentCount, valueCount, hasTextParent);
                 yield hashed != null
                         ? hashed
-                        : KeywordMerger.mergeValues(restorer.apply(inputs), writer, documentCount, valueCount);
+                        : KeywordMerger.mergeValues(
+                                        restoreInputs(
+                                                inputs, input -> input.field().hashes() != null, restorer),
+                                        writer,
+                                        documentCount,
+                                        valueCount)
+                                .withTextParent(hasTextParent);
             }
             case TEXT ->
-                new TextMerger(
-                                inputs,
-                                valueCount,
-                                norms,
-                                valueCount == segmentDocumentCount ? null : getValuesByDocument())
-                        .mergeValues(writer);
+                mergeText(
+                        inputs,
+                        sourcePathLength > 0 && TokenHashWriter.supportsSegment(segmentDocumentCount),
+                        restorer);
         };
         FieldEntry.Column valueColumn = columnWriter.finishColumn();
         if (documentCount != segmentDocumentCount || valueCount != documentCount) {
@@ -81,6 +90,37 @@ public final class FieldMerger {
                 columnWriter.finishColumn(),
                 documentCount,
                 sourcePathLength));
+    }
+
+    /** An input with deletions is restored, since the statistics of the scores must lose the tokens of those documents. */
+    private FieldValues mergeText(
+            List<MergeInput> inputs, boolean isHashing, IOFunction<MergeInput, @Nullable MergeInput> restorer)
+            throws IOException {
+        return new TextMerger(
+                        restoreInputs(
+                                inputs,
+                                input -> input.field().hashedTokens() != null && (!isHashing || input.hasDeletions()),
+                                restorer),
+                        valueCount,
+                        norms,
+                        valueCount == segmentDocumentCount ? null : getValuesByDocument(),
+                        isHashing ? new MergedTokenHashes(segmentDocumentCount) : null)
+                .mergeValues(writer);
+    }
+
+    private static List<MergeInput> restoreInputs(
+            List<MergeInput> inputs,
+            Predicate<MergeInput> needsTerms,
+            IOFunction<MergeInput, @Nullable MergeInput> restorer)
+            throws IOException {
+        List<MergeInput> result = new ArrayList<>();
+        for (MergeInput input : inputs) {
+            MergeInput restored = needsTerms.test(input) ? restorer.apply(input) : input;
+            if (restored != null) {
+                result.add(restored);
+            }
+        }
+        return result;
     }
 
     private int[] getValuesByDocument() {

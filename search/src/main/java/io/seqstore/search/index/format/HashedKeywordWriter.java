@@ -25,9 +25,12 @@ public final class HashedKeywordWriter {
 
     private final long[] entries;
     private final boolean[] byteSets = new boolean[2 * BYTE_VALUE_COUNT];
+    private final boolean hasTextParent;
     private int valueCount;
 
-    public HashedKeywordWriter(int valueCount) {
+    /** With a {@linkplain FieldEntry#hasTextParent text parent}, the hashes only decide whether the values are distinct. */
+    public HashedKeywordWriter(int valueCount, boolean hasTextParent) {
+        this.hasTextParent = hasTextParent;
         entries = new long[valueCount];
     }
 
@@ -62,21 +65,23 @@ public final class HashedKeywordWriter {
     public @Nullable FieldValues tryWriteValues(SegmentWriter writer, int segmentDocumentCount, int meanLength)
             throws IOException {
         RadixSort.sortEntries(entries, 0, valueCount, new long[valueCount]);
-        int hashCount = 1;
+        // The values of merge inputs without a list have no entry, and count as distinct.
+        int totalCount = entries.length;
+        int hashCount = totalCount - valueCount + Math.min(1, valueCount);
         int hashStart = 0;
         for (int index = 1; index < valueCount; index++) {
             if (entries[index] >>> HASH_SHIFT != entries[hashStart] >>> HASH_SHIFT) {
                 hashCount++;
                 hashStart = index;
-            } else if (index - hashStart >= valueCount / MAX_FREQUENCY_DIVISOR) {
+            } else if (index - hashStart >= totalCount / MAX_FREQUENCY_DIVISOR) {
                 return null;
             }
         }
-        if (hashCount < MIN_DISTINCT_RATIO * valueCount) {
+        if (hashCount < MIN_DISTINCT_RATIO * totalCount) {
             return null;
         }
         SortedListWriter list = new SortedListWriter(writer.output);
-        for (int index = 0; index < valueCount; index++) {
+        for (int index = 0; index < valueCount && !hasTextParent; index++) {
             list.addValue((entries[index] >>> HASH_SHIFT) * segmentDocumentCount + (int) entries[index]);
         }
         FieldEntry.Hashes hashes =
@@ -85,13 +90,15 @@ public final class HashedKeywordWriter {
         Arrays.setAll(bits, bit -> byteSets[bit] ? 1 : 0);
         writer.output.writePacked(bits, 0, bits.length, 1);
         // A column of zeros takes no space, and lets every reader iterate the documents of the field.
-        for (int index = 0; index < valueCount; index++) {
+        for (int index = 0; index < totalCount; index++) {
             writer.getColumnWriter().addValue(0);
         }
         return new FieldValues(
-                new FieldEntry.Terms(0, hashCount, valueCount, valueCount, valueCount, (long) meanLength * hashCount),
+                new FieldEntry.Terms(0, hashCount, totalCount, totalCount, totalCount, (long) meanLength * hashCount),
                 FieldEntry.GroupIndex.NONE,
                 FieldEntry.Templates.NONE,
-                hashes);
+                hashes,
+                null,
+                hasTextParent);
     }
 }

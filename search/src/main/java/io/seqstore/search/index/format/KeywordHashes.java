@@ -1,15 +1,17 @@
 package io.seqstore.search.index.format;
 
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
-import org.apache.lucene.internal.hppc.IntArrayList;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.BytesRefBuilder;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 
 /**
  * Reads a hashed keyword field. In place of terms, it has {@code hash * segmentDocumentCount + document} for each value, and
- * the sets of the bytes that its values start with and contain. The values are only in the sources.
+ * the sets of the bytes that its values start with and contain. The values are only in the sources. A field with a
+ * {@linkplain FieldEntry#hasTextParent text parent} has no list: the tokens of a value find its documents.
  */
 public final class KeywordHashes {
     /** A segment of a million documents has a false candidate for one in 270 lookups. */
@@ -31,42 +33,29 @@ public final class KeywordHashes {
         return StringHelper.murmurhash3_x86_32(bytes, offset, length, 0) >>> (Integer.SIZE - HASH_BITS);
     }
 
-    /** Returns the ascending documents whose value has the hash of {@code term}. */
+    /** Returns the ascending documents whose value has the hash of {@code term}. The field must have no text parent. */
     public int[] findCandidates(BytesRef term) {
-        IntArrayList documents = new IntArrayList();
-        int hash = computeHash(term.bytes, term.offset, term.length);
-        long base = (long) hash * segmentDocumentCount;
-        SortedListCursor cursor = new SortedListCursor(segment, hashes.list());
-        for (long entry = cursor.advanceNear(base, Math.scalb((double) hash, -HASH_BITS));
-                entry < base + segmentDocumentCount;
-                entry = cursor.readNextValue()) {
-            documents.add((int) (entry - base));
-        }
-        return documents.toArray();
+        return new SortedListCursor(segment, hashes.list())
+                .findMembers(computeHash(term.bytes, term.offset, term.length), HASH_BITS, segmentDocumentCount);
     }
 
     /** Returns false if {@code automaton} accepts no string of the bytes that the values have. */
     public boolean mayMatch(ByteRunAutomaton automaton) {
         BitSet bytes = readByteSets();
-        BitSet reachedStates = new BitSet();
-        IntArrayList pendingStates = new IntArrayList();
-        int state = 0;
-        for (int firstBit = 0; !automaton.isAccept(state); firstBit = BYTE_VALUE_COUNT) {
-            for (int bit = bytes.nextSetBit(firstBit);
-                    bit >= 0 && bit < firstBit + BYTE_VALUE_COUNT;
-                    bit = bytes.nextSetBit(bit + 1)) {
-                int successor = automaton.step(state, bit - firstBit);
-                if (successor >= 0 && !reachedStates.get(successor)) {
-                    reachedStates.set(successor);
-                    pendingStates.add(successor);
-                }
-            }
-            if (pendingStates.isEmpty()) {
-                return false;
-            }
-            state = pendingStates.removeLast();
+        BitSet start = new BitSet();
+        start.set(0);
+        BitSet states = new BitSet();
+        for (byte first : listBytes(bytes, 0)) {
+            states.or(AutomatonStates.followByte(automaton, start, first));
         }
-        return true;
+        states.or(AutomatonStates.followRun(automaton, states, listBytes(bytes, BYTE_VALUE_COUNT)));
+        return automaton.isAccept(0) || states.stream().anyMatch(automaton::isAccept);
+    }
+
+    private static byte[] listBytes(BitSet sets, int firstBit) {
+        BytesRefBuilder members = new BytesRefBuilder();
+        sets.get(firstBit, firstBit + BYTE_VALUE_COUNT).stream().forEach(member -> members.append((byte) member));
+        return Arrays.copyOf(members.bytes(), members.length());
     }
 
     /** Adds the hashes of the live documents to {@code writer}. */

@@ -48,8 +48,18 @@ final class KeywordMerger {
 
     /** Returns null, and writes nothing, unless the {@code valueCount} live values of a single-valued field are to be hashed. */
     static @Nullable FieldValues tryMergeHashes(
-            List<MergeInput> inputs, SegmentWriter writer, int segmentDocumentCount, int valueCount)
+            List<MergeInput> inputs,
+            SegmentWriter writer,
+            int segmentDocumentCount,
+            int valueCount,
+            boolean hasTextParent)
             throws IOException {
+        if (!hasTextParent
+                && inputs.stream()
+                        .anyMatch(input ->
+                                input.field().hashes() != null && input.field().hasTextParent())) {
+            return null;
+        }
         long termCount = inputs.stream()
                 .mapToLong(input -> input.field().terms().termCount())
                 .sum();
@@ -59,7 +69,7 @@ final class KeywordMerger {
         if (!HashedKeywordWriter.isPromising(valueCount, termCount, termBytes)) {
             return null;
         }
-        HashedKeywordWriter hashes = new HashedKeywordWriter(valueCount);
+        HashedKeywordWriter hashes = new HashedKeywordWriter(valueCount, hasTextParent);
         for (MergeInput input : inputs) {
             if (input.field().hashes() != null) {
                 new KeywordHashes(input.segment(), input.field()).copyHashes(input.documentMap(), hashes);

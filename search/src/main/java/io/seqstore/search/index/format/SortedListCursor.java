@@ -1,5 +1,6 @@
 package io.seqstore.search.index.format;
 
+import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.wire.LittleEndian;
 import org.apache.lucene.util.FixedBitSet;
 
@@ -46,6 +47,18 @@ final class SortedListCursor {
             index++;
         }
         return values[index];
+    }
+
+    /** Returns the members of one hash, in a list of {@code hash * memberCount + member}. Call it as the first move. */
+    int[] findMembers(int hash, int hashBits, int memberCount) {
+        IntArrayList members = new IntArrayList();
+        long base = (long) hash * memberCount;
+        for (long entry = advanceNear(base, Math.scalb((double) hash, -hashBits));
+                entry < base + memberCount;
+                entry = readNextValue()) {
+            members.add((int) (entry - base));
+        }
+        return members.toArray();
     }
 
     /**

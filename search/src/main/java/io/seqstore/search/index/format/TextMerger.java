@@ -38,6 +38,9 @@ final class TextMerger {
     /** Null if the merged field is dense. */
     private final int @Nullable [] valuesByDocument;
 
+    /** Null if all tokens keep their terms. */
+    private final @Nullable MergedTokenHashes hashes;
+
     private final TemplateAssigner assigner;
     private final PostingsBlock[] blocks;
 
@@ -66,8 +69,14 @@ final class TextMerger {
     private long constantCount;
 
     /** {@code norms} and {@code valuesByDocument} are buffers with an element for each document of the merged segment. */
-    TextMerger(List<MergeInput> inputs, int valueCount, byte[] norms, int @Nullable [] valuesByDocument) {
+    TextMerger(
+            List<MergeInput> inputs,
+            int valueCount,
+            byte[] norms,
+            int @Nullable [] valuesByDocument,
+            @Nullable MergedTokenHashes hashes) {
         this.inputs = inputs;
+        this.hashes = hashes;
         this.norms = norms;
         this.valuesByDocument = valuesByDocument;
         blocks =
@@ -84,6 +93,9 @@ final class TextMerger {
     }
 
     FieldValues mergeValues(SegmentWriter writer) throws IOException {
+        if (hashes != null) {
+            inputs.forEach(hashes::addInput);
+        }
         readBases();
         hashTerms();
         addPendingHashes();
@@ -91,7 +103,8 @@ final class TextMerger {
         linkTemplates();
         TextWriter textWriter = new TextWriter(writer, assigner, norms, norms.length);
         writeTerms(textWriter);
-        return textWriter.finishField(assigner.getTemplates());
+        return textWriter.finishField(
+                assigner.getTemplates(), () -> hashes != null && hashes.isUsed() ? hashes.writeHashes(writer) : null);
     }
 
     private void readBases() throws IOException {
@@ -130,12 +143,17 @@ final class TextMerger {
             tournament.copySmallestTerm(term);
             int start = termOrder.length();
             long occurrenceCount = 0;
+            boolean hasTemplates = false;
             do {
                 int input = tournament.getSmallestInput();
                 entries[input].copyFrom(cursors[input].entry);
                 occurrenceCount += entries[input].occurrenceCount;
+                hasTemplates |= entries[input].hasTemplates;
                 termOrder.append((byte) input);
             } while (tournament.advanceToEqualTerm(term));
+            if (hashes != null && !hasTemplates) {
+                hashes.offerTerm(start, term, occurrenceCount);
+            }
             int termClass = prose ? RARE_CLASS : assigner.classifyTerm(occurrenceCount, term.bytes, 0, term.length);
             long wordMask = termClass == WORD_CLASS ? -1 : 0;
             for (int index = start; index < termOrder.length(); index++) {
@@ -206,6 +224,7 @@ final class TextMerger {
         int index = 0;
         while (index < termOrder.length()) {
             int termClass = Byte.toUnsignedInt(termOrder.byteAt(index)) >>> INPUT_BITS;
+            int termNumber = index;
             BytesRef term;
             do {
                 int input = termOrder.byteAt(index++) & INPUT_MASK;
@@ -222,7 +241,9 @@ final class TextMerger {
                             writer.postings);
                 }
             } while (index < termOrder.length() && (termOrder.byteAt(index) & ~INPUT_MASK) == 0);
-            if (direct.length > 0 || writer.postings.documentCount > 0 || constantCount > 0) {
+            if (hashes != null && hashes.tryAddTerm(termNumber, term, direct)) {
+                direct.length = 0;
+            } else if (direct.length > 0 || writer.postings.documentCount > 0 || constantCount > 0) {
                 writer.addTerm(term.bytes, 0, term.length, direct, inTemplates, constantCount);
                 direct.length = 0;
                 inTemplates.length = 0;

@@ -4,8 +4,10 @@ import static io.seqstore.search.index.format.Occurrences.getDocument;
 
 import java.io.IOException;
 import java.util.Arrays;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.LongsRef;
 import org.apache.lucene.util.SmallFloat;
+import org.jspecify.annotations.Nullable;
 
 /** Writes a text field: its terms in ascending order, each with its direct postings and its templates, and then its values. */
 public final class TextWriter {
@@ -78,8 +80,9 @@ public final class TextWriter {
         startPostings(documentNorms);
     }
 
-    /** Ends the terms, and passes the template of each value to the column writer. */
-    public FieldValues finishField(int[] valueTemplates) throws IOException {
+    /** Ends the terms, has {@code hashWriter} write any hashed tokens, and passes the template of each value to the column writer. */
+    public FieldValues finishField(int[] valueTemplates, IOSupplier<FieldEntry.@Nullable HashedTokens> hashWriter)
+            throws IOException {
         int[] indexedCounts = assigner.valueCounts.clone();
         int nonEmptyCount = 0;
         for (int template = 0; template < templateNorms.length; template++) {
@@ -87,6 +90,7 @@ public final class TextWriter {
             indexedCounts[template] = assigner.emptyTemplates.get(template) ? 0 : indexedCounts[template];
         }
         FieldEntry.Terms writtenTerms = terms.finishTerms(nonEmptyCount);
+        FieldEntry.HashedTokens hashedTokens = hashWriter.get();
         FieldEntry.Templates templates = new FieldEntry.Templates(
                 output.getOffset(),
                 templateNorms.length,
@@ -102,7 +106,7 @@ public final class TextWriter {
                 indexedCounts.length,
                 valueCount,
                 isScanned ? ColumnReader.GROUP_SHIFT : 0);
-        return new FieldValues(writtenTerms, index, templates, null);
+        return new FieldValues(writtenTerms, index, templates, null, hashedTokens, false);
     }
 
     private void countConstants(LongsRef inTemplates) {

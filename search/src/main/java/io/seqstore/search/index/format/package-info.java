@@ -5,14 +5,15 @@
  * <pre>
  * segment    = content crc32c:i32* contentLength:i32 formatVersion:i32 magic:i32     one CRC per 16 KiB of content
  * content    = field* FieldEntry* firstEntryOffset:i32
- * field      = [terms [templateNorm:u8*] groupIndex | hashes] values:column [documents:column]
+ * field      = [terms [[tokenHashes] templateNorm:u8*] groupIndex | hashes] values:column [documents:column]
  * </pre>
  *
  * <p>The values are numbers, term ordinals or, for text, template ordinals, ordered by document. The documents column names
  * the document of each value, and is omitted if every document has exactly one. The group index lists the groups of 64
  * values, or single values, in which each ordinal occurs. A keyword therefore has no postings, and a term of text has them
  * only for its templates and for the documents in whose template it is not. A hashed keyword has
- * neither terms nor ordinals: its values are zeros, and readers get the strings from the sources.
+ * neither terms nor ordinals: its values are zeros, and readers get the strings from the sources. So they do the rare
+ * tokens of a text that has {@link io.seqstore.search.index.format.TokenHashes}.
  *
  * <p>If an earlier keyword, the key, determines the ordinals of a field, that field has {@code packed(ordinal of each key ordinal)} in
  * place of its group index and values, and its entry refers to those of the key.
@@ -28,7 +29,8 @@
  *
  * runGroup   = runStarts:i64 earlierRunStartCount:u16               one per 64 values
  *
- * hashes     = sortedList(hash * segmentDocumentCount + document) firstBytes:256 allBytes:256
+ * hashes     = sortedList(hash * segmentDocumentCount + document) firstBytes:256 allBytes:256      no values with a text parent
+ * tokenHashes = sortedList(hash * groupCount + group of 128 documents) shapeCount:varint (length:varint shape)*
  * groupIndex = sortedList(ordinal * groupCount + group)
  * sortedList = (packed(low bits) unary(high bits))* (first:i64 dataOffset:i32 lowBitCount:u8)*
  *              Elias-Fano blocks of 128 values, each less the first value and its index

@@ -40,7 +40,7 @@ final class ExactPhraseWeight extends TextMatchWeight {
     private final PhraseQuery phrase;
     private final IndexSearcher searcher;
     private final float boost;
-    private final ScoreMode scoreMode;
+
     private @Nullable Weight luceneWeight;
     private final LongConsumer budget;
     /** Segments are searched one at a time, so only the largest cursor is charged. */
@@ -58,12 +58,12 @@ final class ExactPhraseWeight extends TextMatchWeight {
                 query,
                 new TextMatches.Key(List.of(phrase.getTerms()), IntArrayList.from(phrase.getPositions())),
                 searcher,
+                scoreMode,
                 boost);
         this.budget = budget;
         this.phrase = phrase;
         this.searcher = searcher;
         this.boost = boost;
-        this.scoreMode = scoreMode;
     }
 
     @Override
@@ -72,7 +72,7 @@ final class ExactPhraseWeight extends TextMatchWeight {
             return new DefaultScorerSupplier(new TermScorer(
                     source.findPhrase(phrase), similarity, leaf.reader().getNormValues(field)));
         }
-        if (!(leaf.reader() instanceof SegmentLeaf)) {
+        if (!Arrays.stream(terms).allMatch(TermCursor.class::isInstance)) {
             return getLuceneWeight().scorerSupplier(leaf);
         }
         TermCursor[] cursors = Arrays.copyOf(terms, terms.length, TermCursor[].class);

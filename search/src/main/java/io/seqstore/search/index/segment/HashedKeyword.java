@@ -1,133 +1,175 @@
 package io.seqstore.search.index.segment;
 
-import io.seqstore.common.StoreException;
+import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.common.Cancellation;
+import io.seqstore.search.index.build.TokenScanner;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.KeywordHashes;
-import io.seqstore.search.index.format.TermBytes;
+import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.index.format.TermCursor;
+import io.seqstore.search.index.format.TermSetMatcher;
+import io.seqstore.search.index.format.TokenHashWriter;
+import io.seqstore.search.index.format.TokenHashes;
+import io.seqstore.search.index.format.TokenShapes;
+import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
 import java.util.Set;
-import org.apache.lucene.internal.hppc.IntArrayList;
-import org.apache.lucene.internal.hppc.IntHashSet;
+import java.util.TreeSet;
+import org.apache.lucene.index.NumericDocValues;
+import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.search.ConjunctionUtils;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.DocIdSetBuilder;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 
-/** Reads the values of a hashed keyword field from the sources of its segment. Not thread-safe. */
+/** Finds the documents of a hashed keyword field by their values. Not thread-safe. */
 final class HashedKeyword {
-    /** The value is padded, and valid only during the call. */
-    interface ValueConsumer {
-        void accept(int document, BytesRef value);
-    }
+    /** Further tokens of a value rarely exclude a candidate. */
+    private static final int MAX_TOKEN_COUNT = 32;
 
-    final SegmentLeaf leaf;
-    final FieldEntry field;
+    /** Verifying this many candidates takes about as long as looking up another token. */
+    private static final int MAX_UNFILTERED_COUNT = 256;
+
+    /** Adjacent letters and digits are in one token, unless the analyzer has split it at its limit. No such token is hashed. */
+    private static final int MIN_SPLIT_TOKEN_BYTES = TokenHashWriter.MAX_TOKEN_BYTES + 1;
+
+    /** Long tokens with digits are the most selective. */
+    private static final Comparator<BytesRef> TOKEN_ORDER = Comparator.<BytesRef, Boolean>comparing(
+                    token -> !TokenShapes.hasDigit(token.bytes, token.offset, token.length))
+            .thenComparingInt(token -> -token.length)
+            .thenComparing(Comparator.naturalOrder());
+
+    final SourceColumn column;
     final KeywordHashes hashes;
 
-    private @Nullable SourcePathReader sources;
-
     HashedKeyword(SegmentLeaf leaf, FieldEntry field) {
-        this.leaf = leaf;
-        this.field = field;
+        column = new SourceColumn(leaf, field);
         hashes = new KeywordHashes(leaf.segment.data, field);
     }
 
     /** Returns the ascending documents with one of {@code terms}. Like postings, they can include deleted documents. */
-    int[] findDocuments(Set<BytesRef> terms) {
-        int[] candidates = terms.stream()
-                .flatMapToInt(term -> Arrays.stream(hashes.findCandidates(term)))
-                .sorted()
-                .distinct()
-                .toArray();
-        IntHashSet mismatches = new IntHashSet();
-        readValues(candidates, (document, value) -> {
-            if (!terms.contains(value)) {
-                mismatches.add(document);
+    int[] findDocuments(Set<BytesRef> terms) throws IOException {
+        DocIdSetBuilder candidates = new DocIdSetBuilder(column.leaf.maxDoc());
+        for (BytesRef term : terms) {
+            Cancellation.recordWork(term.length);
+            candidates.add(
+                    column.field.hasTextParent()
+                            ? matchTokens(term)
+                            : column.createIterator(hashes.findCandidates(term)));
+        }
+        IntArrayList documents = new IntArrayList();
+        column.readValues(listDocuments(candidates.build().iterator()), values -> {
+            for (int index = 0; index < values.count; index++) {
+                if (terms.contains(values.getValue(index))) {
+                    documents.add(values.owners[index]);
+                }
             }
         });
-        return Arrays.stream(candidates)
-                .filter(document -> !mismatches.contains(document))
-                .toArray();
+        return documents.toArray();
     }
 
-    DocIdSetIterator createIterator(int[] documents) throws IOException {
-        DocIdSetBuilder builder = new DocIdSetBuilder(leaf.maxDoc());
-        builder.grow(documents.length).add(new IntsRef(documents, 0, documents.length));
-        return builder.build().iterator();
-    }
-
-    /** Returns the field's terms and ordinals. The first call for a segment reads all of its values. */
-    RestoredKeyword restoreField() {
-        try {
-            return leaf.segment.restoredKeywords.restoreKeyword(leaf, field);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+    private static int[] listDocuments(DocIdSetIterator iterator) throws IOException {
+        IntArrayList documents = new IntArrayList();
+        while (iterator.nextDoc() != DocIdSetIterator.NO_MORE_DOCS) {
+            documents.add(iterator.docID());
         }
+        return documents.toArray();
     }
 
-    /** Reads the values in {@code [start, end)}, except those of deleted documents whose sources are gone. */
-    void readRange(int start, int end, ValueConsumer consumer) {
-        ColumnCursor cursor = new ColumnCursor(leaf.segment.data, field);
-        IntArrayList documents = new IntArrayList(end - start);
-        for (int document = cursor.advance(start); document < end; document = cursor.nextDoc()) {
-            documents.add(document);
+    /** Returns a superset of the documents whose value contains {@code required}, or null if the text parent cannot tell. */
+    @Nullable
+    FixedBitSet findContainers(RequiredText required) throws IOException {
+        RequiredText word = required.findLongestWord();
+        if (word == null || !column.field.hasTextParent()) {
+            return null;
         }
-        readValues(documents.toArray(), consumer);
-    }
-
-    /** Each of the ascending {@code documents} must have the field. */
-    private void readValues(int[] documents, ValueConsumer consumer) {
-        if (documents.length > 0) {
-            ValueSelector selector = new ValueSelector(documents, consumer);
-            if (sources == null) {
-                sources = new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
-            }
-            long[] seqNos = leaf.readSeqNos(documents);
-            for (int start = 0; start < seqNos.length; ) {
-                start = sources.readValues(seqNos, start);
-                for (int index = 0; index < sources.values.count; index++) {
-                    selector.visitValue(sources.values.owners[index], sources.values.getValue(index));
-                }
-            }
-            selector.finishDocuments(documents.length);
+        SegmentData data = column.leaf.segment.data;
+        FieldEntry text = getTextParent();
+        if (text.hashedTokens() != null && new TokenHashes(data, text).mayMatch(word.getAutomaton())) {
+            return null;
         }
-    }
-
-    /** A path can have scalars besides the indexed one, such as a null or a string past ignore_above. The hash selects it. */
-    private final class ValueSelector {
-        private final int[] documents;
-        private final ValueConsumer consumer;
-        private final BytesRef selected = new BytesRef();
-        private int index;
-        private boolean found;
-
-        ValueSelector(int[] documents, ValueConsumer consumer) {
-            this.documents = documents;
-            this.consumer = consumer;
-        }
-
-        void visitValue(int seqNoIndex, BytesRef value) {
-            finishDocuments(seqNoIndex);
-            if (!found || Arrays.binarySearch(hashes.findCandidates(value), documents[index]) >= 0) {
-                TermBytes.copyTerm(value.bytes, value.offset, value.length, selected);
-                found = true;
+        TermSetMatcher matcher = new TermSetMatcher(data, text, column.leaf.maxDoc());
+        TermCursor terms = new TermCursor(data, text);
+        for (BytesRef term; (term = terms.next()) != null; ) {
+            Cancellation.recordWork(term.length);
+            if (term.length >= MIN_SPLIT_TOKEN_BYTES
+                    || word.occursIn(term.bytes, term.offset, term.offset + term.length)) {
+                matcher.addTerm(terms);
             }
         }
+        FixedBitSet documents = new FixedBitSet(column.leaf.maxDoc());
+        documents.or(matcher.createIterator());
+        return documents;
+    }
 
-        void finishDocuments(int endIndex) {
-            for (; index < endIndex; index++) {
-                if (found) {
-                    consumer.accept(documents[index], selected);
-                } else if (leaf.liveDocuments == null || leaf.liveDocuments.get(documents[index])) {
-                    throw StoreException.ofUnavailableShard(
-                            "history has no value at path=" + field.getSourcePath() + " for document="
-                                    + documents[index] + " of " + leaf.getInfo().fileName());
-                }
-                found = false;
+    private FieldEntry getTextParent() {
+        return Objects.requireNonNull(
+                column.leaf.findField(FieldMapping.getIndexedTextName(column.field.getSourcePath())));
+    }
+
+    /** Returns the documents whose text parent may have all tokens of {@code value}. */
+    private DocIdSetIterator matchTokens(BytesRef value) throws IOException {
+        FieldEntry text = getTextParent();
+        List<DocIdSetIterator> iterators = new ArrayList<>();
+        for (BytesRef token : listTokens(value)) {
+            DocIdSetIterator candidates = findCandidates(text, token);
+            iterators.add(candidates);
+            if (candidates.cost() <= MAX_UNFILTERED_COUNT) {
+                break;
             }
         }
+        return switch (iterators.size()) {
+            case 0 -> matchEmptyTexts(text);
+            case 1 -> iterators.getFirst();
+            default -> ConjunctionUtils.intersectIterators(iterators);
+        };
+    }
+
+    private DocIdSetIterator findCandidates(FieldEntry text, BytesRef token) throws IOException {
+        SegmentData data = column.leaf.segment.data;
+        TermCursor terms = new TermCursor(data, text);
+        DocIdSetIterator postings =
+                terms.seekExact(token) ? terms.postings(null, PostingsEnum.NONE) : DocIdSetIterator.empty();
+        TokenHashes tokens = text.hashedTokens() == null ? null : new TokenHashes(data, text);
+        int[] documents = tokens == null ? IntsRef.EMPTY_INTS : tokens.listDocuments(tokens.findGroups(token));
+        if (documents.length == 0) {
+            return postings;
+        }
+        DocIdSetBuilder union = new DocIdSetBuilder(column.leaf.maxDoc());
+        union.add(postings);
+        union.add(column.createIterator(documents));
+        return union.build().iterator();
+    }
+
+    private DocIdSetIterator matchEmptyTexts(FieldEntry text) {
+        NumericDocValues norms = DocValuesAdapters.createNorms(column.leaf.segment.data, text);
+        return TwoPhaseIterator.asDocIdSetIterator(new TwoPhaseIterator(norms) {
+            @Override
+            public boolean matches() throws IOException {
+                return norms.longValue() == 0;
+            }
+
+            @Override
+            public float matchCost() {
+                return 1;
+            }
+        });
+    }
+
+    private static List<BytesRef> listTokens(BytesRef value) {
+
+        ValueList texts = new ValueList();
+        texts.addValue(0, value);
+        Set<BytesRef> tokens = new TreeSet<>(TOKEN_ORDER);
+        TokenScanner.scanTexts(texts.bytes, texts.bounds, 1, (_, _, token) -> tokens.add(BytesRef.deepCopyOf(token)));
+        return tokens.stream().limit(MAX_TOKEN_COUNT).toList();
     }
 }

@@ -13,12 +13,12 @@ import org.jspecify.annotations.Nullable;
 
 /** The doc values of a hashed keyword field. Iterating its documents needs no source; reading a value restores the field. */
 final class HashedTermValues extends FilterSortedSetDocValues {
-    private final HashedKeyword keyword;
+    private final SourceColumn column;
     private @Nullable SortedSetDocValues restoredValues;
 
-    HashedTermValues(HashedKeyword keyword) {
-        super(DocValuesAdapters.createTermValues(keyword.leaf.segment.data, keyword.field));
-        this.keyword = keyword;
+    HashedTermValues(SourceColumn column) {
+        super(DocValuesAdapters.createTermValues(column.leaf.segment.data, column.field));
+        this.column = column;
     }
 
     @Override
@@ -68,7 +68,7 @@ final class HashedTermValues extends FilterSortedSetDocValues {
 
     private SortedSetDocValues getRestoredValues() {
         if (restoredValues == null) {
-            RestoredKeyword restored = keyword.restoreField();
+            RestoredField restored = column.restoreField();
             restoredValues = restored.field() == null
                     ? DocValues.emptySortedSet()
                     : DocValuesAdapters.createTermValues(restored.data(), restored.field());

@@ -15,7 +15,7 @@ final class Segment extends RefCount<Runnable> {
     final SegmentInfo info;
     final SegmentData data;
     final IndexDirectory directory;
-    final RestoredKeywords restoredKeywords = new RestoredKeywords();
+    final RestoredFields restoredFields = new RestoredFields();
 
     /** Soft, so that idle segments with many fields need no heap. */
     private volatile SoftReference<@Nullable SegmentFields> fields = new SoftReference<>(null);
@@ -39,12 +39,12 @@ final class Segment extends RefCount<Runnable> {
     /** Visits the segment's file and those of its restored keywords. */
     void forEachFile(Consumer<SegmentData> action) {
         action.accept(data);
-        restoredKeywords.forEachFile(action);
+        restoredFields.forEachFile(action);
     }
 
     @Override
     protected void release() {
-        restoredKeywords.close();
+        restoredFields.close();
         get().run();
     }
 }

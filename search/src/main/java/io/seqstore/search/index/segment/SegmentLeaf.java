@@ -159,8 +159,11 @@ public final class SegmentLeaf extends IndexLeaf {
     @Override
     public @Nullable Terms terms(String name) {
         FieldEntry field = findField(name);
-        if (field == null || field.terms().termCount() == 0) {
+        if (field == null || !field.hasTerms()) {
             return null;
+        }
+        if (field.hashedTokens() != null) {
+            return new SegmentTerms(field, () -> new HashedTextTermsEnum(new HashedText(this, field)));
         }
         return field.hashes() == null
                 ? new SegmentTerms(segment.data, field)
@@ -185,7 +188,7 @@ public final class SegmentLeaf extends IndexLeaf {
         FieldEntry field = findField(name);
         SortedSetDocValues values = openField(name, FieldLayout.KEYWORD, DocValuesAdapters::createTermValues);
         return values == null && field != null && field.hashes() != null
-                ? new HashedTermValues(new HashedKeyword(this, field))
+                ? new HashedTermValues(new SourceColumn(this, field))
                 : values;
     }
 
@@ -236,7 +239,9 @@ public final class SegmentLeaf extends IndexLeaf {
 
     long[] readSeqNos(int[] documents) {
         ColumnReader seqNos = new ColumnReader(segment.data, getSeqNoColumn());
-        return Arrays.stream(documents).mapToLong(seqNos::getValue).toArray();
+        long[] values = new long[documents.length];
+        Arrays.setAll(values, index -> seqNos.getValue(documents[index]));
+        return values;
     }
 
     FieldEntry.Column getSeqNoColumn() {
@@ -253,7 +258,7 @@ public final class SegmentLeaf extends IndexLeaf {
         if (field == null || field.hashes() == null) {
             return field == null ? null : factory.apply(segment.data, field);
         }
-        RestoredKeyword restored = segment.restoredKeywords.findKeyword(field);
+        RestoredField restored = segment.restoredFields.findField(field);
         return restored == null || restored.field() == null ? null : factory.apply(restored.data(), restored.field());
     }
 

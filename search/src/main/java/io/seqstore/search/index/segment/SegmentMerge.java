@@ -64,11 +64,11 @@ public final class SegmentMerge {
         List<List<MergeInput>> ordered = new ArrayList<>(inputsByField.values());
         ordered.sort(Comparator.comparingInt(SegmentMerge::getWritingOrder));
         for (List<MergeInput> fieldInputs : ordered) {
-            List<RestoredKeyword> restored = new ArrayList<>();
+            List<RestoredField> restored = new ArrayList<>();
             try {
-                merger.mergeField(fieldInputs, hashed -> restoreKeywords(hashed, restored));
+                merger.mergeField(fieldInputs, hashed -> restoreField(hashed, restored));
             } finally {
-                restored.forEach(RestoredKeyword::close);
+                restored.forEach(RestoredField::close);
                 fieldInputs.clear(); // Their readers of sources hold pages.
             }
         }
@@ -93,25 +93,14 @@ public final class SegmentMerge {
         return KeyColumns.getWritingOrder(fieldInputs.getFirst().field().layout(), termCount, valueCount);
     }
 
-    /** It restores fields anew, since those of searches can lack documents that were live at the start of the merge. */
-    private List<MergeInput> restoreKeywords(List<MergeInput> fieldInputs, List<RestoredKeyword> restored)
-            throws IOException {
-        List<MergeInput> result = new ArrayList<>();
-        for (MergeInput input : fieldInputs) {
-            if (input.field().hashes() == null) {
-                result.add(input);
-                continue;
-            }
-            SegmentLeaf leaf = inputs.stream()
-                    .filter(candidate -> candidate.segment.data.equals(input.segment()))
-                    .findFirst()
-                    .orElseThrow();
-            RestoredKeyword keyword = RestoredKeyword.restoreField(new HashedKeyword(leaf, input.field()));
-            restored.add(keyword);
-            if (keyword.field() != null) {
-                result.add(new MergeInput(keyword.data(), keyword.field(), input.documentMap()));
-            }
-        }
-        return result;
+    /** It restores the field anew, since that of searches can lack documents that were live at the start of the merge. */
+    private @Nullable MergeInput restoreField(MergeInput input, List<RestoredField> restored) throws IOException {
+        SegmentLeaf leaf = inputs.stream()
+                .filter(candidate -> candidate.segment.data.equals(input.segment()))
+                .findFirst()
+                .orElseThrow();
+        RestoredField field = RestoredField.restoreField(new SourceColumn(leaf, input.field()));
+        restored.add(field);
+        return field.field() == null ? null : new MergeInput(field.data(), field.field(), input.documentMap());
     }
 }

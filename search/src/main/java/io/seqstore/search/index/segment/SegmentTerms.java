@@ -40,17 +40,24 @@ final class SegmentTerms extends Terms {
 
     @Override
     public long size() {
-        return field.hashes() == null ? field.terms().termCount() : -1;
+        return field.hashes() == null && field.hashedTokens() == null
+                ? field.terms().termCount()
+                : -1;
     }
 
     @Override
     public long getSumTotalTermFreq() {
-        return field.terms().occurrenceCount();
+        return field.terms().occurrenceCount() + countHashedOccurrences();
     }
 
     @Override
     public long getSumDocFreq() {
-        return field.terms().postingCount();
+        // No score depends on it, so a hashed token that repeats in a document counts each time.
+        return field.terms().postingCount() + countHashedOccurrences();
+    }
+
+    private long countHashedOccurrences() {
+        return field.hashedTokens() == null ? 0 : field.hashedTokens().occurrenceCount();
     }
 
     @Override

@@ -1,59 +1,84 @@
 package io.seqstore.search.index.segment;
 
-import io.seqstore.common.Cancellation;
+import java.io.IOException;
+import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.TwoPhaseIterator;
+import org.apache.lucene.util.BitSetIterator;
 import org.apache.lucene.util.FixedBitSet;
-import org.apache.lucene.util.automaton.ByteRunAutomaton;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Matches a pattern on a hashed keyword field by reading the sources of the candidates that other clauses leave. It reads
+ * Matches a pattern on a field with hashes by reading the sources of the candidates that other clauses leave. It reads
  * ahead in windows, which grow while the candidates are close together.
  */
 final class SourceScanIterator extends TwoPhaseIterator {
     private static final int MIN_WINDOW_SIZE = 16;
     private static final int MAX_WINDOW_SIZE = 8192;
 
-    private static final int BYTES_PER_VALUE = 128;
-
     /** Higher than that of any check in the index, so that this one is last. */
     private static final float MATCH_COST = 10_000;
 
-    private final HashedKeyword keyword;
-    private final ByteRunAutomaton automaton;
-    private final ShiftAutomaton firstStates;
+    private final SourceColumn column;
+    private final ValuePattern pattern;
+    private final @Nullable FixedBitSet candidates;
+
+    /** The matches that the dictionary has, which need no source. */
+    private final DocIdSetIterator knownMatches;
+
     private final FixedBitSet windowMatches = new FixedBitSet(MAX_WINDOW_SIZE);
     private int windowStart;
     private int windowEnd;
 
-    SourceScanIterator(HashedKeyword keyword, ByteRunAutomaton automaton) {
-        super(DocIdSetIterator.all(keyword.leaf.maxDoc()));
-        this.keyword = keyword;
-        this.automaton = automaton;
-        firstStates = new ShiftAutomaton(automaton);
+    /** @param candidates null if any document can match */
+    SourceScanIterator(
+            SourceColumn column,
+            ValuePattern pattern,
+            @Nullable FixedBitSet candidates,
+            DocIdSetIterator knownMatches) {
+        super(
+                candidates == null
+                        ? DocIdSetIterator.all(column.leaf.maxDoc())
+                        : new BitSetIterator(candidates, candidates.cardinality()));
+        this.candidates = candidates;
+        this.column = column;
+        this.pattern = pattern;
+        this.knownMatches = knownMatches;
     }
 
     @Override
-    public boolean matches() {
+    public boolean matches() throws IOException {
         int document = approximation.docID();
+        if ((knownMatches.docID() < document ? knownMatches.advance(document) : knownMatches.docID()) == document) {
+            return true;
+        }
         if (document >= windowEnd) {
             int size = windowEnd - windowStart;
-            size = Math.clamp(document - windowEnd < size ? 2L * size : 0, MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
+            // What the pattern's own candidates skip does not show that other clauses are selective.
+            int skippedCount = candidates == null ? document - windowEnd : candidates.cardinality(windowEnd, document);
+            size = Math.clamp(skippedCount < size ? 2L * size : 0, MIN_WINDOW_SIZE, MAX_WINDOW_SIZE);
             windowStart = document;
-            windowEnd = Math.min(keyword.leaf.maxDoc(), document + size);
+            windowEnd = Math.min(column.leaf.maxDoc(), document + size);
             windowMatches.clear();
-            keyword.leaf.segment.restoredKeywords.recordScan(keyword.field, windowEnd - windowStart);
-            Cancellation.recordWork((long) BYTES_PER_VALUE * (windowEnd - windowStart));
-            keyword.readRange(windowStart, windowEnd, (match, value) -> {
-                ShiftAutomaton.Result result = firstStates.matchValue(value);
-                if (result == ShiftAutomaton.Result.ACCEPTED
-                        || (result == ShiftAutomaton.Result.UNKNOWN
-                                && automaton.run(value.bytes, value.offset, value.length))) {
-                    windowMatches.set(match - windowStart);
-                }
-            });
+            int[] documents = listCandidates();
+            column.leaf.segment.restoredFields.recordScan(column.field, documents.length);
+            column.readValues(
+                    documents,
+                    values -> pattern.findMatches(
+                            values, column.field.layout(), (_, match) -> windowMatches.set(match - windowStart)));
         }
         return windowMatches.get(document - windowStart);
+    }
+
+    private int[] listCandidates() {
+        int[] documents =
+                new int[candidates == null ? windowEnd - windowStart : candidates.cardinality(windowStart, windowEnd)];
+        if (candidates == null) {
+            Arrays.setAll(documents, index -> windowStart + index);
+        } else {
+            candidates.intoArray(windowStart, windowEnd, 0, documents);
+        }
+        return documents;
     }
 
     @Override

@@ -25,6 +25,9 @@ import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.DocIdSetBuilder;
+import org.apache.lucene.util.FixedBitSet;
+import org.apache.lucene.util.IOSupplier;
 import org.apache.lucene.util.automaton.Automata;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 import org.jspecify.annotations.Nullable;
@@ -61,14 +64,19 @@ public final class TermSetQuery extends Query {
                 .rewrite(searcher, query)
                 .createWeight(searcher, scoreMode, boost);
         return new ConstantScoreWeight(this, boost) {
+            private @Nullable ValuePattern pattern;
+
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
                 if (!(context.reader() instanceof SegmentLeaf leaf)) {
                     return luceneWeight.scorerSupplier(context);
                 }
                 FieldEntry field = leaf.findField(query.getField());
-                if (field == null || field.terms().termCount() == 0) {
+                if (field == null || !field.hasTerms()) {
                     return null;
+                }
+                if (field.hashedTokens() != null) {
+                    return matchHashedText(new HashedText(leaf, field));
                 }
                 if (field.layout() == FieldLayout.TEXT && !field.templates().hasConstants()) {
                     return luceneWeight.scorerSupplier(context);
@@ -82,21 +90,62 @@ public final class TermSetQuery extends Query {
             }
 
             private @Nullable ScorerSupplier matchHashedKeyword(HashedKeyword keyword) throws IOException {
-                SegmentLeaf leaf = keyword.leaf;
+                SourceColumn column = keyword.column;
                 if (listedTerms != null) {
-                    return createSupplier(leaf, keyword.createIterator(keyword.findDocuments(Set.copyOf(listedTerms))));
+                    return createSupplier(
+                            column.leaf, column.createIterator(keyword.findDocuments(Set.copyOf(listedTerms))));
                 }
-                RestoredKeyword restored = leaf.segment.restoredKeywords.isWorthRestoring(keyword.field, leaf.maxDoc())
-                        ? keyword.restoreField()
+                return keyword.hashes.mayMatch(getPattern().automaton)
+                        ? createScanSupplier(column, () -> {
+                            RequiredText required = getPattern().requiredText;
+                            FixedBitSet candidates = required == null ? null : keyword.findContainers(required);
+                            return new SourceScanIterator(column, getPattern(), candidates, DocIdSetIterator.empty());
+                        })
                         : null;
-                if (restored != null && restored.field() != null) {
-                    return createPatternSupplier(leaf, restored.data(), restored.field());
+            }
+
+            private ScorerSupplier matchHashedText(HashedText text) {
+                SegmentLeaf leaf = text.column.leaf;
+                IOSupplier<DocIdSetIterator> postings = () -> findMatches(leaf, leaf.segment.data, text.column.field);
+                if (listedTerms != null) {
+                    return new DeferredSupplier(
+                            () -> {
+                                DocIdSetBuilder union = new DocIdSetBuilder(leaf.maxDoc());
+                                union.add(postings.get());
+                                union.add(text.findDocuments(Set.copyOf(listedTerms)));
+                                return createSupplier(leaf, union.build().iterator());
+                            },
+                            scoreMode);
                 }
-                ByteRunAutomaton automaton = createAutomaton();
-                return keyword.hashes.mayMatch(automaton)
-                        ? new DefaultScorerSupplier(
-                                new ConstantScoreScorer(score(), scoreMode, new SourceScanIterator(keyword, automaton)))
-                        : null;
+                return text.hashes.mayMatch(getPattern().automaton)
+                        ? createScanSupplier(
+                                text.column,
+                                () -> new SourceScanIterator(text.column, getPattern(), null, postings.get()))
+                        : createPatternSupplier(leaf, leaf.segment.data, text.column.field);
+            }
+
+            private ScorerSupplier createScanSupplier(SourceColumn column, IOSupplier<SourceScanIterator> scan) {
+                SegmentLeaf leaf = column.leaf;
+                return new DeferredSupplier(
+                        () -> {
+                            RestoredField restored =
+                                    leaf.segment.restoredFields.isWorthRestoring(column.field, leaf.maxDoc())
+                                            ? column.restoreField()
+                                            : null;
+                            if (restored != null && restored.field() != null) {
+                                return createPatternSupplier(leaf, restored.data(), restored.field());
+                            }
+
+                            return new DefaultScorerSupplier(new ConstantScoreScorer(score(), scoreMode, scan.get()));
+                        },
+                        scoreMode);
+            }
+
+            private ValuePattern getPattern() {
+                if (pattern == null) {
+                    pattern = new ValuePattern(createAutomaton());
+                }
+                return pattern;
             }
 
             private ScorerSupplier createSupplier(SegmentLeaf leaf, DocIdSetIterator matches) {

@@ -14,6 +14,7 @@ import org.apache.lucene.search.CollectionStatistics;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.ScorerSupplier;
 import org.apache.lucene.search.TermStatistics;
 import org.apache.lucene.search.Weight;
@@ -32,14 +33,22 @@ abstract class TextMatchWeight extends Weight {
     private static final int POSTING_COUNT = 2;
     private static final int FIRST_TERM = 3;
 
+    private static final SimScorer NO_SCORES = new SimScorer() {
+        @Override
+        public float score(float frequency, long norm) {
+            return 0;
+        }
+    };
+
     /** What a leaf without cached matches has. {@code states} is null unless it has all terms. */
     @SuppressWarnings("ArrayRecordComponent")
     private record Lookup(long[] statistics, TermState @Nullable [] states) {}
 
     final String field;
+    final ScoreMode scoreMode;
     private final TextMatches.Key key;
     private final @Nullable TextMatches[] matchesByLeaf;
-    private final Lookup[] lookupsByLeaf;
+    private final @Nullable Lookup[] lookupsByLeaf;
     private final long[] shardStatistics;
 
     /** Whether any segment has cached matches. A new segment then needs no second request. */
@@ -51,8 +60,11 @@ abstract class TextMatchWeight extends Weight {
     /** A sort creates several scorers of one segment, which are not repetitions of the search. */
     private final BitSet requestedLeaves = new BitSet();
 
-    TextMatchWeight(Query query, TextMatches.Key key, IndexSearcher searcher, float boost) throws IOException {
+    /** Without scores, a leaf is not read until it is searched. */
+    TextMatchWeight(Query query, TextMatches.Key key, IndexSearcher searcher, ScoreMode scoreMode, float boost)
+            throws IOException {
         super(query);
+        this.scoreMode = scoreMode;
         this.key = key;
         this.field = key.terms().getFirst().field();
         List<LeafReaderContext> leaves = searcher.getLeafContexts();
@@ -63,16 +75,32 @@ abstract class TextMatchWeight extends Weight {
             TextMatches cached =
                     leaf.reader() instanceof SegmentLeaf segment ? SegmentCache.findValue(segment, key) : null;
             matchesByLeaf[leaf.ord] = cached;
-            if (cached == null) {
-                lookupsByLeaf[leaf.ord] = lookUpTerms(leaf.reader());
+            if (!scoreMode.needsScores()) {
+                continue;
             }
-            long[] statistics = cached == null ? lookupsByLeaf[leaf.ord].statistics : cached.statistics;
+            long[] statistics = cached == null ? getLookup(leaf).statistics : cached.statistics;
             for (int index = 0; index < statistics.length; index++) {
                 shardStatistics[index] += statistics[index];
             }
         }
         isRepeated = Arrays.stream(matchesByLeaf).anyMatch(Objects::nonNull);
-        similarity = createSimilarity(searcher, boost);
+        similarity = scoreMode.needsScores() ? createSimilarity(searcher, boost) : NO_SCORES;
+    }
+
+    private Lookup getLookup(LeafReaderContext leaf) throws IOException {
+        Lookup lookup = lookupsByLeaf[leaf.ord];
+        if (lookup == null) {
+            lookup = lookUpTerms(leaf.reader());
+            lookupsByLeaf[leaf.ord] = lookup;
+        }
+        return lookup;
+    }
+
+    /** Returns whether the leaf's lookup is still to be made, and may read sources. */
+    private boolean isDeferred(LeafReaderContext leaf) {
+        return lookupsByLeaf[leaf.ord] == null
+                && matchesByLeaf[leaf.ord] == null
+                && key.terms().stream().anyMatch(term -> HashedText.mayReadSources(leaf.reader(), term));
     }
 
     private Lookup lookUpTerms(LeafReader leaf) throws IOException {
@@ -105,6 +133,9 @@ abstract class TextMatchWeight extends Weight {
         for (int index = 0; index < states.length; index++) {
             cursors[index] = terms.iterator();
             cursors[index].seekExact(key.terms().get(index).bytes(), states[index]);
+            if (cursors[index] instanceof HashedTextTermsEnum hashed) {
+                cursors[index] = hashed.simplifyCursor();
+            }
         }
         return cursors;
     }
@@ -134,8 +165,12 @@ abstract class TextMatchWeight extends Weight {
 
     @Override
     public final @Nullable ScorerSupplier scorerSupplier(LeafReaderContext leaf) throws IOException {
+        return isDeferred(leaf) ? new DeferredSupplier(() -> findSupplier(leaf), scoreMode) : findSupplier(leaf);
+    }
+
+    private @Nullable ScorerSupplier findSupplier(LeafReaderContext leaf) throws IOException {
         TextMatches cached = matchesByLeaf[leaf.ord];
-        TermState[] states = cached == null ? lookupsByLeaf[leaf.ord].states : null;
+        TermState[] states = cached == null ? getLookup(leaf).states : null;
         if (cached == null && states == null) {
             var _ = loadMatches(leaf, DocIdSetIterator.empty(), () -> 0);
         }
@@ -157,8 +192,8 @@ abstract class TextMatchWeight extends Weight {
             return null;
         }
         requestedLeaves.set(leaf.ord);
-        IOSupplier<TextMatches> loader = () ->
-                new TextMatches(lookupsByLeaf[leaf.ord].statistics, cursor, frequency, segment.getNormValues(field));
+        IOSupplier<TextMatches> loader =
+                () -> new TextMatches(getLookup(leaf).statistics, cursor, frequency, segment.getNormValues(field));
         matchesByLeaf[leaf.ord] = isRepeated
                 ? SegmentCache.loadValue(segment, key, loader)
                 : SegmentCache.loadIfRepeated(segment, key, loader);
@@ -171,7 +206,10 @@ abstract class TextMatchWeight extends Weight {
         if (cached != null) {
             return cached.getCount() > 0 && leaf.reader().hasDeletions() ? -1 : cached.getCount();
         }
-        Lookup lookup = lookupsByLeaf[leaf.ord];
+        if (isDeferred(leaf)) {
+            return -1;
+        }
+        Lookup lookup = getLookup(leaf);
         return lookup.states != null
                         && lookup.states.length == 1
                         && !leaf.reader().hasDeletions()

@@ -11,6 +11,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.Explanation;
+import org.apache.lucene.search.FilterWeight;
 import org.apache.lucene.search.IndexSearcher;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
@@ -31,9 +32,16 @@ public final class TextTermQuery extends TermQuery {
 
     @Override
     public Weight createWeight(IndexSearcher searcher, ScoreMode scoreMode, float boost) throws IOException {
-        return scoreMode == ScoreMode.TOP_SCORES
-                ? new TopScoresWeight(searcher, boost)
-                : super.createWeight(searcher, scoreMode, boost);
+        if (scoreMode == ScoreMode.TOP_SCORES) {
+            return new TopScoresWeight(searcher, boost);
+        }
+        return new FilterWeight(super.createWeight(searcher, scoreMode, boost)) {
+            // A count precedes the other clauses, which may exclude the segment.
+            @Override
+            public int count(LeafReaderContext leaf) throws IOException {
+                return HashedText.mayReadSources(leaf.reader(), getTerm()) ? -1 : in.count(leaf);
+            }
+        };
     }
 
     private final class TopScoresWeight extends TextMatchWeight {
@@ -41,7 +49,12 @@ public final class TextTermQuery extends TermQuery {
         private final float boost;
 
         TopScoresWeight(IndexSearcher searcher, float boost) throws IOException {
-            super(TextTermQuery.this, new TextMatches.Key(List.of(getTerm()), IntArrayList.from(0)), searcher, boost);
+            super(
+                    TextTermQuery.this,
+                    new TextMatches.Key(List.of(getTerm()), IntArrayList.from(0)),
+                    searcher,
+                    ScoreMode.TOP_SCORES,
+                    boost);
             this.searcher = searcher;
             this.boost = boost;
         }

@@ -48,6 +48,13 @@ final class ValueList {
         finishValue(owner, length + value.length);
     }
 
+    /** Replaces the text at {@code target} by the one at {@code index}, which is not before it. */
+    void moveValue(int index, int target) {
+        owners[target] = owners[index];
+        bounds[2 * target] = bounds[2 * index];
+        bounds[2 * target + 1] = bounds[2 * index + 1];
+    }
+
     BytesRef getValue(int index) {
         return new BytesRef(bytes, bounds[2 * index], bounds[2 * index + 1] - bounds[2 * index]);
     }

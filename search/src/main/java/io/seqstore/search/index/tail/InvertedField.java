@@ -1,5 +1,6 @@
 package io.seqstore.search.index.tail;
 
+import io.seqstore.search.index.format.OccurrenceList;
 import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;

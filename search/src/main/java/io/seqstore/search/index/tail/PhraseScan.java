@@ -1,5 +1,7 @@
 package io.seqstore.search.index.tail;
 
+import io.seqstore.search.index.format.OccurrenceList;
+
 /** The matches of one exact phrase, found by merging the postings of its terms, each once. Not thread-safe. */
 final class PhraseScan {
     private final int[] positions;

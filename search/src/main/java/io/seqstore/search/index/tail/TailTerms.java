@@ -1,6 +1,8 @@
 package io.seqstore.search.index.tail;
 
 import io.seqstore.search.index.build.CollectedField;
+import io.seqstore.search.index.format.OccurrenceList;
+import io.seqstore.search.index.format.OccurrencePostings;
 import io.seqstore.search.index.segment.PatternTermsEnum;
 import java.io.IOException;
 import java.util.Arrays;
@@ -50,7 +52,7 @@ final class TailTerms extends Terms {
     }
 
     PostingsEnum findPhrase(PhraseQuery phrase) {
-        return new TailPostings(shared.findMatches(field, phrase));
+        return new OccurrencePostings(shared.findMatches(field, phrase));
     }
 
     @Override
@@ -201,7 +203,7 @@ final class TailTerms extends Terms {
 
         @Override
         public PostingsEnum postings(@Nullable PostingsEnum reuse, int flags) {
-            return new TailPostings(getPostings());
+            return new OccurrencePostings(getPostings());
         }
 
         @Override

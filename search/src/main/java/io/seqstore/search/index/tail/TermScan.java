@@ -1,6 +1,7 @@
 package io.seqstore.search.index.tail;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.search.index.format.OccurrenceList;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.apache.lucene.util.BytesRef;

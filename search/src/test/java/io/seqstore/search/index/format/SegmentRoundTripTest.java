@@ -312,7 +312,7 @@ class SegmentRoundTripTest {
                         padded, 0, term.length, new LongsRef(occurrences, 0, occurrences.length), new LongsRef(), 0);
             }
             return textWriter
-                    .finishField(assigner.getTemplates())
+                    .finishField(assigner.getTemplates(), () -> null)
                     .createEntry(
                             "field", FieldLayout.TEXT, writer.getColumnWriter().finishColumn(), Column.EMPTY, 1, 0);
         });

@@ -3,6 +3,7 @@ package io.seqstore.search.index.tail;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.search.index.build.CollectedField;
+import io.seqstore.search.index.format.OccurrenceList;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.IntStream;

@@ -1,4 +1,4 @@
-package io.seqstore.search.index.tail;
+package io.seqstore.search.index.format;
 
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
@@ -6,7 +6,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates the postings of one term. */
-final class TailPostings extends PostingsEnum {
+public final class OccurrencePostings extends PostingsEnum {
     /** A target is usually near, so this many occurrences are searched before the rest. */
     private static final int NEAR_OCCURRENCE_COUNT = 16;
 
@@ -20,7 +20,7 @@ final class TailPostings extends PostingsEnum {
     private int end;
     private int nextIndex;
 
-    TailPostings(OccurrenceList.Prefix postings) {
+    public OccurrencePostings(OccurrenceList.Prefix postings) {
         occurrences = postings.occurrences();
         occurrenceCount = postings.occurrenceCount();
         this.postings = postings;

@@ -1,14 +1,14 @@
-package io.seqstore.search.index.tail;
+package io.seqstore.search.index.format;
 
 import java.util.Arrays;
 
 /** The growing postings of one term or phrase. Each occurrence is {@code document << 32 | position}. Not thread-safe. */
-final class OccurrenceList {
+public final class OccurrenceList {
     /** A prefix of a list, which any thread may read. Later occurrences follow in the array. */
     @SuppressWarnings("ArrayRecordComponent")
-    record Prefix(long[] occurrences, int occurrenceCount, int documentCount) {
+    public record Prefix(long[] occurrences, int occurrenceCount, int documentCount) {
         /** Returns the first index from {@code start} on whose document is at least {@code document}. */
-        int findCeilingIndex(int start, int document) {
+        public int findCeilingIndex(int start, int document) {
             int index = Arrays.binarySearch(occurrences, start, occurrenceCount, encode(document, 0));
             return index >= 0 ? index : -index - 1;
         }
@@ -20,16 +20,16 @@ final class OccurrenceList {
     private int occurrenceCount;
     private int documentCount;
 
-    static long encode(int document, int position) {
+    public static long encode(int document, int position) {
         return ((long) document << Integer.SIZE) | position;
     }
 
-    static int getDocument(long occurrence) {
+    public static int getDocument(long occurrence) {
         return (int) (occurrence >>> Integer.SIZE);
     }
 
     /** Occurrences must ascend, except that a repeated keyword is ignored. */
-    void addOccurrence(long occurrence) {
+    public void addOccurrence(long occurrence) {
         long previous = occurrenceCount == 0 ? -1 : occurrences[occurrenceCount - 1];
         if (previous == occurrence) {
             return;
@@ -42,7 +42,7 @@ final class OccurrenceList {
     }
 
     /** Returns the occurrences in the documents below {@code documentLimit}. */
-    Prefix getPrefix(int documentLimit) {
+    public Prefix getPrefix(int documentLimit) {
         int count = occurrenceCount;
         int prefixDocumentCount = documentCount;
         for (int lastDocument = -1; count > 0 && getDocument(occurrences[count - 1]) >= documentLimit; count--) {

@@ -4,10 +4,12 @@ import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.format.DocumentMap;
 import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldMerger;
 import io.seqstore.search.index.format.MergeInput;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.SegmentWriter;
+import io.seqstore.search.index.format.TemplateNorms;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import java.io.ByteArrayOutputStream;
@@ -18,18 +20,20 @@ import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The terms and ordinals of a hashed keyword field, built from the sources. They are in a mapped file, which
+ * A hashed keyword, or a text with hashed tokens, with all its terms, built from the sources. It is in a mapped file, which
  * {@link #close} deletes. A deleted document whose source is gone has no value.
  *
  * @param field null if no document has a value
  */
-record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documentCount, Runnable releaser)
+record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentCount, Runnable releaser)
         implements AutoCloseable {
-    private static final FieldMapping FIELD = FieldCatalog.createField("value", "keyword");
+
     private static final int WINDOW_SIZE = 1024;
 
     /** A restoration is not preempted, so at most one runs per processor. */
@@ -37,24 +41,24 @@ record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documen
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(), 4 << 20, 32 << 20);
 
     /** Builds parts that fit the buffer, and merges them. */
-    static RestoredKeyword restoreField(HashedKeyword keyword) throws IOException {
-        List<RestoredKeyword> parts = new ArrayList<>();
+    static RestoredField restoreField(SourceColumn column) throws IOException {
+        List<RestoredField> parts = new ArrayList<>();
         try {
             int start = 0;
-            while (start < keyword.leaf.maxDoc()) {
-                parts.add(buildPart(keyword, start));
+            while (start < column.leaf.maxDoc()) {
+                parts.add(buildPart(column, start));
                 start += parts.getLast().documentCount;
                 if (parts.size() == FieldMerger.MAX_INPUT_COUNT
-                        || (start == keyword.leaf.maxDoc() && parts.size() > 1)) {
-                    RestoredKeyword merged = mergeParts(keyword.leaf.segment, parts, start);
-                    parts.forEach(RestoredKeyword::close);
+                        || (start == column.leaf.maxDoc() && parts.size() > 1)) {
+                    RestoredField merged = mergeParts(column.leaf.segment, parts, start);
+                    parts.forEach(RestoredField::close);
                     parts.clear();
                     parts.add(merged);
                 }
             }
             return parts.removeFirst();
         } finally {
-            parts.forEach(RestoredKeyword::close);
+            parts.forEach(RestoredField::close);
         }
     }
 
@@ -63,21 +67,35 @@ record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documen
         releaser.run();
     }
 
-    private static RestoredKeyword buildPart(HashedKeyword keyword, int start) throws IOException {
+    private static RestoredField buildPart(SourceColumn column, int start) throws IOException {
         try (SegmentBuilder builder = new SegmentBuilder(BUFFER_BYTES)) {
-            DocumentSink.BytesConsumer values = builder.getBytesConsumer(FIELD);
+            DocumentSink.BytesConsumer values = builder.getBytesConsumer(createMapping(column));
             int end = start;
-            while (end < keyword.leaf.maxDoc() && builder.getMemoryRatio() < 1) {
+            while (end < column.leaf.maxDoc() && builder.getMemoryRatio() < 1) {
                 int windowStart = end;
-                end = Math.min(keyword.leaf.maxDoc(), end + WINDOW_SIZE);
-                keyword.readRange(windowStart, end, (document, value) -> {
-                    finishDocuments(builder, document - start);
-                    values.accept(value.bytes, value.offset, value.length);
+                end = Math.min(column.leaf.maxDoc(), end + WINDOW_SIZE);
+                column.readRange(windowStart, end, list -> {
+                    for (int index = 0; index < list.count; index++) {
+                        finishDocuments(builder, list.owners[index] - start);
+                        BytesRef value = list.getValue(index);
+                        values.accept(value.bytes, value.offset, value.length);
+                    }
                 });
             }
             finishDocuments(builder, end - start);
-            return writeFile(keyword.leaf.segment, end - start, builder::writeFields);
+            return writeFile(column.leaf.segment, end - start, builder::writeFields);
         }
+    }
+
+    /** A text whose norms are all 0 or 1 has the same ones without norms. */
+    private static FieldMapping createMapping(SourceColumn column) {
+        if (column.field.layout() == FieldLayout.KEYWORD) {
+            return FieldCatalog.createField("value", "keyword");
+        }
+        TemplateNorms norms = new TemplateNorms(column.leaf.segment.data, column.field);
+        boolean hasNorms =
+                IntStream.range(0, column.field.templates().count()).anyMatch(template -> norms.getNorm(template) > 1);
+        return FieldCatalog.createTextField("value", hasNorms);
     }
 
     private static void finishDocuments(SegmentBuilder builder, int documentCount) {
@@ -86,11 +104,11 @@ record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documen
         }
     }
 
-    private static RestoredKeyword mergeParts(Segment segment, List<RestoredKeyword> parts, int documentCount)
+    private static RestoredField mergeParts(Segment segment, List<RestoredField> parts, int documentCount)
             throws IOException {
         List<MergeInput> inputs = new ArrayList<>();
         int base = 0;
-        for (RestoredKeyword part : parts) {
+        for (RestoredField part : parts) {
             if (part.field != null) {
                 inputs.add(new MergeInput(part.data, part.field, DocumentMap.create(base, null)));
             }
@@ -99,10 +117,10 @@ record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documen
         return writeFile(
                 segment,
                 documentCount,
-                writer -> new FieldMerger(writer, documentCount).mergeField(inputs, List::copyOf));
+                writer -> new FieldMerger(writer, documentCount).mergeField(inputs, input -> input));
     }
 
-    private static RestoredKeyword writeFile(Segment segment, int documentCount, IOConsumer<SegmentWriter> fields)
+    private static RestoredField writeFile(Segment segment, int documentCount, IOConsumer<SegmentWriter> fields)
             throws IOException {
         IOConsumer<OutputStream> contents = stream -> {
             SegmentWriter writer = new SegmentWriter(stream);
@@ -128,7 +146,7 @@ record RestoredKeyword(SegmentData data, @Nullable FieldEntry field, int documen
         });
     }
 
-    private static RestoredKeyword readField(SegmentData data, int documentCount, Runnable releaser) {
-        return new RestoredKeyword(data, data.readFields().stream().findFirst().orElse(null), documentCount, releaser);
+    private static RestoredField readField(SegmentData data, int documentCount, Runnable releaser) {
+        return new RestoredField(data, data.readFields().stream().findFirst().orElse(null), documentCount, releaser);
     }
 }

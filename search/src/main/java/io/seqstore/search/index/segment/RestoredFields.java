@@ -1,6 +1,7 @@
 package io.seqstore.search.index.segment;
 
 import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
 import java.io.IOException;
 import java.util.List;
@@ -13,21 +14,23 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The hashed fields of one segment that searches have restored. They are kept until the segment is freed. Thread-safe. */
-final class RestoredKeywords implements AutoCloseable {
-    /** Restoring a field takes about as long as this many scans of its sources, and makes later ones six times faster. */
+final class RestoredFields implements AutoCloseable {
+    /** Restoring a keyword takes about as long as this many scans of its sources, and makes later ones six times faster. */
     private static final int SCANS_PER_RESTORATION = 3;
 
+    private static final int SCANS_PER_TEXT_RESTORATION = 12;
+
     private final Map<String, Long> scannedCountsByName = new ConcurrentHashMap<>();
-    private final Map<String, RestoredKeyword> keywordsByName = new ConcurrentHashMap<>();
+    private final Map<String, RestoredField> fieldsByName = new ConcurrentHashMap<>();
     private final ReentrantLock restorationLock = new ReentrantLock();
 
     @Nullable
-    RestoredKeyword findKeyword(FieldEntry field) {
-        return keywordsByName.get(field.name());
+    RestoredField findField(FieldEntry field) {
+        return fieldsByName.get(field.name());
     }
 
     void forEachFile(Consumer<SegmentData> action) {
-        keywordsByName.values().forEach(keyword -> action.accept(keyword.data()));
+        fieldsByName.values().forEach(keyword -> action.accept(keyword.data()));
     }
 
     void recordScan(FieldEntry field, int documentCount) {
@@ -36,27 +39,31 @@ final class RestoredKeywords implements AutoCloseable {
 
     /** Returns whether the field is restored, or its scans have cost as much as that would. */
     boolean isWorthRestoring(FieldEntry field, int segmentDocumentCount) {
-        return findKeyword(field) != null
+        return findField(field) != null
                 || scannedCountsByName.getOrDefault(field.name(), 0L)
-                        >= (long) SCANS_PER_RESTORATION * segmentDocumentCount;
+                        >= (long)
+                                        (field.layout() == FieldLayout.TEXT
+                                                ? SCANS_PER_TEXT_RESTORATION
+                                                : SCANS_PER_RESTORATION)
+                                * segmentDocumentCount;
     }
 
     /** Any later view can use the result: a source is gone only if no open view has its document. */
-    RestoredKeyword restoreKeyword(SegmentLeaf leaf, FieldEntry field) throws IOException {
-        RestoredKeyword restored = findKeyword(field);
+    RestoredField restoreField(SegmentLeaf leaf, FieldEntry field) throws IOException {
+        RestoredField restored = findField(field);
         if (restored != null) {
             return restored;
         }
         restorationLock.lock();
         try {
-            if (!keywordsByName.containsKey(field.name())) {
+            if (!fieldsByName.containsKey(field.name())) {
                 // Other searches must not see values that were built from an unreadable page.
-                AtomicReference<RestoredKeyword> result = new AtomicReference<>();
+                AtomicReference<RestoredField> result = new AtomicReference<>();
                 MappedReads.runGuarded(
-                        List.of(leaf), () -> result.set(RestoredKeyword.restoreField(new HashedKeyword(leaf, field))));
-                keywordsByName.put(field.name(), Objects.requireNonNull(result.get()));
+                        List.of(leaf), () -> result.set(RestoredField.restoreField(new SourceColumn(leaf, field))));
+                fieldsByName.put(field.name(), Objects.requireNonNull(result.get()));
             }
-            return Objects.requireNonNull(findKeyword(field));
+            return Objects.requireNonNull(findField(field));
         } finally {
             restorationLock.unlock();
         }
@@ -64,6 +71,6 @@ final class RestoredKeywords implements AutoCloseable {
 
     @Override
     public void close() {
-        keywordsByName.values().forEach(RestoredKeyword::close);
+        fieldsByName.values().forEach(RestoredField::close);
     }
 }

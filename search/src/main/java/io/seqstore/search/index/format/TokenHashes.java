@@ -1,0 +1,77 @@
+package io.seqstore.search.index.format;
+
+import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.common.wire.WireWriter;
+import java.util.List;
+import java.util.Objects;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRef;
+import org.apache.lucene.util.automaton.RunAutomaton;
+
+/**
+ * Reads the hashed tokens of a text field: {@code hash * groupCount + group} for each group of documents that has one, and their
+ * {@link TokenShapes}. The tokens are only in the sources. After a merge, a term can have both postings and hashed occurrences.
+ */
+public final class TokenHashes {
+    /** With two hashed tokens per document, an absent token has one false group per 8 million documents. */
+    static final int HASH_BITS = 24;
+
+    /** A group takes about as long to verify as its page of the sources takes to decode. */
+    static final int GROUP_SHIFT = 7;
+
+    private final SegmentData segment;
+    private final FieldEntry.HashedTokens tokens;
+
+    public TokenHashes(SegmentData segment, FieldEntry field) {
+        this.segment = segment;
+        tokens = Objects.requireNonNull(field.hashedTokens());
+    }
+
+    public static int computeHash(byte[] bytes, int offset, int length) {
+        return KeywordHashes.computeHash(bytes, offset, length) >>> (KeywordHashes.HASH_BITS - HASH_BITS);
+    }
+
+    static int countGroups(int segmentDocumentCount) {
+        return Math.ceilDiv(segmentDocumentCount, 1 << GROUP_SHIFT);
+    }
+
+    /** Returns the ascending groups that may have hashed occurrences of {@code term}. */
+    public int[] findGroups(BytesRef term) {
+        if (!TokenShapes.hasDigit(term.bytes, term.offset, term.length)) {
+            return IntsRef.EMPTY_INTS;
+        }
+        return openList().findMembers(computeHash(term.bytes, term.offset, term.length), HASH_BITS, getGroupCount());
+    }
+
+    /** Returns the ascending documents of the ascending {@code groups}. */
+    public int[] listDocuments(int[] groups) {
+        IntArrayList documents = new IntArrayList();
+        int document = 0;
+        for (int group : groups) {
+            int end = Math.min(tokens.segmentDocumentCount(), (group << GROUP_SHIFT) + tokens.groupLength());
+            for (document = Math.max(document, group << GROUP_SHIFT); document < end; document++) {
+                documents.add(document);
+            }
+        }
+        return documents.toArray();
+    }
+
+    /** Returns false if {@code automaton} accepts no hashed token. */
+    public boolean mayMatch(RunAutomaton automaton) {
+        return readShapes().stream().anyMatch(shape -> TokenShapes.mayMatch(shape, automaton));
+    }
+
+    int getGroupCount() {
+        return countGroups(tokens.segmentDocumentCount());
+    }
+
+    SortedListCursor openList() {
+        return new SortedListCursor(segment, tokens.list());
+    }
+
+    List<BytesRef> readShapes() {
+        WireWriter bytes = new WireWriter(tokens.shapesLength());
+        segment.copyBytes(tokens.shapesOffset(), tokens.shapesLength(), bytes);
+        return bytes.toReader().readList(reader -> new BytesRef(reader.readByteArray()));
+    }
+}

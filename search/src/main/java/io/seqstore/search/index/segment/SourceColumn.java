@@ -1,0 +1,115 @@
+package io.seqstore.search.index.segment;
+
+import io.seqstore.common.Cancellation;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.KeywordHashes;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Arrays;
+import java.util.function.Consumer;
+import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.DocIdSetBuilder;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the values of a hashed keyword, or of a text with hashed tokens, from the sources of its segment. Not thread-safe. */
+final class SourceColumn {
+    final SegmentLeaf leaf;
+    final FieldEntry field;
+    private @Nullable SourcePathReader sources;
+
+    SourceColumn(SegmentLeaf leaf, FieldEntry field) {
+        this.leaf = leaf;
+        this.field = field;
+    }
+
+    /** Returns the field with all its terms. The first call for a segment reads all of its values. */
+    RestoredField restoreField() {
+        try {
+            return leaf.segment.restoredFields.restoreField(leaf, field);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    DocIdSetIterator createIterator(int[] documents) throws IOException {
+        DocIdSetBuilder builder = new DocIdSetBuilder(leaf.maxDoc());
+        builder.grow(documents.length).add(new IntsRef(documents, 0, documents.length));
+        return builder.build().iterator();
+    }
+
+    /** As {@link #readValues}, for the documents in {@code [start, end)}. */
+    void readRange(int start, int end, Consumer<ValueList> consumer) {
+        int[] documents = new int[end - start];
+        Arrays.setAll(documents, index -> start + index);
+        readValues(documents, consumer);
+    }
+
+    /**
+     * Reads the value of each of the ascending {@code candidates} that has the field, except deleted documents whose sources are
+     * gone. The owners of the lists are documents. A list is valid only during the call, which may change it.
+     */
+    void readValues(int[] candidates, Consumer<ValueList> consumer) {
+        int[] documents = selectDocuments(candidates);
+        if (documents.length == 0) {
+            return;
+        }
+        if (sources == null) {
+            sources = new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
+        }
+        long[] seqNos = leaf.readSeqNos(documents);
+        for (int start = 0, end; start < documents.length; start = end) {
+            end = sources.readValues(seqNos, start);
+            Cancellation.recordWork(sources.values.length);
+            selectValues(sources.values, documents, start, end);
+            consumer.accept(sources.values);
+        }
+    }
+
+    private int[] selectDocuments(int[] candidates) {
+        if (field.isDense()) {
+            return candidates;
+        }
+        ColumnCursor cursor = new ColumnCursor(leaf.segment.data, field);
+        int[] documents = new int[candidates.length];
+        int count = 0;
+        for (int candidate : candidates) {
+            int document = cursor.docID() < candidate ? cursor.advance(candidate) : cursor.docID();
+            documents[count] = candidate;
+            count += document == candidate ? 1 : 0;
+        }
+        return Arrays.copyOf(documents, count);
+    }
+
+    /** Leaves one value per document. */
+    private void selectValues(ValueList values, int[] documents, int start, int end) {
+        int keptCount = 0;
+        int next = 0;
+        for (int index = start; index < end; index++) {
+            int selected = next;
+            for (; next < values.count && values.owners[next] == index; next++) {
+                selected = next > selected && isIndexed(values.getValue(next), documents[index]) ? next : selected;
+            }
+            if (selected < next) {
+                values.moveValue(selected, keptCount);
+                values.owners[keptCount++] = documents[index];
+            } else if (leaf.liveDocuments == null || leaf.liveDocuments.get(documents[index])) {
+                throw StoreException.ofUnavailableShard(
+                        "history has no value at path=" + field.getSourcePath() + " for document=" + documents[index]
+                                + " of " + leaf.getInfo().fileName());
+            }
+        }
+        values.count = keptCount;
+    }
+
+    /** The path of a keyword can have scalars besides the indexed one, such as a string past ignore_above. The hash selects it. */
+    private boolean isIndexed(BytesRef value, int document) {
+        if (field.hashes() == null || field.hasTextParent()) {
+            throw new IllegalStateException("document=" + document + " of "
+                    + leaf.getInfo().fileName() + " has several scalars at path=" + field.getSourcePath());
+        }
+        return Arrays.binarySearch(new KeywordHashes(leaf.segment.data, field).findCandidates(value), document) >= 0;
+    }
+}

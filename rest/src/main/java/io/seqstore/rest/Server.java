@@ -192,7 +192,7 @@ public final class Server implements AutoCloseable {
         }
         long startNanos = System.nanoTime();
         return waitForMembership(
-                        privilege == Privilege.CREATE_DOC ? request.getRemainingTimeout(JOIN_TIMEOUT) : JOIN_TIMEOUT)
+                        privilege == Privilege.WRITE ? request.getRemainingTimeout(JOIN_TIMEOUT) : JOIN_TIMEOUT)
                 .thenRun(() -> request.setWaitTime(Duration.ofNanos(System.nanoTime() - startNanos)));
     }
 

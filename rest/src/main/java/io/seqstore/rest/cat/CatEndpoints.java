@@ -164,12 +164,12 @@ public record CatEndpoints(Node node, Catalog catalog, HealthEndpoint health, No
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/master").handleBlocking(this::renderLeader);
         addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/aliases", "/_cat/aliases/{name}")
                 .handleBlocking(this::renderAliases);
-        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/shards", "/_cat/shards/{index}")
+        addTableRoute(router, Privilege.MONITOR, "/_cat/shards", "/_cat/shards/{index}")
                 .handleBlocking(request -> fetchCopyTables(request).renderShards(request));
-        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/recovery", "/_cat/recovery/{index}")
+        addTableRoute(router, Privilege.MONITOR, "/_cat/recovery", "/_cat/recovery/{index}")
                 .acceptParameters("active_only")
                 .handleBlocking(request -> fetchCopyTables(request).renderRecoveries(request));
-        addTableRoute(router, Privilege.CLUSTER_MONITOR, "/_cat/indices", "/_cat/indices/{index}")
+        addTableRoute(router, Privilege.MONITOR, "/_cat/indices", "/_cat/indices/{index}")
                 .acceptParameters("health")
                 .handleBlocking(request -> fetchCopyTables(request)
                         .renderIndices(request, catalog.getMetadataAccess().checkQuorum()));

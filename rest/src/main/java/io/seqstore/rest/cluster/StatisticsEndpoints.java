@@ -63,7 +63,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                 .acceptParameters("timeout", Listings.LOCAL_PARAMETER)
                 .handleBlocking(this::getNodeStatistics);
         router.addRoute(
-                        Privilege.CLUSTER_MONITOR,
+                        Privilege.MONITOR,
                         "GET",
                         "/_stats",
                         "/_stats/{metrics}",
@@ -72,7 +72,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .acceptParameters("level")
                 .handleBlocking(this::getIndexStatistics);
-        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_data_stream/_stats", "/_data_stream/{name}/_stats")
+        router.addRoute(Privilege.MONITOR, "GET", "/_data_stream/_stats", "/_data_stream/{name}/_stats")
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .handleBlocking(this::getDataStreamStatistics);
     }

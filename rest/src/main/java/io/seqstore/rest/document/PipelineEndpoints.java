@@ -36,17 +36,17 @@ record PipelineEndpoints(MetadataAccess metadataAccess) {
     private static final int MAX_SIMULATED_ADDED_BYTES = 1 << 20;
 
     void register(Router router) {
-        router.addRoute(Privilege.CLUSTER_ADMIN, "PUT", NAMED_PATH)
+        router.addRoute(Privilege.CLUSTER_MANAGE_PIPELINE, "PUT", NAMED_PATH)
                 .acceptBody()
                 .acceptParameters("master_timeout", "timeout")
                 .handleBlocking(this::putPipeline);
-        router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", NAMED_PATH)
+        router.addRoute(Privilege.CLUSTER_MANAGE_PIPELINE, "DELETE", NAMED_PATH)
                 .acceptParameters("master_timeout", "timeout")
                 .handleBlocking(this::deletePipelines);
-        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", PATH, NAMED_PATH)
+        router.addRoute(Privilege.CLUSTER_READ_PIPELINE, "GET", PATH, NAMED_PATH)
                 .acceptParameters("master_timeout", Listings.LOCAL_PARAMETER)
                 .handleBlocking(this::getPipelines);
-        router.addRoute(Privilege.CLUSTER_ADMIN, "GET,POST", PATH + "/_simulate", NAMED_PATH + "/_simulate")
+        router.addRoute(Privilege.CLUSTER_MANAGE_PIPELINE, "GET,POST", PATH + "/_simulate", NAMED_PATH + "/_simulate")
                 .acceptBody()
                 .handleBlocking(this::simulatePipeline);
     }

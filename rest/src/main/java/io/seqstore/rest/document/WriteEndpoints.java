@@ -82,9 +82,9 @@ public final class WriteEndpoints {
                 .handleAsync(request -> writeDocument(request, WriteAction.DELETE));
     }
 
-    /** {@link WriteTarget} requires the privilege {@code write} of each item that does not create a document. */
+    /** {@link WriteTarget} requires the privilege of each item's action. */
     private static Router.RouteBuilder addWriteRoute(Router router, String methods, String... paths) {
-        return router.addRoute(Privilege.CREATE_DOC, methods, paths)
+        return router.addRoute(Privilege.WRITE, methods, paths)
                 .markAsDocumentWrite()
                 .acceptBodyIf(!methods.equals("DELETE"))
                 .acceptParameters("refresh", "timeout", "wait_for_active_shards", "include_source_on_error");

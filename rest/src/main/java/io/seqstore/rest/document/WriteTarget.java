@@ -1,5 +1,9 @@
 package io.seqstore.rest.document;
 
+import java.util.Locale;
+import java.util.Map;
+import java.util.EnumSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.StoreException;
@@ -32,13 +36,19 @@ import org.jspecify.annotations.Nullable;
 
 /** A name that the items of one request write to. It is resolved once, after parsing, to an index or a failure. */
 final class WriteTarget {
+    private static final Map<WriteAction, Privilege> ACTION_PRIVILEGES = Map.of(
+            WriteAction.CREATE, Privilege.CREATE_DOC,
+            WriteAction.INDEX, Privilege.OVERWRITE_DOC,
+            WriteAction.UPDATE, Privilege.UPDATE_DOC,
+            WriteAction.DELETE, Privilege.DELETE_DOC);
+
     private final Name name;
     private @Nullable IndexMetadata index;
     private @Nullable StoreException failure;
     private long aliasEpoch = WriteRequest.NO_ALIAS;
     private boolean isDataStream;
     private boolean isCreationAllowed;
-    private boolean isChangeAllowed;
+    private final Set<WriteAction> allowedActions = EnumSet.noneOf(WriteAction.class);
     private boolean hasTimedOut;
 
     /**
@@ -74,7 +84,8 @@ final class WriteTarget {
             Authorizer authorizer,
             @Nullable PinnedIndex pinnedIndex,
             @Nullable Duration timeout) {
-        Predicate<String> isAllowed = indexName -> authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
+        Predicate<String> isAllowed = indexName -> authorizer.isAllowed(Privilege.WRITE, indexName);
+        isCreationAllowed &= authorizer.isAllowed(Privilege.CREATE_DATA_STREAM, IndexNames.getResourceName(name.text));
         CompletableFuture<ClusterMetadata> resolution = CompletableFuture.completedFuture(localMetadata)
                 .thenCompose(local -> fetchMetadata(catalog, local, isAllowed, authorizer, pinnedIndex))
                 .thenCompose(metadata -> catalog.confirmAliasMove(metadata, name.text));
@@ -84,9 +95,12 @@ final class WriteTarget {
         return resolution
                 .thenAccept(metadata -> {
                     bindIndex(metadata, isAllowed, pinnedIndex);
-                    isChangeAllowed = authorizer.isAllowed(
-                            Privilege.WRITE,
-                            IndexNames.getResourceName(getIndex().name()));
+                    String resourceName = IndexNames.getResourceName(getIndex().name());
+                    ACTION_PRIVILEGES.forEach((action, privilege) -> {
+                        if (authorizer.isAllowed(privilege, resourceName)) {
+                            allowedActions.add(action);
+                        }
+                    });
                 })
                 .thenCompose(_ -> pinnedIndex == null
                         ? CompletableFuture.completedFuture(true)
@@ -241,12 +255,12 @@ final class WriteTarget {
     /** Returns why {@code item} cannot be written to this target, or null if it can. */
     @Nullable
     StoreException findFailure(WriteItem item) {
-        if (failure == null && !isChangeAllowed && item.action() != WriteAction.CREATE) {
+        if (failure == null && !allowedActions.contains(item.action())) {
             return new StoreException(
                     403,
                     "security_exception",
-                    "the privilege [create_doc] on [" + name.text
-                            + "] only adds documents: use op_type=create, or omit the id");
+                    "the privileges on [" + name.text + "] allow only the actions " + allowedActions.toString().toLowerCase(Locale.ROOT)
+ + (allowedActions.contains(WriteAction.CREATE) ? ": to add a document with [create_doc], use op_type=create, or omit the id" : ""));
         }
         if (failure == null && isDataStream && item.action() != WriteAction.CREATE) {
             return StoreException.ofIllegalArgument("data stream [" + name.text

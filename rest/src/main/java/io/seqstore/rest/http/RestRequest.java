@@ -253,14 +253,16 @@ public final class RestRequest {
 
     /** Returns whether the caller has the route's privilege on an index. Pass this to the index resolver. */
     public boolean isIndexAllowed(String indexName) {
-        return switch (privilege) {
-            case VIEW_INDEX_METADATA, READ, READ_HISTORY, CREATE_DOC, WRITE, ADMIN ->
-                authorizer.isAllowed(privilege, indexName);
-            case CLUSTER_MONITOR, CLUSTER_ADMIN -> true;
-            case ANONYMOUS, AUTHENTICATED ->
-                authorizer.isAllowed(Privilege.VIEW_INDEX_METADATA, indexName)
-                        || authorizer.isAllowed(Privilege.CREATE_DOC, indexName);
-        };
+        if (privilege == Privilege.ANONYMOUS || privilege == Privilege.AUTHENTICATED) {
+            return authorizer.isAllowed(Privilege.VIEW_INDEX_METADATA, indexName)
+                    || authorizer.isAllowed(Privilege.CREATE_DATA_STREAM, indexName);
+        }
+        return privilege.isClusterPrivilege() || authorizer.isAllowed(privilege, indexName);
+    }
+
+    /** Makes {@link #isIndexAllowed} test an index privilege that includes the route's. */
+    public void requirePrivilege(Privilege higherPrivilege) {
+        privilege = higherPrivilege;
     }
 
     /** Runs {@code listener}, which must not block, if the client disconnects before the response is ready. */

@@ -40,10 +40,10 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::getDataStreams);
         // A write creates a missing data stream anyway, so creating one needs no higher privilege.
-        router.addRoute(Privilege.CREATE_DOC, "PUT", "/_data_stream/{name}")
+        router.addRoute(Privilege.CREATE_DATA_STREAM, "PUT", "/_data_stream/{name}")
                 .acceptParameters("timeout", "master_timeout")
                 .handleBlocking(this::createDataStream);
-        router.addRoute(Privilege.ADMIN, "DELETE", "/_data_stream/{name}")
+        router.addRoute(Privilege.DELETE_INDEX, "DELETE", "/_data_stream/{name}")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::deleteDataStreams);

@@ -62,11 +62,11 @@ public final class IndexEndpoints {
     }
 
     public void register(Router router) {
-        router.addRoute(Privilege.ADMIN, "PUT", "/{index}")
+        router.addRoute(Privilege.CREATE_INDEX, "PUT", "/{index}")
                 .acceptBody()
                 .acceptParameters("timeout", "master_timeout", "wait_for_active_shards")
                 .handleBlocking(this::createIndex);
-        router.addRoute(Privilege.ADMIN, "DELETE", "/{index}")
+        router.addRoute(Privilege.DELETE_INDEX, "DELETE", "/{index}")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::deleteIndices);
@@ -116,6 +116,10 @@ public final class IndexEndpoints {
         String providedName = request.getRequiredParameter("index");
         IndexDefinition definition = IndexDefinition.parse("create index", MappingBodies.parseBody(request));
         definition.rejectUnsupportedSettings();
+        // An alias, or a policy that rolls one over, could redirect the writes and searches of others.
+        if (!definition.aliases().isEmpty() || definition.settings().containsKey("index.lifecycle.rollover_alias")) {
+            request.requirePrivilege(Privilege.ADMIN);
+        }
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         Duration timeout = IndexParameters.getTimeout(request);
         // Date math can give another name each time that it is resolved.

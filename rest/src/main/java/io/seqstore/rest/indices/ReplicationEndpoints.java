@@ -39,11 +39,11 @@ public record ReplicationEndpoints(Catalog catalog, AdminService admin) {
         router.addRoute(Privilege.ADMIN, "POST", "/_verify", "/{index}/_verify")
                 .acceptParameters(IndexParameters.READ_PARAMETERS)
                 .handleBlocking(this::verifyIndices);
-        router.addRoute(Privilege.ADMIN, "GET,POST", "/_flush", "/{index}/_flush")
+        router.addRoute(Privilege.MAINTENANCE, "GET,POST", "/_flush", "/{index}/_flush")
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .acceptParameters("force", "wait_if_ongoing")
                 .handleBlocking(request -> maintainCopies(request, admin::flushIndices));
-        router.addRoute(Privilege.ADMIN, "POST", "/_forcemerge", "/{index}/_forcemerge")
+        router.addRoute(Privilege.MAINTENANCE, "POST", "/_forcemerge", "/{index}/_forcemerge")
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .acceptParameters("max_num_segments", "only_expunge_deletes", "flush")
                 .handleBlocking(request -> maintainCopies(request, admin::forceMergeIndices));

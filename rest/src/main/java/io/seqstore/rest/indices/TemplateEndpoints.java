@@ -85,15 +85,18 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
     }
 
     private void addRoutes(Router router, String path, Resource resource) {
+        Privilege privilege = resource.entries.equals(LifecyclePolicy.ENTRIES)
+                ? Privilege.CLUSTER_MANAGE_ILM
+                : Privilege.CLUSTER_MANAGE_INDEX_TEMPLATES;
         // Shippers check that their template and policy exist each time they connect, with their write credential.
         router.addRoute(Privilege.AUTHENTICATED, "GET", path, path + "/{name}")
                 .acceptParameters("local", "master_timeout", "timeout", "flat_settings")
                 .handleBlocking(request -> getValues(request, resource));
-        router.addRoute(Privilege.CLUSTER_ADMIN, "PUT,POST", path + "/{name}")
+        router.addRoute(privilege, "PUT,POST", path + "/{name}")
                 .acceptBody()
                 .acceptParameters("create", "cause", "master_timeout", "timeout")
                 .handleBlocking(request -> putValue(request, resource));
-        router.addRoute(Privilege.CLUSTER_ADMIN, "DELETE", path + "/{name}")
+        router.addRoute(privilege, "DELETE", path + "/{name}")
                 .acceptParameters("master_timeout", "timeout")
                 .handleBlocking(request -> deleteValues(request, resource));
     }

@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code _delete_by_query}: scrolls over the matches and deletes each on the condition that it has not changed since. */
 record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteService writeService) {
     void register(Router router) {
-        router.addRoute(Privilege.WRITE, "POST", "/{index}/_delete_by_query")
+        router.addRoute(Privilege.DELETE_DOC, "POST", "/{index}/_delete_by_query")
                 .acceptBody()
                 .acceptParameters(SearchParameters.TARGET)
                 .acceptParameters(SearchParameters.QUERY)

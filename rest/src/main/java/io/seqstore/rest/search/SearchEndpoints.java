@@ -49,7 +49,7 @@ public final class SearchEndpoints {
                 .acceptParameters("allow_partial_search_results")
                 .markAsTask(TaskAction.SEARCH)
                 .handleBlocking(endpoints::countDocuments);
-        router.addRoute(Privilege.WRITE, "GET,POST", "/_refresh", "/{index}/_refresh")
+        router.addRoute(Privilege.REFRESH, "GET,POST", "/_refresh", "/{index}/_refresh")
                 .acceptParameters(IndexOptions.PARAMETERS)
                 .handleBlocking(endpoints::refreshIndices);
         new MultiSearchEndpoint(service, catalog).register(router);

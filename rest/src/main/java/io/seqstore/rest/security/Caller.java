@@ -1,5 +1,6 @@
 package io.seqstore.rest.security;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FaultPoints;
@@ -23,13 +24,15 @@ import org.jspecify.annotations.Nullable;
  *
  * @param secretHash the stored hash that the credential matched, or null for a built-in caller
  * @param apiKeyId null for a user
+ * @param limitingRoles if not null, these must grant a privilege too
  */
 record Caller(
         String name,
         Map<String, Role> roles,
         @Nullable String secretHash,
-        @Nullable String apiKeyId) implements Authorizer {
-    static final Caller ANONYMOUS = new Caller("_anonymous", Map.of(), null, null);
+        @Nullable String apiKeyId,
+        @Nullable Map<String, Role> limitingRoles) implements Authorizer {
+    static final Caller ANONYMOUS = new Caller("_anonymous", Map.of(), null, null, null);
     static final String ERROR_TYPE = "security_exception";
 
     static Caller ofUser(ClusterMetadata metadata, String name, SecurityEntries.User user) {
@@ -38,7 +41,7 @@ record Caller(
             Optional.ofNullable(SecurityEntries.findRole(metadata, roleName))
                     .ifPresent(role -> roles.put(roleName, role));
         }
-        return new Caller(name, roles, user.passwordHash(), null);
+        return new Caller(name, roles, user.passwordHash(), null, null);
     }
 
     /** Throws a status 401 error if {@code key} has expired. */
@@ -47,7 +50,7 @@ record Caller(
             throw createUnauthorizedError(
                     "API key [" + id + "] expired at " + Instant.ofEpochMilli(key.expirationMillis()));
         }
-        return new Caller(key.name(), key.roles(), key.secretHash(), id);
+        return new Caller(key.name(), key.roles(), key.secretHash(), id, key.ownerRoles());
     }
 
     static StoreException createUnauthorizedError(String reason) {
@@ -60,7 +63,17 @@ record Caller(
 
     @Override
     public boolean isAllowed(Privilege privilege, String indexName) {
-        return roles.values().stream().anyMatch(role -> role.grantsPrivilege(privilege, indexName));
+        return isGranted(role -> role.grantsPrivilege(privilege, indexName));
+    }
+
+    /** Returns whether the caller has {@code privilege} on the cluster, or may have it on some index. */
+    boolean hasPrivilege(Privilege privilege) {
+        return isGranted(role -> role.grantsPrivilege(privilege));
+    }
+
+    private boolean isGranted(Predicate<Role> grants) {
+        return roles.values().stream().anyMatch(grants)
+                && (limitingRoles == null || limitingRoles.values().stream().anyMatch(grants));
     }
 
     @Override
@@ -109,25 +122,10 @@ record Caller(
 
     /** Returns this caller if it may use routes of {@code privilege}. Their handlers authorize each index. */
     Authorizer authorizeRoute(Privilege privilege) {
-        if (privilege != Privilege.AUTHENTICATED
-                && roles.values().stream().noneMatch(role -> role.grantsPrivilege(privilege))) {
-            throw createPrivilegeError(
-                    switch (privilege) {
-                        case CLUSTER_MONITOR -> "cluster privilege [monitor]";
-                        case CLUSTER_ADMIN -> "cluster privilege [manage]";
-                        default -> "index privilege [" + privilege.name().toLowerCase(Locale.ROOT) + "]";
-                    });
+        if (privilege != Privilege.AUTHENTICATED && !hasPrivilege(privilege)) {
+            throw createForbiddenError("[" + name + "] with roles " + roles.keySet() + " lacks "
+                    + PrivilegeNames.describePrivilege(privilege));
         }
         return this;
-    }
-
-    void authorizeCredentialManagement() {
-        if (roles.values().stream().noneMatch(role -> role.cluster().contains(Role.ALL))) {
-            throw createPrivilegeError("cluster privilege [all]");
-        }
-    }
-
-    private StoreException createPrivilegeError(String description) {
-        return createForbiddenError("[" + name + "] with roles " + roles.keySet() + " lacks " + description);
     }
 }

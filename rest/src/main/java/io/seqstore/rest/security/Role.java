@@ -1,5 +1,11 @@
 package io.seqstore.rest.security;
 
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.Release;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -14,41 +20,19 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** Privileges on the cluster and on index patterns, in Elasticsearch's JSON form. */
-record Role(List<String> cluster, List<IndexGrant> indices) {
+@JsonInclude(JsonInclude.Include.NON_NULL)
+record Role(List<String> cluster, List<IndexGrant> indices, @Nullable JsonNode metadata, @Nullable String description) {
     static final String SUPERUSER_NAME = "superuser";
-    static final String ALL = "all";
-
-    private static final Set<Privilege> CLUSTER_MANAGEMENT = Set.of(Privilege.CLUSTER_MONITOR, Privilege.CLUSTER_ADMIN);
-    private static final Set<Privilege> INDEX_ADMINISTRATION = Arrays.stream(Privilege.values())
-            .filter(Privilege::isIndexPrivilege)
-            .collect(Collectors.toUnmodifiableSet());
-    private static final Map<String, Set<Privilege>> CLUSTER_PRIVILEGES =
-            Map.of("monitor", Set.of(Privilege.CLUSTER_MONITOR), "manage", CLUSTER_MANAGEMENT, ALL, CLUSTER_MANAGEMENT);
-    private static final Map<String, Set<Privilege>> INDEX_PRIVILEGES = Map.of(
-            "view_index_metadata",
-            Set.of(Privilege.VIEW_INDEX_METADATA),
-            "read",
-            Set.of(Privilege.VIEW_INDEX_METADATA, Privilege.READ),
-            "read_history",
-            Set.of(Privilege.READ_HISTORY),
-            "create_doc",
-            Set.of(Privilege.CREATE_DOC),
-            "write",
-            Set.of(Privilege.CREATE_DOC, Privilege.WRITE),
-            "admin",
-            INDEX_ADMINISTRATION,
-            ALL,
-            INDEX_ADMINISTRATION);
-
-    static final Role SUPERUSER = new Role(List.of(ALL), List.of(new IndexGrant(List.of("*"), List.of(ALL))));
+    static final Role SUPERUSER = new Role(
+            List.of(PrivilegeNames.ALL), List.of(new IndexGrant(List.of("*"), List.of(PrivilegeNames.ALL))), null, null);
 
     record IndexGrant(List<String> names, List<String> privileges) {}
 
     static Role parseRole(JsonNode body) {
-        JsonFields fields =
-                JsonFields.ofSupportedKeys("role", body, "cluster", "indices", "index", "applications", "metadata");
+        JsonFields fields = JsonFields.ofSupportedKeys(
+                "role", body, "cluster", "indices", "index", "applications", "run_as", "metadata", "transient_metadata", "description");
         // A role can be stored again as it is listed.
-        for (String fieldName : List.of("applications", "metadata")) {
+        for (String fieldName : List.of("applications", "run_as")) {
             JsonNode value = fields.getNode(fieldName);
             if (value != null && !(value.isContainerNode() && value.isEmpty())) {
                 throw StoreException.ofIllegalArgument("[" + fieldName + "] of a role is not supported");
@@ -57,10 +41,12 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
         List<IndexGrant> grants = new ArrayList<>();
         for (String fieldName : List.of("indices", "index")) {
             for (JsonNode element : JsonFields.toElements(fields.getNode(fieldName))) {
-                JsonFields grantFields = JsonFields.ofSupportedKeys(fieldName, element, "names", "privileges");
+                JsonFields grantFields = JsonFields.ofSupportedKeys(fieldName, element, "names", "privileges", "allow_restricted_indices");
+                // No index is restricted.
+                grantFields.getBoolean("allow_restricted_indices", false);
                 IndexGrant grant = new IndexGrant(
                         grantFields.getStrings("names"),
-                        validatePrivileges(grantFields.getStrings("privileges"), INDEX_PRIVILEGES));
+                        validatePrivileges(grantFields.getStrings("privileges"), PrivilegeNames.INDEX));
                 if (grant.names.isEmpty() || grant.privileges.isEmpty()) {
                     throw StoreException.ofIllegalArgument(
                             "each element of [" + fieldName + "] requires [names] and [privileges]");
@@ -72,19 +58,39 @@ record Role(List<String> cluster, List<IndexGrant> indices) {
                 grants.add(grant);
             }
         }
-        return new Role(validatePrivileges(fields.getStrings("cluster"), CLUSTER_PRIVILEGES), grants);
+        return new Role(
+                validatePrivileges(fields.getStrings("cluster"), PrivilegeNames.CLUSTER),
+                grants,
+                SecurityEntries.parseMetadata(fields),
+                fields.getString("description"));
+    }
+
+    /** Throws a status 400 error if release 0.3.0 could still read the role, and would ignore a part of it. */
+    void requireFeatureLevel(ClusterMetadata clusterMetadata) {
+        Stream.concat(
+                        cluster.stream().filter(name -> !PrivilegeNames.LEVEL_2_CLUSTER_NAMES.contains(name)),
+                        indices.stream()
+                                .flatMap(grant -> grant.privileges.stream())
+                                .filter(name -> !PrivilegeNames.LEVEL_2_INDEX_NAMES.contains(name)))
+                .forEach(name -> FeatureLevels.requireLevel(
+                        clusterMetadata, Release.FEATURE_LEVEL_0_4_0, "privilege [" + name + "]"));
+        if (metadata != null || description != null) {
+            FeatureLevels.requireLevel(
+                    clusterMetadata, Release.FEATURE_LEVEL_0_4_0, "[metadata] or [description] of a role");
+        }
     }
 
     /** Returns whether the role has {@code privilege} on the cluster or on some index. */
     boolean grantsPrivilege(Privilege privilege) {
-        return includesPrivilege(cluster, CLUSTER_PRIVILEGES, privilege)
-                || indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege));
+        return includesPrivilege(cluster, PrivilegeNames.CLUSTER, privilege)
+                || indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, PrivilegeNames.INDEX, privilege));
     }
 
     boolean grantsPrivilege(Privilege privilege, String indexName) {
-        return indices.stream()
-                .anyMatch(grant -> includesPrivilege(grant.privileges, INDEX_PRIVILEGES, privilege)
-                        && Wildcards.matchesAny(grant.names, indexName));
+        return (privilege == Privilege.MONITOR && includesPrivilege(cluster, PrivilegeNames.CLUSTER, privilege))
+                || indices.stream()
+                        .anyMatch(grant -> includesPrivilege(grant.privileges, PrivilegeNames.INDEX, privilege)
+                                && Wildcards.matchesAny(grant.names, indexName));
     }
 
     private static boolean includesPrivilege(

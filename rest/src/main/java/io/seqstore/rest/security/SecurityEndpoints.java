@@ -1,5 +1,8 @@
 package io.seqstore.rest.security;
 
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.Release;
+import static java.util.Objects.requireNonNullElse;
 import static io.seqstore.rest.security.SecurityEntries.API_KEYS;
 import static io.seqstore.rest.security.SecurityEntries.ROLES;
 import static io.seqstore.rest.security.SecurityEntries.USERS;
@@ -45,6 +48,7 @@ public final class SecurityEndpoints {
     private static final Pattern VALID_NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9_.@-]{0,127}");
     private static final int MIN_PASSWORD_LENGTH = 8;
     private static final int MAX_PASSWORD_LENGTH = 1024;
+    private static final int MAX_OWNED_KEY_COUNT = 100;
     private static final String USER_PATH = "/_security/user/{name}";
     private static final String ROLE_PATH = "/_security/role/{name}";
     private static final String API_KEY_PATH = "/_security/api_key";
@@ -60,6 +64,13 @@ public final class SecurityEndpoints {
     public void register(Router router) {
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_security/_authenticate")
                 .handleBlocking(request -> RestResponse.ofJson(renderCaller(getCaller(request))));
+        router.addRoute(
+                        Privilege.AUTHENTICATED,
+                        "GET,POST",
+                        "/_security/user/_has_privileges",
+                        USER_PATH + "/_has_privileges")
+                .acceptBody()
+                .handleBlocking(request -> PrivilegeCheck.checkPrivileges(getCaller(request), request));
         addRoute(router, "PUT,POST", this::putUser, USER_PATH);
         addRoute(
                 router,
@@ -86,14 +97,17 @@ public final class SecurityEndpoints {
     }
 
     private void addRoute(Router router, String methods, Function<RestRequest, RestResponse> handler, String... paths) {
-        router.addRoute(Privilege.CLUSTER_ADMIN, methods, paths)
-                .acceptBodyIf(methods.contains("POST") || (methods.equals("DELETE") && paths[0].equals(API_KEY_PATH)))
+        boolean isKeyRoute = paths[0].equals(API_KEY_PATH);
+        router.addRoute(isKeyRoute ? Privilege.CLUSTER_MANAGE_OWN_API_KEY : Privilege.CLUSTER_MANAGE_SECURITY, methods, paths)
+                .acceptBodyIf(methods.contains("POST") || (methods.equals("DELETE") && isKeyRoute))
+.acceptParameters(isKeyRoute && methods.equals("GET") ? KeySelector.PARAMETERS : List.of())
                 .acceptParameters("refresh")
                 .acceptParameters(
                         methods.equals("GET") ? Listings.LOCAL_PARAMETER : Revocations.REMOVED_NODES_STOPPED_PARAMETER)
                 .handleBlocking(request -> {
-                    getCaller(request).authorizeCredentialManagement();
+                    Caller caller = getCaller(request);
                     if (request.getBooleanParameter(Revocations.REMOVED_NODES_STOPPED_PARAMETER, false)) {
+                        caller.authorizeRoute(Privilege.CLUSTER_MANAGE_SECURITY);
                         revocations.declareRemovedNodesStopped();
                     }
                     return handler.apply(request);
@@ -141,7 +155,10 @@ public final class SecurityEndpoints {
     private RestResponse putRole(RestRequest request) {
         Role role = Role.parseRole(request.parseJsonBody());
         String name = parseName(request, Role.SUPERUSER_NAME);
-        boolean existed = updateEntry(ROLES, name, (_, _) -> Optional.of(role));
+        boolean existed = updateEntry(ROLES, name, (metadata, _) -> {
+            role.requireFeatureLevel(metadata);
+            return Optional.of(role);
+        });
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("role").put("created", !existed);
         return respondToChange(List.of(ROLES.getKey(name)), existed, 200, response);
@@ -149,24 +166,45 @@ public final class SecurityEndpoints {
 
     private RestResponse createApiKey(RestRequest request) {
         ObjectNode body = request.parseJsonBody();
-        JsonFields fields = JsonFields.ofSupportedKeys("api_key", body, "name", "expiration", "role_descriptors");
+        JsonFields fields = JsonFields.ofSupportedKeys("api_key", body, "name", "expiration", "role_descriptors", "metadata");
         Map<String, Role> roles = new LinkedHashMap<>();
         body.path("role_descriptors").forEachEntry((name, descriptor) -> roles.put(name, Role.parseRole(descriptor)));
-        if (roles.isEmpty()) {
+        Caller caller = getCaller(request);
+        boolean isLimited = !caller.hasPrivilege(Privilege.CLUSTER_MANAGE_SECURITY);
+        if (isLimited && caller.apiKeyId() != null) {
+            // The new key could outlive this one.
+            caller.authorizeRoute(Privilege.CLUSTER_MANAGE_SECURITY);
+        }
+        if (roles.isEmpty() && !isLimited) {
             throw StoreException.ofIllegalArgument(
-                    "[role_descriptors] requires at least one role; a key does not inherit its creator's privileges");
+                    "[role_descriptors] requires at least one role; a key does not inherit the privileges of an administrator");
         }
         long nowMillis = FaultPoints.getWallClockMillis();
         String expiration = fields.getString("expiration");
         String id = UUID.randomUUID().toString();
         String secret = Secrets.generateSecret();
+        ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
+        JsonNode keyMetadata = SecurityEntries.parseMetadata(fields);
+        roles.values().forEach(role -> role.requireFeatureLevel(metadata));
+        if (keyMetadata != null) {
+            FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "[metadata] of an API key");
+        }
+        boolean recordsOwner = caller.apiKeyId() == null && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0);
         ApiKey key = new ApiKey(
                 fields.requireString("name"),
                 Secrets.hashSecret(secret),
                 nowMillis,
                 expiration == null ? null : parseExpiration(expiration, nowMillis),
-                roles);
-        updateEntry(API_KEYS, id, (_, _) -> Optional.of(key));
+                roles.isEmpty() ? caller.roles() : roles,
+                keyMetadata,
+                recordsOwner ? caller.name() : null,
+                isLimited ? caller.roles() : null);
+        updateEntry(API_KEYS, id, (current, _) -> {
+            if (isLimited) {
+                requireKeyQuota(current, caller.name());
+            }
+            return Optional.of(key);
+        });
         return respondToChange(
                 List.of(API_KEYS.getKey(id)),
                 /* isRevocation= */ false,
@@ -174,6 +212,14 @@ public final class SecurityEndpoints {
                 renderApiKey(id, key)
                         .put("api_key", secret)
                         .put("encoded", Base64.getEncoder().encodeToString((id + ":" + secret).getBytes(UTF_8))));
+    }
+
+    /** One tenant must not use up the cluster's limit of keys. */
+    private static void requireKeyQuota(ClusterMetadata metadata, String owner) {
+        if (API_KEYS.getValues(metadata).values().stream().filter(key -> owner.equals(key.owner())).count() >= MAX_OWNED_KEY_COUNT) {
+            throw StoreException.ofIllegalArgument(
+                    "user [" + owner + "] already owns " + MAX_OWNED_KEY_COUNT + " API keys; delete some");
+        }
     }
 
     private static long parseExpiration(String expiration, long nowMillis) {
@@ -187,38 +233,31 @@ public final class SecurityEndpoints {
     private RestResponse listApiKeys(RestRequest request) {
         ObjectNode response = Json.MAPPER.createObjectNode();
         ArrayNode keys = response.putArray("api_keys");
-        API_KEYS.getValues(Listings.fetchMetadata(metadataAccess, request))
+        KeySelector.parseParameters(getCaller(request), request)
+                .selectKeys(Listings.fetchMetadata(metadataAccess, request))
                 .forEach((id, key) -> keys.add(LargeResponses.deferNode(() -> renderApiKey(id, key)
                         .put("creation", key.creationMillis())
                         .put("invalidated", false)
                         .put("type", "rest")
-                        // A key does not depend on its creator, who is not recorded.
-                        .put("username", "")
+                        .put("username", requireNonNullElse(key.owner(), ""))
                         .put("realm", "")
-                        .putPOJO("metadata", Map.of())
+                        .putPOJO("metadata", requireNonNullElse(key.metadata(), Map.of()))
                         .putPOJO("role_descriptors", key.roles()))));
         return LargeResponses.ofJson(request, 200, response);
     }
 
     private RestResponse invalidateApiKeys(RestRequest request) {
-        JsonFields fields = JsonFields.ofSupportedKeys("api_key", request.parseJsonBody(), "ids", "name");
-        List<String> ids = fields.getStrings("ids");
-        String name = fields.getString("name");
-        if (ids.isEmpty() == (name == null)) {
-            throw StoreException.ofIllegalArgument("exactly one of [ids] and [name] is required");
-        }
+        KeySelector selector = KeySelector.parseBody(getCaller(request), request.parseJsonBody());
+        String name = selector.name();
         ObjectNode response = Json.MAPPER.createObjectNode().put("error_count", 0);
         response.putArray("previously_invalidated_api_keys");
         Set<EntryKey> revokedKeys =
-                new HashSet<>(ids.stream().map(API_KEYS::getKey).toList());
+                new HashSet<>(selector.ids().stream().map(API_KEYS::getKey).toList());
         if (name != null) {
             revokedKeys.add(CredentialVersions.getApiKeyNameKey(name));
         }
         metadataAccess.commitChanges(metadata -> {
-            Map<String, ApiKey> keys = API_KEYS.getValues(metadata);
-            keys.entrySet()
-                    .removeIf(entry -> !ids.contains(entry.getKey())
-                            && !entry.getValue().name().equals(name));
+            Map<String, ApiKey> keys = selector.selectKeys(metadata);
             keys.keySet().forEach(id -> revokedKeys.add(API_KEYS.getKey(id)));
             keys.keySet().forEach(response.putArray("invalidated_api_keys")::add);
             return keys.keySet().stream()
@@ -287,7 +326,7 @@ public final class SecurityEndpoints {
         return Json.MAPPER
                 .<ObjectNode>valueToTree(role)
                 .putPOJO("applications", List.of())
-                .putPOJO("metadata", Map.of());
+                .putPOJO("metadata", requireNonNullElse(role.metadata(), Map.of()));
     }
 
     private static ObjectNode renderUser(String name, Collection<String> roleNames) {

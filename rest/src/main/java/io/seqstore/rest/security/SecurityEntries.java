@@ -1,5 +1,9 @@
 package io.seqstore.rest.security;
 
+import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.common.StoreException;
+import io.seqstore.search.query.JsonFields;
+import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -14,6 +18,8 @@ final class SecurityEntries {
     static final EntryType<User> USERS = new EntryType<>("security_user", User.class);
     static final EntryType<Role> ROLES = new EntryType<>("security_role", Role.class);
     static final EntryType<ApiKey> API_KEYS = new EntryType<>("security_api_key", ApiKey.class);
+
+    private static final int MAX_METADATA_LENGTH = 16 * 1024;
 
     /** A part that an update has kept has the entry version that set it, so that the update cannot hide a lost change of it. */
     @JsonInclude(JsonInclude.Include.NON_NULL)
@@ -31,14 +37,31 @@ final class SecurityEntries {
         }
     }
 
+    /**
+     * @param owner the user who created the key; null for a key of another key, or from before feature level 3
+     * @param ownerRoles the owner's roles at the creation, which limit {@code roles}; null if the owner could grant anything
+     */
+    @JsonInclude(JsonInclude.Include.NON_NULL)
     record ApiKey(
             String name,
             String secretHash,
             long creationMillis,
             @Nullable Long expirationMillis,
-            Map<String, Role> roles) {}
+            Map<String, Role> roles,
+            @Nullable JsonNode metadata,
+            @Nullable String owner,
+            @Nullable Map<String, Role> ownerRoles) {}
 
     private SecurityEntries() {}
+
+    /** Returns the object under {@code metadata}, or null if it is absent or empty. */
+    static @Nullable JsonNode parseMetadata(JsonFields fields) {
+        JsonNode metadata = IndexDefinition.getObject(fields, "metadata");
+        if (metadata.toString().length() > MAX_METADATA_LENGTH) {
+            throw StoreException.ofIllegalArgument("[metadata] exceeds " + MAX_METADATA_LENGTH + " characters");
+        }
+        return metadata.isEmpty() ? null : metadata;
+    }
 
     static @Nullable Role findRole(ClusterMetadata metadata, String name) {
         return name.equals(Role.SUPERUSER_NAME) ? Role.SUPERUSER : ROLES.findValue(metadata, name);

@@ -118,6 +118,101 @@ class SecuredClusterIT {
     }
 
     @Test
+    void grantsEachIndexPrivilegeExactlyItsRequests() {
+        List<String> rows = """
+                PUT /scoped-a/_create/NAME {} | create_doc create index write
+                PUT /scoped-a/_doc/1 {} | create index write
+                POST /scoped-a/_update/1 {"doc":{}} | index write
+                DELETE /scoped-a/_doc/absent | delete write
+                GET /scoped-a/_doc/1 | read
+                GET /scoped-a/_mapping | read view_index_metadata manage manage_ilm
+                GET /scoped-a/_stats | monitor manage
+                GET /_cat/indices/scoped-a | monitor manage
+                POST /scoped-a/_flush | maintenance manage
+                PUT /scoped-a/_settings {"refresh_interval":"1s"} | manage
+                PUT /scoped-NAME {"settings":{"number_of_replicas":0}} | create_index manage
+                PUT /scoped-NAME-b {"aliases":{"scoped-alias":{}}} | manage
+                DELETE /scoped-absent | delete_index manage
+                GET /private/_stats |""".lines().toList();
+        admin.put("/scoped-a/_doc/1", DOCUMENT).requireSuccess();
+        for (String privilege :
+                "create_doc create index write delete read view_index_metadata monitor maintenance manage manage_ilm create_index delete_index auto_configure"
+                        .split(" ", -1)) {
+            checkRequests(createIndexKey("scoped-*", privilege), privilege, rows);
+        }
+        assertThat(createIndexKey("scoped-*", "monitor").get("/_cat/indices").text())
+                .contains("scoped-a")
+                .doesNotContain("private");
+        createIndexKey("scoped-*", "delete").delete("/scoped-new/_doc/1?version=2&version_type=external");
+        assertThat(admin.get("/scoped-new").status()).isEqualTo(404);
+    }
+
+    @Test
+    void grantsEachClusterPrivilegeExactlyItsRequests() {
+        List<String> rows = """
+                PUT /_ilm/policy/scoped {"policy":{"phases":{}}} | manage_ilm manage
+                PUT /_component_template/scoped {"template":{}} | manage_index_templates manage
+                PUT /_ingest/pipeline/scoped {"processors":[]} | manage_pipeline manage
+                GET /_ingest/pipeline | read_pipeline manage_pipeline monitor manage
+                GET /private/_stats | monitor manage
+                GET /_security/api_key | manage_own_api_key manage_security
+                GET /_security/role | manage_security""".lines().toList();
+        for (String privilege :
+                "read_ilm manage_ilm manage_index_templates read_pipeline manage_pipeline monitor manage manage_own_api_key manage_security"
+                        .split(" ", -1)) {
+            checkRequests(createApiKey("scoped", "1d", "{\"cluster\": [\"" + privilege + "\"]}"), privilege, rows);
+        }
+    }
+
+    /** Each row has a request, and the privileges that allow it. */
+    private static void checkRequests(JsonClient client, String privilege, List<String> rows) {
+        for (String row : rows) {
+            String[] columns = row.split(" \\|", -1);
+            String[] request = columns[0].replace("NAME", privilege).split(" ", 3);
+            JsonResponse response = client.send(request[0], request[1], request.length == 3 ? request[2] : null);
+            assertThat(response.status())
+                    .as("%s with %s: %s", columns[0], privilege, response.text())
+                    .isIn(List.of(columns[1].split(" ", -1)).contains(privilege) ? List.of(200, 201, 404) : List.of(403));
+        }
+    }
+
+    @Test
+    void limitsOwnKeysToThePrivilegesOfTheirOwner() {
+        admin.put("/_security/role/tenant", """
+                {"cluster": ["manage_own_api_key"], "metadata": {"plan": 1},
+                 "indices": [{"names": ["logs-*"], "privileges": ["read"], "allow_restricted_indices": false}]}""").requireSuccess();
+        admin.put("/_security/user/tenant", "{\"password\": \"password\", \"roles\": [\"tenant\"]}")
+                .requireSuccess();
+        JsonClient otherKey = createApiKey("owned", "1d", "{}");
+        JsonClient tenant = connectUser("node-1", "tenant:password");
+        JsonNode created = tenant.post("/_security/api_key", """
+                {"name": "owned", "metadata": {"agent": "a1"}, "role_descriptors": {
+                 "all": {"cluster": ["all"], "indices": [{"names": ["*"], "privileges": ["all"]}]}}}""").requireSuccess();
+        JsonClient key = connect("node-2").withHeader("Authorization", "ApiKey " + created.path("encoded").asText());
+
+        checkRequests(key, "key", """
+                GET /logs-a/_doc/1 | key
+                GET /private/_doc/1 |
+                PUT /logs-a/_doc/2 {} |
+                GET /_security/role |
+                POST /_security/api_key {"name":"derived"} |""".lines().toList());
+        assertThat(key.post("/_security/user/_has_privileges", """
+                        {"cluster": ["manage_own_api_key", "all"],
+                         "index": [{"names": ["logs-x*", "log*"], "privileges": ["read", "write"]}]}""").text())
+                .contains("\"has_all_requested\":false", "{\"manage_own_api_key\":true,\"all\":false}")
+                .contains("\"logs-x*\":{\"read\":true,\"write\":false}", "\"log*\":{\"read\":false,\"write\":false}");
+        JsonNode listed = tenant.get("/_security/api_key").requireSuccess().path("api_keys");
+        assertThat(listed).hasSize(1);
+        assertThat(listed.at("/0/metadata/agent").asText()).isEqualTo("a1");
+        assertThat(admin.get("/_security/api_key?username=tenant").requireSuccess().path("api_keys"))
+                .isEqualTo(listed);
+
+        tenant.send("DELETE", "/_security/api_key", "{\"name\": \"owned\", \"owner\": true}").requireSuccess();
+        assertThat(key.get("/").status()).isEqualTo(401);
+        otherKey.get("/").requireSuccess();
+    }
+
+    @Test
     void readerSeesOnlyItsIndices() {
         admin.put(
                         "/_security/role/log-reader",

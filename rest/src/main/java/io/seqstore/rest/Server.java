@@ -11,6 +11,7 @@ import io.seqstore.node.catalog.LifecycleService;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RolloverService;
 import io.seqstore.node.catalog.WriteBlocks;
+import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.rest.allocation.AllocationEndpoints;
 import io.seqstore.rest.cat.CatEndpoints;
@@ -67,7 +68,7 @@ public final class Server implements AutoCloseable {
                     HttpLimits.ALL,
                     NodeSecurity.SETTINGS,
                     List.of(SnapshotService.ALLOWED_ROOTS),
-                    List.of(InfoEndpoints.COMPATIBLE_VERSION, LifecycleService.POLL_INTERVAL))
+                    List.of(GeoIpDatabases.DIRECTORY, InfoEndpoints.COMPATIBLE_VERSION, LifecycleService.POLL_INTERVAL))
             .flatMap(List::stream)
             .toList();
 
@@ -152,6 +153,7 @@ public final class Server implements AutoCloseable {
                         node.getSearchService()::refreshShards,
                         services.writeResources().workers(),
                         pipelineWorkers,
+                        new GeoIpDatabases(node.getSettings()),
                         services.limits().maxDocumentBytes(),
                         bulkWarmup::stopWarmup)
                 .register(router);

@@ -12,7 +12,9 @@ import io.seqstore.common.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +25,8 @@ public final class IngestDocument {
     /** Bounds recursion. The limits of a stored document are checked on the output. */
     private static final int MAX_VALUE_DEPTH = 200;
 
+    private static final int MAX_PIPELINE_CALL_COUNT = 100;
+
     private final ObjectNode source;
     private final ObjectNode metadata = Json.MAPPER.createObjectNode();
     private final Instant ingestTime;
@@ -30,6 +34,9 @@ public final class IngestDocument {
     private final LongConsumer scratchReserver;
     private long addedBytes;
     private boolean isDropped;
+    private Environment environment = Environment.EMPTY;
+    private final Set<String> calledPipelines = new HashSet<>();
+    private int pipelineCallCount;
 
     /**
      * @param maxAddedBytes bounds what processors add, because each copy of a field can double the document
@@ -71,13 +78,13 @@ public final class IngestDocument {
     }
 
     /** Returns the text of a scalar, or the JSON of a container. */
-    static String toText(JsonNode value) {
+    public static String toText(JsonNode value) {
         return value instanceof POJONode pojo && pojo.getPojo() instanceof RawValue number
                 ? String.valueOf(number.rawValue())
                 : value.isContainerNode() ? value.toString() : value.asText();
     }
 
-    static boolean isNumber(JsonNode value) {
+    public static boolean isNumber(JsonNode value) {
         return value.isNumber() || value.isPojo();
     }
 
@@ -100,6 +107,27 @@ public final class IngestDocument {
 
     public long getAddedBytes() {
         return Math.min(addedBytes, maxAddedBytes);
+    }
+
+    public void setEnvironment(Environment newEnvironment) {
+        environment = newEnvironment;
+    }
+
+    Environment getEnvironment() {
+        return environment;
+    }
+
+    /** Runs a pipeline on behalf of another. */
+    void callPipeline(String name, Pipeline pipeline) {
+        if (++pipelineCallCount > MAX_PIPELINE_CALL_COUNT || !calledPipelines.add(name)) {
+            throw StoreException.ofIllegalArgument("pipeline [" + name + "] calls itself, or follows "
+                    + MAX_PIPELINE_CALL_COUNT + " other calls of pipelines");
+        }
+        try {
+            pipeline.processDocument(this);
+        } finally {
+            calledPipelines.remove(name);
+        }
     }
 
     Instant getIngestTime() {
@@ -146,7 +174,8 @@ public final class IngestDocument {
         }
     }
 
-    private void attachValue(FieldPath path, JsonNode value) {
+    /** As {@link #setValue}, for parts that were already in the document. */
+    void attachValue(FieldPath path, JsonNode value) {
         JsonNode parent = path.isMetadata() ? metadata : source;
         for (String name : path.names().subList(0, path.names().size() - 1)) {
             parent = parent instanceof ObjectNode object && !object.has(name)
@@ -175,12 +204,12 @@ public final class IngestDocument {
         }
     }
 
-    void reserveScratchMemory(long byteCount) {
+    public void reserveScratchMemory(long byteCount) {
         scratchReserver.accept(byteCount);
     }
 
     /** Throws once the processors have added too much. */
-    void addBytes(long byteCount) {
+    public void addBytes(long byteCount) {
         addedBytes += byteCount;
         if (addedBytes > maxAddedBytes) {
             throw StoreException.ofIllegalArgument(
@@ -188,7 +217,7 @@ public final class IngestDocument {
         }
     }
 
-    void addValueBytes(JsonNode value) {
+    public void addValueBytes(JsonNode value) {
         addValueBytes(value, 0);
     }
 

@@ -1,9 +1,13 @@
 package io.seqstore.node.ingest;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -11,12 +15,15 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.search.query.JsonFields;
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A list of processors with their failure handlers. Thread-safe. */
@@ -26,6 +33,8 @@ public final class Pipeline {
     /** Keyed by identity: a definition lives as long as some metadata version holds its entry. */
     private static final LoadingCache<JsonNode, Pipeline> COMPILED =
             Caffeine.newBuilder().weakKeys().build(Pipeline::new);
+
+    private static final Duration FOREACH_TIMEOUT = Duration.ofSeconds(2);
 
     private record Step(
             String type,
@@ -82,7 +91,7 @@ public final class Pipeline {
         return StoreException.ofIllegalArgument("pipeline with id [" + name + "] does not exist");
     }
 
-    /** Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes, or 429 for a lack of memory. */
+    /** Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes, or 429 or 503 for one that a retry can cure. */
     public void processDocument(IngestDocument document) {
         Failure failure = handleFailure(runSteps(steps, document), handlers, document);
         if (failure != null) {
@@ -100,7 +109,8 @@ public final class Pipeline {
                     step.processor.accept(document);
                 }
             } catch (StoreException | IllegalArgumentException | DateTimeException e) {
-                if (e instanceof StoreException overload && overload.getStatus() == 429) {
+                if (e instanceof StoreException overload
+                        && (overload.getStatus() == 429 || overload.getStatus() == 503)) {
                     throw overload;
                 }
                 Failure failure =
@@ -119,16 +129,89 @@ public final class Pipeline {
         if (failure == null || handlers.isEmpty()) {
             return failure;
         }
-        JsonNode previous = document.getMetadata().path("_ingest");
-        ObjectNode description = document.getMetadata().putObject("_ingest");
-        previous.forEachEntry(description::set);
-        description
+        ObjectNode description = Json.MAPPER
+                .createObjectNode()
                 .put("on_failure_message", failure.reason)
                 .put("on_failure_processor_type", failure.step.type)
                 .put("on_failure_processor_tag", failure.step.tag);
-        Failure handlerFailure = runSteps(handlers, document);
-        document.getMetadata().set("_ingest", previous);
-        return handlerFailure;
+        return runWithIngestFields(description, document, () -> runSteps(handlers, document));
+    }
+
+    /** Sets members of {@code _ingest} while {@code action} runs. Afterward, {@code fields} has the values that it left. */
+    private static @Nullable Failure runWithIngestFields(
+            ObjectNode fields, IngestDocument document, Supplier<@Nullable Failure> action) {
+        ObjectNode previous = Json.MAPPER.createObjectNode();
+        fields.forEachEntry((name, value) -> {
+            JsonNode replaced = getIngestFields(document).replace(name, value);
+            if (replaced != null) {
+                previous.set(name, replaced);
+            }
+        });
+        Failure failure = action.get();
+        fields.properties()
+                .forEach(field -> field.setValue(
+                        requireNonNullElse(getIngestFields(document).remove(field.getKey()), fields.nullNode())));
+        getIngestFields(document).setAll(previous);
+        return failure;
+    }
+
+    private static ObjectNode getIngestFields(IngestDocument document) {
+        ObjectNode metadata = document.getMetadata();
+        return metadata.get("_ingest") instanceof ObjectNode fields ? fields : metadata.putObject("_ingest");
+    }
+
+    /** The processor sees each element as {@code _ingest._value}, and the name of a member as {@code _ingest._key}. */
+    static Consumer<IngestDocument> compileForEach(JsonFields options) {
+        FieldPath path = FieldPath.parse(options.requireString("field"));
+        List<Step> body = List.of(compileStep(options.requireNode("processor")));
+        return Processors.compileReader(options, (value, document) -> {
+            if (!value.isContainerNode()) {
+                throw StoreException.ofIllegalArgument("field [" + path.text() + "] is not an array or an object");
+            }
+            List<String> keys = value.propertyStream().map(Map.Entry::getKey).toList();
+            List<JsonNode> elements = value.valueStream().toList();
+            JsonNode results = value.isArray() ? Json.MAPPER.createArrayNode() : Json.MAPPER.createObjectNode();
+            long deadlineNanos = System.nanoTime() + FOREACH_TIMEOUT.toNanos();
+            for (int index = 0; index < elements.size(); index++) {
+                if (System.nanoTime() - deadlineNanos > 0) {
+                    throw StoreException.ofIllegalArgument(
+                            "[foreach] was interrupted after " + FOREACH_TIMEOUT.toMillis() + " ms");
+                }
+                ObjectNode fields = Json.MAPPER.createObjectNode().set("_value", elements.get(index));
+                if (!keys.isEmpty()) {
+                    fields.put("_key", keys.get(index));
+                }
+                Failure failure = runWithIngestFields(fields, document, () -> runSteps(body, document));
+                if (failure != null) {
+                    throw StoreException.ofIllegalArgument(failure.reason);
+                }
+                if (results instanceof ArrayNode array) {
+                    array.add(fields.get("_value"));
+                } else if (!fields.path("_key").asText("").isEmpty()) {
+                    ((ObjectNode) results).set(fields.get("_key").asText(), fields.get("_value"));
+                }
+            }
+            document.attachValue(path, results);
+        });
+    }
+
+    static Consumer<IngestDocument> compileCall(JsonFields options) {
+        Function<IngestDocument, String> nameTemplate = Template.compileText(options.requireString("name"));
+        boolean ignoresMissing = options.getBoolean("ignore_missing_pipeline", false);
+        return document -> {
+            String name = nameTemplate.apply(document);
+            Pipeline pipeline = document.getEnvironment().localPipelines().apply(name);
+            if (pipeline == null && ignoresMissing) {
+                return;
+            }
+            pipeline = pipeline != null
+                    ? pipeline
+                    : document.getEnvironment().confirmedPipelines().apply(name);
+            if (pipeline == null) {
+                throw createMissingError(name);
+            }
+            document.callPipeline(name, pipeline);
+        };
     }
 
     private static List<Step> compileSteps(@Nullable JsonNode definitions) {
@@ -146,7 +229,7 @@ public final class Pipeline {
             step = new Step(
                     entry.getKey(),
                     options.getString("tag"),
-                    options.getParsed("if", _ -> true, Condition::parse),
+                    Processors.compileCondition(options.getNode("if")),
                     Processors.compileProcessor(entry.getKey(), options),
                     options.getBoolean("ignore_failure", false),
                     compileSteps(options.getNode("on_failure")));

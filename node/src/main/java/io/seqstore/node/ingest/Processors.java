@@ -8,18 +8,28 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.ingest.script.Script;
 import io.seqstore.search.query.JsonFields;
+import java.net.URLDecoder;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles each type of processor. A processor reports a failure by an exception. */
 final class Processors {
+    private static final FieldPath MATCH_INDEX = FieldPath.parse("_ingest._grok_match_index");
+
     private Processors() {}
 
     /** Reads the options that belong to {@code type}. */
@@ -42,9 +52,80 @@ final class Processors {
                         new Dissect(options.requireString("pattern"), options.getString("append_separator", ""))
                                 ::extractFields);
             case "grok" -> compileGrok(options);
+            case "split" -> compileSplit(options);
+            case "join" -> compileJoin(options);
+            case "urldecode" -> compileTextMapping(options, text -> URLDecoder.decode(text, UTF_8));
+            case "uri_parts" -> EnrichmentProcessors.compileUriParts(options);
+            case "user_agent" -> EnrichmentProcessors.compileUserAgent(options);
+            case "geoip" -> EnrichmentProcessors.compileGeoIp(options);
+            case "foreach" -> Pipeline.compileForEach(options);
+            case "pipeline" -> Pipeline.compileCall(options);
+            case "script" -> compileScript(options, Script::compileScript)::processDocument;
+            case "fail" -> {
+                Function<IngestDocument, String> message = Template.compileText(options.requireString("message"));
+                yield document -> {
+                    throw StoreException.ofIllegalArgument(message.apply(document));
+                };
+            }
             case "drop" -> IngestDocument::markDropped;
             default -> throw StoreException.ofIllegalArgument("processor [" + type + "] is not supported");
         };
+    }
+
+    static Predicate<IngestDocument> compileCondition(@Nullable JsonNode definition) {
+        if (definition == null) {
+            return _ -> true;
+        }
+        return compileScript(
+                JsonFields.ofSupportedKeys(
+                        "if",
+                        definition.isObject()
+                                ? definition
+                                : Json.MAPPER.createObjectNode().set("source", definition),
+                        "lang",
+                        "source",
+                        "params"),
+                Script::compileCondition);
+    }
+
+    private static <T> T compileScript(JsonFields options, BiFunction<String, JsonNode, T> compiler) {
+        options.getChoice("lang", "painless");
+        return compiler.apply(options.requireString("source"), IndexDefinition.getObject(options, "params"));
+    }
+
+    private static Consumer<IngestDocument> compileSplit(JsonFields options) {
+        FieldPath target = FieldPath.parse(options.getString("target_field", options.requireString("field")));
+        BoundedRegex separator = new BoundedRegex(options.requireString("separator"));
+        boolean keepsTrailing = options.getBoolean("preserve_trailing", false);
+        return compileTextReader(options, (text, document) -> {
+            document.reserveScratchMemory(2 * BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
+            List<String> parts = separator.splitText(text, Integer.MAX_VALUE);
+            while (!keepsTrailing
+                    && !text.isEmpty()
+                    && !parts.isEmpty()
+                    && parts.getLast().isEmpty()) {
+                parts.removeLast();
+            }
+            ArrayNode array = Json.MAPPER.createArrayNode();
+            parts.forEach(array::add);
+            document.setValue(target, array);
+        });
+    }
+
+    private static Consumer<IngestDocument> compileJoin(JsonFields options) {
+        String field = options.requireString("field");
+        FieldPath target = FieldPath.parse(options.getString("target_field", field));
+        String separator = options.requireString("separator");
+        return compileReader(options, (value, document) -> {
+            if (!value.isArray()) {
+                throw StoreException.ofIllegalArgument("field [" + field + "] is not an array");
+            }
+            document.addBytes((long) separator.length() * value.size());
+            document.setValue(
+                    target,
+                    TextNode.valueOf(
+                            value.valueStream().map(IngestDocument::toText).collect(Collectors.joining(separator))));
+        });
     }
 
     /** Adds {@code value} to the field, which becomes an array. */
@@ -191,18 +272,38 @@ final class Processors {
         if (object != null) {
             object.forEachEntry((name, definition) -> definitions.put(name, requireText(name, definition)));
         }
-        return compileTextReader(options, new Grok(patterns, definitions)::extractFields);
+        if (!options.getBoolean("trace_match", false)) {
+            return compileTextReader(options, new Grok(patterns, definitions)::extractFields);
+        }
+        // An empty capture marks the pattern that matched.
+        definitions.put("MATCH_MARKER", "");
+        List<FieldPath> markers = IntStream.range(0, patterns.size())
+                .mapToObj(index -> FieldPath.parse(MATCH_INDEX.text() + "_" + index))
+                .toList();
+        Grok grok = new Grok(
+                IntStream.range(0, patterns.size())
+                        .mapToObj(index -> "(?:" + patterns.get(index) + ")%{MATCH_MARKER:"
+                                + markers.get(index).text() + "}")
+                        .toList(),
+                definitions);
+        return compileTextReader(options, (text, document) -> {
+            grok.extractFields(text, document);
+            for (int index = 0; index < markers.size(); index++) {
+                if (!document.findValue(markers.get(index)).isMissingNode()) {
+                    document.removeValue(markers.get(index));
+                    document.setValue(MATCH_INDEX, TextNode.valueOf(Integer.toString(index)));
+                }
+            }
+        });
     }
 
-    private static Consumer<IngestDocument> compileTextReader(
-            JsonFields options, BiConsumer<String, IngestDocument> reader) {
+    static Consumer<IngestDocument> compileTextReader(JsonFields options, BiConsumer<String, IngestDocument> reader) {
         String field = options.requireString("field");
         return compileReader(options, (value, document) -> reader.accept(requireText(field, value), document));
     }
 
     /** Passes the value of {@code field}, which must exist and not be null unless {@code ignore_missing} is set. */
-    private static Consumer<IngestDocument> compileReader(
-            JsonFields options, BiConsumer<JsonNode, IngestDocument> reader) {
+    static Consumer<IngestDocument> compileReader(JsonFields options, BiConsumer<JsonNode, IngestDocument> reader) {
         FieldPath path = FieldPath.parse(options.requireString("field"));
         boolean ignoresMissing = options.getBoolean("ignore_missing", false);
         return document -> {
@@ -219,7 +320,7 @@ final class Processors {
         return value.isMissingNode() || value.isNull();
     }
 
-    private static String requireText(String field, JsonNode value) {
+    static String requireText(String field, JsonNode value) {
         if (!value.isTextual()) {
             throw StoreException.ofIllegalArgument("field [" + field + "] is not a string");
         }

@@ -13,6 +13,8 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.ingest.Environment;
+import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.ingest.IngestDocument;
 import io.seqstore.node.ingest.Pipeline;
 import io.seqstore.rest.http.LargeResponses;
@@ -29,7 +31,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
 /** Stores ingest pipelines, and simulates them. */
-record PipelineEndpoints(MetadataAccess metadataAccess) {
+record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpDatabases) {
     private static final String PATH = "/_ingest/pipeline";
     private static final String NAMED_PATH = PATH + "/{id}";
     private static final int MAX_SIMULATED_DOCUMENT_COUNT = 100;
@@ -126,6 +128,11 @@ record PipelineEndpoints(MetadataAccess metadataAccess) {
         for (JsonNode input : inputs) {
             request.checkConnected();
             IngestDocument document = parseDocument(input, scratchReserver);
+            document.setEnvironment(new Environment(
+                    called -> Pipeline.findPipeline(metadataAccess.getMetadata(), called),
+                    called -> Pipeline.findPipeline(
+                            metadataAccess.fetchConfirmedMetadata().join(), called),
+                    geoIpDatabases));
             try {
                 pipeline.processDocument(document);
                 results.add(

@@ -14,6 +14,8 @@ import io.seqstore.common.column.JsonValidator;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.ingest.Environment;
+import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.ingest.IngestDocument;
 import io.seqstore.node.ingest.LogsPipeline;
 import io.seqstore.node.ingest.Pipeline;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -58,6 +61,7 @@ final class PipelineRunner {
     private static final int MEMORY_BYTES_PER_CHARACTER = 4;
 
     private final MetadataAccess metadataAccess;
+    private final GeoIpDatabases geoIpDatabases;
     private final Executor executor;
     private final RestRequest request;
     private final boolean isBulk;
@@ -74,11 +78,13 @@ final class PipelineRunner {
 
     PipelineRunner(
             MetadataAccess metadataAccess,
+            GeoIpDatabases geoIpDatabases,
             Executor executor,
             RestRequest request,
             boolean isBulk,
             boolean isIndexPinned) {
         this.metadataAccess = metadataAccess;
+        this.geoIpDatabases = geoIpDatabases;
         this.executor = executor;
         this.request = request;
         this.isBulk = isBulk;
@@ -167,6 +173,9 @@ final class PipelineRunner {
         private final Instant ingestTime = Instant.ofEpochMilli(FaultPoints.getWallClockMillis());
         private final Map<String, Pipeline> pipelines = new HashMap<>();
         private final Set<WriteTarget> chosenTargets = new HashSet<>();
+        private final Environment environment =
+                new Environment(this::findPipeline, this::findConfirmedPipeline, geoIpDatabases);
+        private @Nullable CompletableFuture<ClusterMetadata> confirmedMetadata;
         private int nextItemIndex;
 
         /** The first document is processed even after the deadline, so that each retry makes progress. */
@@ -257,6 +266,7 @@ final class PipelineRunner {
                     ingestTime,
                     (long) ADDED_BYTES_PER_DOCUMENT_BYTE * item.sourceLength() + MIN_ADDED_BYTES,
                     scratchBytes -> reserveWorkingMemory(treeBytes + scratchBytes));
+            document.setEnvironment(environment);
             runPipeline(header.target().getFirstPipeline(), document);
             String indexName = requireNonNullElse(document.findMetadataText("_index"), "");
             boolean isRedirected = !indexName.equals(targetName);
@@ -279,9 +289,25 @@ final class PipelineRunner {
                     itemIndex, isRedirected ? redirectHeader(changed, indexName) : changed, output, !isRedirected);
         }
 
+        private @Nullable Pipeline findPipeline(String name) {
+            return pipelines.computeIfAbsent(name, _ -> Pipeline.findPipeline(metadata, name));
+        }
+
+        /** Blocks at most once per pass. */
+        private @Nullable Pipeline findConfirmedPipeline(String name) {
+            if (confirmedMetadata == null) {
+                confirmedMetadata = metadataAccess.fetchConfirmedMetadata();
+            }
+            try {
+                return Pipeline.findPipeline(confirmedMetadata.join(), name);
+            } catch (CompletionException failure) {
+                throw StoreException.from(failure);
+            }
+        }
+
         private void runPipeline(String name, IngestDocument document) {
             if (!name.equals(IndexSettings.NO_PIPELINE)) {
-                Pipeline pipeline = pipelines.computeIfAbsent(name, _ -> Pipeline.findPipeline(metadata, name));
+                Pipeline pipeline = findPipeline(name);
                 if (pipeline == null) {
                     throw metadataFailure != null ? metadataFailure : Pipeline.createMissingError(name);
                 }

@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.WriteService;
@@ -85,7 +86,8 @@ final class RequestWriter {
             WriteService writeService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
             Executor workers,
-            Executor pipelineWorkers) {}
+            Executor pipelineWorkers,
+            GeoIpDatabases geoIpDatabases) {}
 
     RequestWriter(Services services, RestRequest request, boolean isBulk) {
         this.services = services;
@@ -310,6 +312,7 @@ final class RequestWriter {
         if (pipelineRunner == null) {
             pipelineRunner = new PipelineRunner(
                     services.catalog.getMetadataAccess(),
+                    services.geoIpDatabases,
                     services.pipelineWorkers,
                     request,
                     isBulk,

@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.column.JsonValidator;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.rest.http.FairWorkers;
 import io.seqstore.rest.http.Privilege;
@@ -41,16 +42,18 @@ public final class WriteEndpoints {
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
             FairWorkers workers,
             Executor pipelineWorkers,
+            GeoIpDatabases geoIpDatabases,
             int maxDocumentBytes,
             Runnable bulkListener) {
-        services = new RequestWriter.Services(catalog, writeService, refresher, workers, pipelineWorkers);
+        services =
+                new RequestWriter.Services(catalog, writeService, refresher, workers, pipelineWorkers, geoIpDatabases);
         this.workers = workers;
         this.maxDocumentBytes = maxDocumentBytes;
         this.bulkListener = bulkListener;
     }
 
     public void register(Router router) {
-        new PipelineEndpoints(services.catalog().getMetadataAccess()).register(router);
+        new PipelineEndpoints(services.catalog().getMetadataAccess(), services.geoIpDatabases()).register(router);
         addWriteRoute(router, "POST,PUT", "/_bulk", "/{index}/_bulk")
                 .acceptParameters("routing", "pipeline", "require_alias", "require_data_stream", "_source")
                 .acceptParameters("write_index", "resend_index")

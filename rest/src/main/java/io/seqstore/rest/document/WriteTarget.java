@@ -1,9 +1,5 @@
 package io.seqstore.rest.document;
 
-import java.util.Locale;
-import java.util.Map;
-import java.util.EnumSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.StoreException;
@@ -28,6 +24,10 @@ import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -259,8 +259,11 @@ final class WriteTarget {
             return new StoreException(
                     403,
                     "security_exception",
-                    "the privileges on [" + name.text + "] allow only the actions " + allowedActions.toString().toLowerCase(Locale.ROOT)
- + (allowedActions.contains(WriteAction.CREATE) ? ": to add a document with [create_doc], use op_type=create, or omit the id" : ""));
+                    "the privileges on [" + name.text + "] allow only the actions "
+                            + allowedActions.toString().toLowerCase(Locale.ROOT)
+                            + (allowedActions.contains(WriteAction.CREATE)
+                                    ? ": to add a document with [create_doc], use op_type=create, or omit the id"
+                                    : ""));
         }
         if (failure == null && isDataStream && item.action() != WriteAction.CREATE) {
             return StoreException.ofIllegalArgument("data stream [" + name.text

@@ -122,7 +122,8 @@ final class Authenticator implements RequestFilter {
         if (!Secrets.matchesSecret(password, adminHash.get())) {
             throw createUserError(SecurityDirectory.ADMIN_USER_NAME);
         }
-        return new Caller(SecurityDirectory.ADMIN_USER_NAME, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER), null, null, null);
+        return new Caller(
+                SecurityDirectory.ADMIN_USER_NAME, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER), null, null, null);
     }
 
     private static StoreException createUserError(String name) {

@@ -1,6 +1,5 @@
 package io.seqstore.rest.security;
 
-import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FaultPoints;
@@ -13,9 +12,9 @@ import io.seqstore.rest.http.Privilege;
 import java.time.Instant;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +30,8 @@ record Caller(
         Map<String, Role> roles,
         @Nullable String secretHash,
         @Nullable String apiKeyId,
-        @Nullable Map<String, Role> limitingRoles) implements Authorizer {
+        @Nullable Map<String, Role> limitingRoles)
+        implements Authorizer {
     static final Caller ANONYMOUS = new Caller("_anonymous", Map.of(), null, null, null);
     static final String ERROR_TYPE = "security_exception";
 

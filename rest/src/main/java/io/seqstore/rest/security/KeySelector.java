@@ -14,7 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** The API keys that match every given criterion, among those that the caller may manage. A key owns only itself. */
 record KeySelector(
-        Caller caller, List<String> ids, @Nullable String name, @Nullable String username, boolean selectsOwnKeys) {
+        Caller caller,
+        List<String> ids,
+        @Nullable String name,
+        @Nullable String username,
+        boolean selectsOwnKeys) {
     static final List<String> PARAMETERS = List.of("id", "name", "username", "owner");
 
     static KeySelector parseParameters(Caller caller, RestRequest request) {
@@ -31,13 +35,17 @@ record KeySelector(
         JsonFields fields = JsonFields.ofSupportedKeys("api_key", body, "id", "ids", "name", "username", "owner");
         KeySelector selector = new KeySelector(
                 caller,
-                Stream.of("id", "ids").flatMap(key -> fields.getStrings(key).stream()).toList(),
+                Stream.of("id", "ids")
+                        .flatMap(key -> fields.getStrings(key).stream())
+                        .toList(),
                 fields.getString("name"),
                 fields.getString("username"),
                 fields.getBoolean("owner", false));
         if (selector.ids.isEmpty()
-                && (body.has("ids") || (selector.name == null && selector.username == null && !selector.selectsOwnKeys))) {
-            throw StoreException.ofIllegalArgument("one of non-empty [ids], [name], [username] and [owner] is required");
+                && (body.has("ids")
+                        || (selector.name == null && selector.username == null && !selector.selectsOwnKeys))) {
+            throw StoreException.ofIllegalArgument(
+                    "one of non-empty [ids], [name], [username] and [owner] is required");
         }
         if (!selector.ids.isEmpty() && selector.name != null) {
             throw StoreException.ofIllegalArgument("[ids] and [name] cannot be combined");

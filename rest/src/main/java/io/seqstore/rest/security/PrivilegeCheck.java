@@ -22,21 +22,28 @@ final class PrivilegeCheck {
         if (!request.getParameter("name", caller.name()).equals(caller.name())) {
             throw Caller.createForbiddenError("[" + caller.name() + "] may check only its own privileges");
         }
-        JsonFields fields =
-                JsonFields.ofSupportedKeys("has_privileges", request.parseJsonBody(), "cluster", "index", "application");
+        JsonFields fields = JsonFields.ofSupportedKeys(
+                "has_privileges", request.parseJsonBody(), "cluster", "index", "application");
         if (!JsonFields.toElements(fields.getNode("application")).isEmpty()) {
             throw StoreException.ofIllegalArgument("[application] privileges are not supported");
         }
         ObjectNode response = Json.MAPPER.createObjectNode().put("username", caller.name());
         boolean hasAll = addResults(
-                response.putObject("cluster"), fields.getStrings("cluster"), PrivilegeNames.CLUSTER, caller::hasPrivilege);
+                response.putObject("cluster"),
+                fields.getStrings("cluster"),
+                PrivilegeNames.CLUSTER,
+                caller::hasPrivilege);
         ObjectNode indices = response.putObject("index");
         for (JsonNode element : JsonFields.toElements(fields.getNode("index"))) {
             JsonFields grant =
                     JsonFields.ofSupportedKeys("index", element, "names", "privileges", "allow_restricted_indices");
             List<String> names = grant.getStrings("privileges");
             for (String pattern : grant.getStrings("names")) {
-                LargeResponses.reserveMemory(request, names.stream().mapToLong(name -> 128 + 4L * name.length()).sum());
+                LargeResponses.reserveMemory(
+                        request,
+                        names.stream()
+                                .mapToLong(name -> 128 + 4L * name.length())
+                                .sum());
                 hasAll &= addResults(
                         indices.withObjectProperty(pattern),
                         names,
@@ -50,13 +57,17 @@ final class PrivilegeCheck {
 
     /** Returns whether all are granted. Only {@code all} includes a name that no role can have. */
     private static boolean addResults(
-            ObjectNode results, List<String> names, Map<String, Set<Privilege>> definitions, Predicate<Privilege> isGranted) {
+            ObjectNode results,
+            List<String> names,
+            Map<String, Set<Privilege>> definitions,
+            Predicate<Privilege> isGranted) {
         boolean hasAll = true;
         for (String name : names) {
-            boolean hasPrivilege = definitions
-                    .getOrDefault(definitions.containsKey(name) ? name : PrivilegeNames.ALL, Set.of())
-                    .stream()
-                    .allMatch(isGranted);
+            boolean hasPrivilege =
+                    definitions
+                            .getOrDefault(definitions.containsKey(name) ? name : PrivilegeNames.ALL, Set.of())
+                            .stream()
+                            .allMatch(isGranted);
             results.put(name, hasPrivilege);
             hasAll &= hasPrivilege;
         }

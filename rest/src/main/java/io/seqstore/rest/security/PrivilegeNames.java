@@ -50,7 +50,16 @@ final class PrivilegeNames {
             entry("manage_index_templates", Set.of(CLUSTER_MANAGE_INDEX_TEMPLATES)),
             entry("manage_pipeline", Set.of(CLUSTER_MANAGE_PIPELINE, CLUSTER_READ_PIPELINE)),
             entry("manage_ingest_pipelines", Set.of(CLUSTER_MANAGE_PIPELINE, CLUSTER_READ_PIPELINE)),
-            entry("manage", Set.of(CLUSTER_ADMIN, CLUSTER_MONITOR, MONITOR, CLUSTER_READ_PIPELINE, CLUSTER_MANAGE_PIPELINE, CLUSTER_MANAGE_ILM, CLUSTER_MANAGE_INDEX_TEMPLATES)),
+            entry(
+                    "manage",
+                    Set.of(
+                            CLUSTER_ADMIN,
+                            CLUSTER_MONITOR,
+                            MONITOR,
+                            CLUSTER_READ_PIPELINE,
+                            CLUSTER_MANAGE_PIPELINE,
+                            CLUSTER_MANAGE_ILM,
+                            CLUSTER_MANAGE_INDEX_TEMPLATES)),
             entry("manage_own_api_key", Set.of(CLUSTER_MANAGE_OWN_API_KEY)),
             entry("manage_security", Set.of(CLUSTER_MANAGE_SECURITY, CLUSTER_MANAGE_OWN_API_KEY)),
             entry(ALL, selectPrivileges(Privilege::isClusterPrivilege)));
@@ -64,13 +73,26 @@ final class PrivilegeNames {
             entry("create", Set.of(WRITE, CREATE_DATA_STREAM, CREATE_DOC, OVERWRITE_DOC)),
             entry("index", Set.of(WRITE, CREATE_DATA_STREAM, CREATE_DOC, OVERWRITE_DOC, UPDATE_DOC)),
             entry("delete", Set.of(WRITE, DELETE_DOC)),
-            entry("write", Set.of(WRITE, CREATE_DATA_STREAM, CREATE_DOC, OVERWRITE_DOC, UPDATE_DOC, DELETE_DOC, REFRESH)),
+            entry(
+                    "write",
+                    Set.of(WRITE, CREATE_DATA_STREAM, CREATE_DOC, OVERWRITE_DOC, UPDATE_DOC, DELETE_DOC, REFRESH)),
             entry("create_index", Set.of(CREATE_INDEX, CREATE_DATA_STREAM)),
             entry("delete_index", Set.of(DELETE_INDEX)),
             entry("monitor", Set.of(MONITOR)),
             entry("maintenance", Set.of(MAINTENANCE, REFRESH)),
             entry("manage_ilm", Set.of(MANAGE_ILM, VIEW_INDEX_METADATA)),
-            entry("manage", Set.of(ADMIN, CREATE_INDEX, CREATE_DATA_STREAM, DELETE_INDEX, MONITOR, MAINTENANCE, REFRESH, MANAGE_ILM, VIEW_INDEX_METADATA)),
+            entry(
+                    "manage",
+                    Set.of(
+                            ADMIN,
+                            CREATE_INDEX,
+                            CREATE_DATA_STREAM,
+                            DELETE_INDEX,
+                            MONITOR,
+                            MAINTENANCE,
+                            REFRESH,
+                            MANAGE_ILM,
+                            VIEW_INDEX_METADATA)),
             entry("admin", selectPrivileges(Privilege::isIndexPrivilege)),
             entry(ALL, selectPrivileges(Privilege::isIndexPrivilege)));
 
@@ -84,7 +106,8 @@ final class PrivilegeNames {
                 : (isCluster ? CLUSTER : INDEX)
                         .entrySet().stream()
                                 .filter(definition -> definition.getValue().contains(privilege))
-                                .min(Map.Entry.<String, Set<Privilege>>comparingByValue(Comparator.comparingInt(Set::size))
+                                .min(Map.Entry.<String, Set<Privilege>>comparingByValue(
+                                                Comparator.comparingInt(Set::size))
                                         .thenComparing(Map.Entry.comparingByKey()))
                                 .orElseThrow()
                                 .getKey();

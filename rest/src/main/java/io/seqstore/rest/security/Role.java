@@ -1,36 +1,50 @@
 package io.seqstore.rest.security;
 
-import io.seqstore.common.metadata.FeatureLevels;
-import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.Release;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.search.query.JsonFields;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Privileges on the cluster and on index patterns, in Elasticsearch's JSON form. */
 @JsonInclude(JsonInclude.Include.NON_NULL)
-record Role(List<String> cluster, List<IndexGrant> indices, @Nullable JsonNode metadata, @Nullable String description) {
+record Role(
+        List<String> cluster,
+        List<IndexGrant> indices,
+        @Nullable JsonNode metadata,
+        @Nullable String description) {
     static final String SUPERUSER_NAME = "superuser";
     static final Role SUPERUSER = new Role(
-            List.of(PrivilegeNames.ALL), List.of(new IndexGrant(List.of("*"), List.of(PrivilegeNames.ALL))), null, null);
+            List.of(PrivilegeNames.ALL),
+            List.of(new IndexGrant(List.of("*"), List.of(PrivilegeNames.ALL))),
+            null,
+            null);
 
     record IndexGrant(List<String> names, List<String> privileges) {}
 
     static Role parseRole(JsonNode body) {
         JsonFields fields = JsonFields.ofSupportedKeys(
-                "role", body, "cluster", "indices", "index", "applications", "run_as", "metadata", "transient_metadata", "description");
+                "role",
+                body,
+                "cluster",
+                "indices",
+                "index",
+                "applications",
+                "run_as",
+                "metadata",
+                "transient_metadata",
+                "description");
         // A role can be stored again as it is listed.
         for (String fieldName : List.of("applications", "run_as")) {
             JsonNode value = fields.getNode(fieldName);
@@ -41,7 +55,8 @@ record Role(List<String> cluster, List<IndexGrant> indices, @Nullable JsonNode m
         List<IndexGrant> grants = new ArrayList<>();
         for (String fieldName : List.of("indices", "index")) {
             for (JsonNode element : JsonFields.toElements(fields.getNode(fieldName))) {
-                JsonFields grantFields = JsonFields.ofSupportedKeys(fieldName, element, "names", "privileges", "allow_restricted_indices");
+                JsonFields grantFields = JsonFields.ofSupportedKeys(
+                        fieldName, element, "names", "privileges", "allow_restricted_indices");
                 // No index is restricted.
                 grantFields.getBoolean("allow_restricted_indices", false);
                 IndexGrant grant = new IndexGrant(
@@ -83,7 +98,8 @@ record Role(List<String> cluster, List<IndexGrant> indices, @Nullable JsonNode m
     /** Returns whether the role has {@code privilege} on the cluster or on some index. */
     boolean grantsPrivilege(Privilege privilege) {
         return includesPrivilege(cluster, PrivilegeNames.CLUSTER, privilege)
-                || indices.stream().anyMatch(grant -> includesPrivilege(grant.privileges, PrivilegeNames.INDEX, privilege));
+                || indices.stream()
+                        .anyMatch(grant -> includesPrivilege(grant.privileges, PrivilegeNames.INDEX, privilege));
     }
 
     boolean grantsPrivilege(Privilege privilege, String indexName) {

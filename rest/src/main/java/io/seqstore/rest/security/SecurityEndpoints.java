@@ -1,21 +1,21 @@
 package io.seqstore.rest.security;
 
-import io.seqstore.common.metadata.FeatureLevels;
-import io.seqstore.common.Release;
-import static java.util.Objects.requireNonNullElse;
 import static io.seqstore.rest.security.SecurityEntries.API_KEYS;
 import static io.seqstore.rest.security.SecurityEntries.ROLES;
 import static io.seqstore.rest.security.SecurityEntries.USERS;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.MetadataAccess;
@@ -98,9 +98,12 @@ public final class SecurityEndpoints {
 
     private void addRoute(Router router, String methods, Function<RestRequest, RestResponse> handler, String... paths) {
         boolean isKeyRoute = paths[0].equals(API_KEY_PATH);
-        router.addRoute(isKeyRoute ? Privilege.CLUSTER_MANAGE_OWN_API_KEY : Privilege.CLUSTER_MANAGE_SECURITY, methods, paths)
+        router.addRoute(
+                        isKeyRoute ? Privilege.CLUSTER_MANAGE_OWN_API_KEY : Privilege.CLUSTER_MANAGE_SECURITY,
+                        methods,
+                        paths)
                 .acceptBodyIf(methods.contains("POST") || (methods.equals("DELETE") && isKeyRoute))
-.acceptParameters(isKeyRoute && methods.equals("GET") ? KeySelector.PARAMETERS : List.of())
+                .acceptParameters(isKeyRoute && methods.equals("GET") ? KeySelector.PARAMETERS : List.of())
                 .acceptParameters("refresh")
                 .acceptParameters(
                         methods.equals("GET") ? Listings.LOCAL_PARAMETER : Revocations.REMOVED_NODES_STOPPED_PARAMETER)
@@ -166,7 +169,8 @@ public final class SecurityEndpoints {
 
     private RestResponse createApiKey(RestRequest request) {
         ObjectNode body = request.parseJsonBody();
-        JsonFields fields = JsonFields.ofSupportedKeys("api_key", body, "name", "expiration", "role_descriptors", "metadata");
+        JsonFields fields =
+                JsonFields.ofSupportedKeys("api_key", body, "name", "expiration", "role_descriptors", "metadata");
         Map<String, Role> roles = new LinkedHashMap<>();
         body.path("role_descriptors").forEachEntry((name, descriptor) -> roles.put(name, Role.parseRole(descriptor)));
         Caller caller = getCaller(request);
@@ -189,7 +193,8 @@ public final class SecurityEndpoints {
         if (keyMetadata != null) {
             FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "[metadata] of an API key");
         }
-        boolean recordsOwner = caller.apiKeyId() == null && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0);
+        boolean recordsOwner =
+                caller.apiKeyId() == null && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0);
         ApiKey key = new ApiKey(
                 fields.requireString("name"),
                 Secrets.hashSecret(secret),
@@ -216,7 +221,10 @@ public final class SecurityEndpoints {
 
     /** One tenant must not use up the cluster's limit of keys. */
     private static void requireKeyQuota(ClusterMetadata metadata, String owner) {
-        if (API_KEYS.getValues(metadata).values().stream().filter(key -> owner.equals(key.owner())).count() >= MAX_OWNED_KEY_COUNT) {
+        if (API_KEYS.getValues(metadata).values().stream()
+                        .filter(key -> owner.equals(key.owner()))
+                        .count()
+                >= MAX_OWNED_KEY_COUNT) {
             throw StoreException.ofIllegalArgument(
                     "user [" + owner + "] already owns " + MAX_OWNED_KEY_COUNT + " API keys; delete some");
         }

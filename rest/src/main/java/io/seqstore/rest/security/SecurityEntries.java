@@ -1,14 +1,14 @@
 package io.seqstore.rest.security;
 
-import io.seqstore.node.catalog.IndexDefinition;
-import io.seqstore.common.StoreException;
-import io.seqstore.search.query.JsonFields;
-import com.fasterxml.jackson.databind.JsonNode;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.search.query.JsonFields;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

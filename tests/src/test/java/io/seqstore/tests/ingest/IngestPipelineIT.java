@@ -368,11 +368,12 @@ class IngestPipelineIT {
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
-            {'script':{'source':'1'}} | [script]
+            {'script':{'source':'System.exit(1)'}} | [System.exit]
+            {'enrich':{'field':'a'}} | [enrich]
             {'set':{'field':'a','value':1,'media_type':'text/plain'}} | media_type
             {'set':{'field':'a','value':'{{#b}}c{{/b}}'}} | {{#b}}
             {'drop':{'if':'ctx.a = 1'}} | [=]
-            {'drop':{'if':'ctx.a.size() > 1'}} | [size]
+            {'drop':{'if':'ctx.a.hashCode() > 1'}} | [hashCode]
             {'grok':{'field':'a','patterns':['%{ABSENT}']}} | ABSENT
             {'grok':{'field':'a','patterns':['%{A}'],'pattern_definitions':{'A':'%{A}'}}} | circular
             {'grok':{'field':'a','patterns':['(']}} | regular expression

@@ -215,10 +215,14 @@ class JavaClientEndpointsIT {
                 () -> client.security().getUser(),
                 () -> client.security()
                         .createApiKey(request -> request.withJson(readJson(
-                                "{'name':'key','expiration':'1d','metadata':{'a':1},'role_descriptors':{'reader':" + role + "}}"))),
+                                "{'name':'key','expiration':'1d','metadata':{'a':1},'role_descriptors':{'reader':"
+                                        + role + "}}"))),
                 () -> client.security().getApiKey(),
-                () -> client.security().hasPrivileges(request -> request.withJson(readJson(
-                        "{'cluster':['monitor'],'index':[{'names':['app'],'privileges':['auto_configure']}]}"))),
+                () -> client.security()
+                        .hasPrivileges(
+                                request -> request.withJson(
+                                        readJson(
+                                                "{'cluster':['monitor'],'index':[{'names':['app'],'privileges':['auto_configure']}]}"))),
                 () -> client.security().invalidateApiKey(request -> request.name("key")),
                 () -> client.security().deleteUser(request -> request.username("user")),
                 () -> client.security().deleteRole(request -> request.name("reader")));

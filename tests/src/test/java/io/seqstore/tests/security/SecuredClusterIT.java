@@ -172,7 +172,10 @@ class SecuredClusterIT {
             JsonResponse response = client.send(request[0], request[1], request.length == 3 ? request[2] : null);
             assertThat(response.status())
                     .as("%s with %s: %s", columns[0], privilege, response.text())
-                    .isIn(List.of(columns[1].split(" ", -1)).contains(privilege) ? List.of(200, 201, 404) : List.of(403));
+                    .isIn(
+                            List.of(columns[1].split(" ", -1)).contains(privilege)
+                                    ? List.of(200, 201, 404)
+                                    : List.of(403));
         }
     }
 
@@ -188,7 +191,8 @@ class SecuredClusterIT {
         JsonNode created = tenant.post("/_security/api_key", """
                 {"name": "owned", "metadata": {"agent": "a1"}, "role_descriptors": {
                  "all": {"cluster": ["all"], "indices": [{"names": ["*"], "privileges": ["all"]}]}}}""").requireSuccess();
-        JsonClient key = connect("node-2").withHeader("Authorization", "ApiKey " + created.path("encoded").asText());
+        JsonClient key = connect("node-2")
+                .withHeader("Authorization", "ApiKey " + created.path("encoded").asText());
 
         checkRequests(key, "key", """
                 GET /logs-a/_doc/1 | key
@@ -204,10 +208,13 @@ class SecuredClusterIT {
         JsonNode listed = tenant.get("/_security/api_key").requireSuccess().path("api_keys");
         assertThat(listed).hasSize(1);
         assertThat(listed.at("/0/metadata/agent").asText()).isEqualTo("a1");
-        assertThat(admin.get("/_security/api_key?username=tenant").requireSuccess().path("api_keys"))
+        assertThat(admin.get("/_security/api_key?username=tenant")
+                        .requireSuccess()
+                        .path("api_keys"))
                 .isEqualTo(listed);
 
-        tenant.send("DELETE", "/_security/api_key", "{\"name\": \"owned\", \"owner\": true}").requireSuccess();
+        tenant.send("DELETE", "/_security/api_key", "{\"name\": \"owned\", \"owner\": true}")
+                .requireSuccess();
         assertThat(key.get("/").status()).isEqualTo(401);
         otherKey.get("/").requireSuccess();
     }

@@ -1,0 +1,369 @@
+package io.seqstore.node.ingest.script;
+
+import static io.seqstore.node.ingest.script.Values.compareNumbers;
+import static io.seqstore.node.ingest.script.Values.requireBoolean;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.StoreException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import org.jspecify.annotations.Nullable;
+
+/** Compiles expressions to closures. */
+final class ExpressionParser {
+    /** Binary operators, from the lowest precedence. */
+    private static final List<Set<String>> OPERATORS = List.of(
+            Set.of("||"),
+            Set.of("&&"),
+            Set.of("==", "!="),
+            Set.of("<", "<=", ">", ">=", "instanceof"),
+            Set.of("=~", "==~"),
+            Set.of("+", "-"),
+            Set.of("*", "/", "%"));
+
+    private static final Set<String> CAST_TYPES =
+            Set.of("int", "long", "float", "double", "boolean", "def", "String", "Map", "List", "Number");
+    private static final Set<String> METADATA_NAMES = Set.of("_index", "_id", "_routing");
+
+    interface Expression {
+        @Nullable
+        Object evaluate(Execution execution);
+    }
+
+    /** @param type as it was declared */
+    record Variable(String name, String type, int slot) implements Expression {
+        @Override
+        public @Nullable Object evaluate(Execution execution) {
+            return execution.variables[slot];
+        }
+
+        @Nullable
+        Object assignValue(Execution execution, @Nullable Object value) {
+            execution.variables[slot] = Values.convertValue(type, value);
+            return execution.variables[slot];
+        }
+    }
+
+    private record Constant(@Nullable Object value) implements Expression {
+        @Override
+        public @Nullable Object evaluate(Execution execution) {
+            return value;
+        }
+    }
+
+    private record Element(Expression container, Expression key, boolean isNullSafe) implements Expression {
+        @Override
+        public @Nullable Object evaluate(Execution execution) {
+            Object object = container.evaluate(execution);
+            Object name = key.evaluate(execution);
+            return switch (object) {
+                case null -> checkNullAccess(isNullSafe, name);
+                case ArrayNode array when "length".equals(name) -> (long) array.size();
+                case Methods.Entry entry when "key".equals(name) -> entry.key();
+                case Methods.Entry entry when "value".equals(name) -> entry.value();
+                default -> Values.getElement(object, name);
+            };
+        }
+    }
+
+    private static final Expression SOURCE = execution -> execution.document.getSource();
+
+    private final Tokens tokens;
+    private final StatementParser statements;
+    private final JsonNode params;
+
+    ExpressionParser(Tokens tokens, StatementParser statements, JsonNode params) {
+        this.tokens = tokens;
+        this.statements = statements;
+        this.params = params;
+    }
+
+    Expression parseExpression() {
+        Expression left = parseBinary(0);
+        if (tokens.skipToken("?:")) {
+            Expression fallback = parseExpression();
+            return execution -> {
+                Object value = left.evaluate(execution);
+                return value != null ? value : fallback.evaluate(execution);
+            };
+        }
+        if (tokens.skipToken("?")) {
+            Expression whenTrue = parseExpression();
+            tokens.requireToken(":");
+            Expression whenFalse = parseExpression();
+            return execution -> (requireBoolean(left.evaluate(execution)) ? whenTrue : whenFalse).evaluate(execution);
+        }
+        if (tokens.peekToken(0).matches("[-+*/%]?=")) {
+            String operator = tokens.takeToken();
+            return createAssignment(left, operator, parseExpression(), /* returnsPrevious= */ false);
+        }
+        return left;
+    }
+
+    /** @param operator its first character is {@code =} or an arithmetic operator */
+    private Expression createAssignment(
+            Expression target, String operator, Expression operand, boolean returnsPrevious) {
+        char symbol = operator.charAt(0);
+        if (target instanceof Variable variable) {
+            return execution -> {
+                Object previous = variable.evaluate(execution);
+                Object value = operand.evaluate(execution);
+                value = variable.assignValue(
+                        execution, symbol == '=' ? value : Values.calculate(execution, symbol, previous, value));
+                return returnsPrevious ? previous : value;
+            };
+        }
+        if (!(target instanceof Element element) || statements.isReadOnly) {
+            throw tokens.createSyntaxError(operator);
+        }
+        return execution -> {
+            Object container = element.container.evaluate(execution);
+            Object key = element.key.evaluate(execution);
+            Object previous = symbol == '=' ? null : Values.getElement(container, key);
+            Object value = operand.evaluate(execution);
+            value = symbol == '=' ? value : Values.calculate(execution, symbol, previous, value);
+            Values.setElement(execution, container, key, value);
+            return returnsPrevious ? previous : value;
+        };
+    }
+
+    private Expression parseBinary(int level) {
+        if (level == OPERATORS.size()) {
+            return parseUnary();
+        }
+        Expression result = parseBinary(level + 1);
+        while (OPERATORS.get(level).contains(tokens.peekToken(0))) {
+            String operator = tokens.takeToken();
+            result = operator.equals("instanceof")
+                    ? parseTypeTest(result)
+                    : createBinary(operator, result, parseBinary(level + 1));
+        }
+        return result;
+    }
+
+    private Expression parseTypeTest(Expression operand) {
+        String type = tokens.takeName();
+        Predicate<@Nullable Object> test = Values.TYPE_TESTS.get(type);
+        if (test == null) {
+            throw tokens.createSyntaxError(type);
+        }
+        return execution -> test.test(operand.evaluate(execution));
+    }
+
+    private static Expression createBinary(String operator, Expression left, Expression right) {
+        return switch (operator) {
+            case "||" ->
+                execution -> requireBoolean(left.evaluate(execution)) || requireBoolean(right.evaluate(execution));
+            case "&&" ->
+                execution -> requireBoolean(left.evaluate(execution)) && requireBoolean(right.evaluate(execution));
+            case "==" -> execution -> Values.isEqual(execution, left.evaluate(execution), right.evaluate(execution));
+            case "!=" -> execution -> !Values.isEqual(execution, left.evaluate(execution), right.evaluate(execution));
+            case "<" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) < 0;
+            case "<=" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) <= 0;
+            case ">" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) > 0;
+            case ">=" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) >= 0;
+            case "=~", "==~" ->
+                execution -> {
+                    String text = Values.requireText(left.evaluate(execution));
+                    Matcher matcher = Values.requireType(Regex.class, right.evaluate(execution), "a regular expression")
+                            .createMatcher(execution, text);
+                    return operator.equals("=~") ? matcher.find() : matcher.matches();
+                };
+            default ->
+                execution -> Values.calculate(
+                        execution, operator.charAt(0), left.evaluate(execution), right.evaluate(execution));
+        };
+    }
+
+    private Expression parseUnary() {
+        if (tokens.skipToken("!")) {
+            Expression operand = parseUnary();
+            return execution -> !requireBoolean(operand.evaluate(execution));
+        }
+        if (tokens.skipToken("-")) {
+            return createBinary("*", new Constant(-1L), parseUnary());
+        }
+        if (tokens.isNext("++") || tokens.isNext("--")) {
+            String operator = tokens.takeToken();
+            return createAssignment(parseUnary(), operator, new Constant(1L), /* returnsPrevious= */ false);
+        }
+        if (tokens.isNext("(")
+                && CAST_TYPES.contains(tokens.peekToken(1))
+                && tokens.peekToken(2).equals(")")) {
+            tokens.requireToken("(");
+            String type = tokens.takeToken();
+            tokens.requireToken(")");
+            Expression operand = parseUnary();
+            return execution -> Values.convertValue(type, operand.evaluate(execution));
+        }
+        Expression result = parsePrimary();
+        while (tokens.isNext(".") || tokens.isNext("?.") || tokens.isNext("[")) {
+            result = parseAccess(result);
+        }
+        return tokens.isNext("++") || tokens.isNext("--")
+                ? createAssignment(result, tokens.takeToken(), new Constant(1L), /* returnsPrevious= */ true)
+                : result;
+    }
+
+    private Expression parseAccess(Expression target) {
+        String operator = tokens.takeToken();
+        boolean isNullSafe = operator.equals("?.");
+        Expression key;
+        if (operator.equals("[")) {
+            key = parseExpression();
+            tokens.requireToken("]");
+        } else {
+            String name = tokens.takeName();
+            if (tokens.isNext("(")) {
+                return parseMethodCall(target, name, isNullSafe);
+            }
+            key = new Constant(name);
+        }
+        // Only a literal names metadata, so that a key from a log line cannot change the index or id of its document.
+        boolean isMetadata =
+                target.equals(SOURCE) && key instanceof Constant(String name) && METADATA_NAMES.contains(name);
+        return new Element(isMetadata ? execution -> execution.document.getMetadata() : target, key, isNullSafe);
+    }
+
+    private static @Nullable Object checkNullAccess(boolean isNullSafe, @Nullable Object name) {
+        if (!isNullSafe) {
+            throw StoreException.ofIllegalArgument(
+                    "a script accesses [" + (name instanceof String ? name : "an element") + "] of null; use [?.]");
+        }
+        return null;
+    }
+
+    private Expression parseMethodCall(Expression receiver, String name, boolean isNullSafe) {
+        List<Expression> arguments = parseArguments();
+        Methods.Method method = requireMethod(name, arguments.size());
+        return execution -> {
+            Object object = receiver.evaluate(execution);
+            if (object == null) {
+                return checkNullAccess(isNullSafe, name);
+            }
+            @Nullable Object[] values = evaluateArguments(execution, arguments, 1);
+            values[0] = object;
+            return method.invoke(execution, values);
+        };
+    }
+
+    private Expression parseStaticCall(String name) {
+        if (!tokens.isNext("(")) {
+            throw tokens.createSyntaxError(name);
+        }
+        List<Expression> arguments = parseArguments();
+        Methods.Method method = Tokens.isName(name)
+                ? statements.referToFunction(name, arguments.size())
+                : requireMethod(name, arguments.size());
+        return execution -> method.invoke(execution, evaluateArguments(execution, arguments, 0));
+    }
+
+    private Methods.Method requireMethod(String name, int argumentCount) {
+        Methods.Method method = Methods.findMethod(name, argumentCount);
+        if (method == null) {
+            throw tokens.createSyntaxError(name);
+        }
+        return method;
+    }
+
+    private static @Nullable Object[] evaluateArguments(
+            Execution execution, List<Expression> arguments, int firstIndex) {
+        @Nullable Object[] values = new Object[firstIndex + arguments.size()];
+        for (int index = 0; index < arguments.size(); index++) {
+            values[firstIndex + index] = arguments.get(index).evaluate(execution);
+        }
+        return values;
+    }
+
+    private List<Expression> parseArguments() {
+        List<Expression> arguments = new ArrayList<>();
+        tokens.requireToken("(");
+        while (!tokens.skipToken(")")) {
+            if (!arguments.isEmpty()) {
+                tokens.requireToken(",");
+            }
+            arguments.add(isLambdaNext() ? new Constant(statements.parseLambda()) : parseExpression());
+        }
+        return arguments;
+    }
+
+    private boolean isLambdaNext() {
+        int distance = 1;
+        if (tokens.isNext("(")) {
+            while (Tokens.isName(tokens.peekToken(distance))
+                    || tokens.peekToken(distance).equals(",")) {
+                distance++;
+            }
+            distance++;
+        }
+        return tokens.peekToken(distance).equals("->");
+    }
+
+    private Expression parsePrimary() {
+        String token = tokens.takeToken();
+        Variable variable = statements.findVariable(token);
+        return switch (token) {
+            case String _ when variable != null -> variable;
+            case "ctx" -> SOURCE;
+            case "params" -> new Constant(params);
+            case "null" -> new Constant(null);
+            case "true", "false" -> new Constant(token.equals("true"));
+            case "new" -> parseStaticCall("new " + tokens.takeName());
+            case "[" -> parseCollection();
+            case "(" -> {
+                Expression inner = parseExpression();
+                tokens.requireToken(")");
+                yield inner;
+            }
+            case String _ when Tokens.isString(token) -> new Constant(Tokens.removeQuotes(token));
+            case String _
+            when token.matches("(0|[1-9]\\d*)[lL]?") -> new Constant(Long.parseLong(token.replaceAll("[lL]", "")));
+            case String _
+            when token.matches("0[xX]\\p{XDigit}+[lL]?") -> new Constant(Long.decode(token.replaceAll("[lL]", "")));
+            case String _
+            when token.matches("\\d.*") && !token.matches("\\d+") -> new Constant(Double.parseDouble(token));
+            case String _ when token.length() > 2 && token.startsWith("/") -> new Constant(Regex.parseLiteral(token));
+            case String _
+            when Tokens.isName(token) ->
+                parseStaticCall(tokens.skipToken(".") ? token + "." + tokens.takeName() : token);
+            default -> throw tokens.createSyntaxError(token);
+        };
+    }
+
+    /** Parses a list, or a map such as {@code ['a': 1]} or {@code [:]}, after its opening bracket. */
+    private Expression parseCollection() {
+        List<Expression> elements = new ArrayList<>();
+        boolean isMap = tokens.skipToken(":");
+        while (!tokens.skipToken("]")) {
+            if (!elements.isEmpty()) {
+                tokens.requireToken(",");
+            }
+            elements.add(parseExpression());
+            isMap |= elements.size() == 1 && tokens.isNext(":");
+            if (isMap) {
+                tokens.requireToken(":");
+                elements.add(parseExpression());
+            }
+        }
+        if (!isMap) {
+            return execution -> {
+                ArrayNode list = Values.NODES.arrayNode(elements.size());
+                elements.forEach(element -> list.add(execution.toStoredNode(element.evaluate(execution))));
+                return list;
+            };
+        }
+        return execution -> {
+            ObjectNode map = Values.NODES.objectNode();
+            for (int index = 0; index < elements.size(); index += 2) {
+                String key = Values.requireText(elements.get(index).evaluate(execution));
+                map.set(key, execution.toStoredNode(elements.get(index + 1).evaluate(execution)));
+            }
+            return map;
+        };
+    }
+}

@@ -1,0 +1,240 @@
+package io.seqstore.node.ingest.script;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.StoreException;
+import io.seqstore.node.ingest.IngestDocument;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The operators of a script. A value is null, a {@code String}, {@code Boolean}, {@code Long} or {@code Double}, a {@code BigDecimal} for an
+ * integer beyond 64 bits, an {@code ObjectNode} for a map, an {@code ArrayNode} for a list, set, array or stream, or a helper object.
+ */
+final class Values {
+    static final JsonNodeFactory NODES = JsonNodeFactory.instance;
+
+    /** The operands of {@code instanceof}. */
+    static final Map<String, Predicate<@Nullable Object>> TYPE_TESTS = Map.ofEntries(
+            Map.entry("String", String.class::isInstance),
+            Map.entry("Boolean", Boolean.class::isInstance),
+            Map.entry("Map", ObjectNode.class::isInstance),
+            Map.entry("HashMap", ObjectNode.class::isInstance),
+            Map.entry("List", ArrayNode.class::isInstance),
+            Map.entry("ArrayList", ArrayNode.class::isInstance),
+            Map.entry("Collection", ArrayNode.class::isInstance),
+            Map.entry("Number", Number.class::isInstance),
+            Map.entry("Integer", value -> value instanceof Long number && number == number.intValue()),
+            Map.entry("Long", value -> value instanceof Long number && number != number.intValue()),
+            Map.entry("Double", Double.class::isInstance));
+
+    private Values() {}
+
+    static @Nullable Object fromNode(@Nullable JsonNode node) {
+        if (node == null || node.isContainerNode()) {
+            return node;
+        }
+        if (IngestDocument.isNumber(node)) {
+            return node.isInt() || node.isLong() ? (Object) node.longValue() : parseNumber(IngestDocument.toText(node));
+        }
+        return node.isBoolean() ? (Object) node.booleanValue() : node.textValue();
+    }
+
+    private static Object parseNumber(String text) {
+        if (!text.chars().allMatch(character -> character == '-' || Character.isDigit(character))) {
+            return Double.parseDouble(text);
+        }
+        BigDecimal integer = new BigDecimal(text);
+        return integer.unscaledValue().bitLength() < Long.SIZE ? (Object) integer.longValue() : integer;
+    }
+
+    static JsonNode toNode(@Nullable Object value) {
+        return switch (value) {
+            case null -> NODES.nullNode();
+            case JsonNode node -> node;
+            case String text -> NODES.textNode(text);
+            case Boolean flag -> NODES.booleanNode(flag);
+            case Long number ->
+                number == number.intValue() ? NODES.numberNode(number.intValue()) : NODES.numberNode(number);
+            case Double number when Double.isFinite(number) -> NODES.numberNode(number);
+            case BigDecimal number -> NODES.numberNode(number.toBigInteger());
+            default -> throw createTypeError(value, "a JSON value");
+        };
+    }
+
+    static String toText(Execution execution, @Nullable Object value) {
+        if (value instanceof JsonNode container) {
+            execution.recordAllocation(2 * execution.measureValue(container), 0);
+        }
+        return formatValue(value);
+    }
+
+    private static String formatValue(@Nullable Object value) {
+        return switch (value) {
+            case ObjectNode object ->
+                object.propertyStream()
+                        .map(member -> member.getKey() + "=" + formatValue(fromNode(member.getValue())))
+                        .collect(Collectors.joining(", ", "{", "}"));
+            case ArrayNode array ->
+                array.valueStream()
+                        .map(element -> formatValue(fromNode(element)))
+                        .collect(Collectors.joining(", ", "[", "]"));
+            case null, default -> String.valueOf(value);
+        };
+    }
+
+    /** Returns a copy, so that the script can change the list meanwhile. */
+    static List<@Nullable Object> listElements(Execution execution, @Nullable Object value) {
+        if (value instanceof Methods.MapView view) {
+            return view.listElements(execution);
+        }
+        ArrayNode array = requireList(value);
+        execution.recordAllocation(2L * array.size(), 0);
+        List<@Nullable Object> elements = new ArrayList<>(array.size());
+        array.forEach(element -> elements.add(fromNode(element)));
+        return elements;
+    }
+
+    static ArrayNode createList(Execution execution, Iterable<? extends @Nullable Object> elements) {
+        ArrayNode array = NODES.arrayNode();
+        elements.forEach(element -> array.add(execution.toStoredNode(element)));
+        return array;
+    }
+
+    static @Nullable Object getElement(@Nullable Object container, @Nullable Object key) {
+        return container instanceof ArrayNode array
+                ? fromNode(array.get(toListIndex(array, key)))
+                : fromNode(
+                        key instanceof String name
+                                ? requireMap(container).get(name)
+                                : requireMap(container).path(0));
+    }
+
+    static void setElement(
+            Execution execution, @Nullable Object container, @Nullable Object key, @Nullable Object value) {
+        if (container instanceof ArrayNode array) {
+            execution.requireMutable(array).set(toListIndex(array, key), execution.toStoredNode(value));
+        } else {
+            execution.document.addBytes(requireText(key).length());
+            execution.requireMutable(requireMap(container)).set(requireText(key), execution.toStoredNode(value));
+        }
+    }
+
+    /** A negative index counts from the end. */
+    static int toListIndex(ArrayNode array, @Nullable Object key) {
+        int index = requireInt(key);
+        return Objects.checkIndex(index < 0 ? index + array.size() : index, array.size());
+    }
+
+    static boolean isEqual(Execution execution, @Nullable Object left, @Nullable Object right) {
+        execution.countSteps(left instanceof String text ? 1L + (text.length() / 64) : 1);
+        if (left instanceof JsonNode container && right instanceof JsonNode) {
+            execution.measureValue(container);
+        }
+        return (left instanceof Number && right instanceof Number)
+                ? compareNumbers(left, right) == 0
+                : Objects.equals(left, right);
+    }
+
+    static int compareNumbers(@Nullable Object left, @Nullable Object right) {
+        if (left instanceof Long first && right instanceof Long second) {
+            return Long.compare(first, second);
+        }
+        // The addition turns -0.0 into 0.0.
+        return (left instanceof Double || right instanceof Double)
+                ? Double.compare(requireDouble(left) + 0.0, requireDouble(right) + 0.0)
+                : new BigDecimal(requireNumber(left).toString())
+                        .compareTo(new BigDecimal(requireNumber(right).toString()));
+    }
+
+    /** @param operator one of {@code + - * / %} */
+    static Object calculate(Execution execution, char operator, @Nullable Object left, @Nullable Object right) {
+        if (operator == '+' && (left instanceof String || right instanceof String)) {
+            String prefix = toText(execution, left);
+            String suffix = toText(execution, right);
+            execution.recordAllocation((long) prefix.length() + suffix.length(), 1);
+            return prefix + suffix;
+        }
+        if (left instanceof Long first && right instanceof Long second) {
+            return switch (operator) {
+                case '+' -> first + second;
+                case '-' -> first - second;
+                case '*' -> first * second;
+                case '/' -> first / second;
+                default -> first % second;
+            };
+        }
+        double first = requireDouble(left);
+        double second = requireDouble(right);
+        return switch (operator) {
+            case '+' -> first + second;
+            case '-' -> first - second;
+            case '*' -> first * second;
+            case '/' -> first / second;
+            default -> first % second;
+        };
+    }
+
+    /** Applies a cast, or the type of a variable. Only those of numbers change a value. */
+    static @Nullable Object convertValue(String type, @Nullable Object value) {
+        return switch (type) {
+            case "int" -> (long) requireNumber(value).intValue();
+            case "long" -> requireNumber(value).longValue();
+            case "float", "double" -> requireDouble(value);
+            default -> value;
+        };
+    }
+
+    static boolean requireBoolean(@Nullable Object value) {
+        return requireType(Boolean.class, value, "a boolean");
+    }
+
+    static String requireText(@Nullable Object value) {
+        return requireType(String.class, value, "a string");
+    }
+
+    static Number requireNumber(@Nullable Object value) {
+        return requireType(Number.class, value, "a number");
+    }
+
+    static double requireDouble(@Nullable Object value) {
+        return requireNumber(value).doubleValue();
+    }
+
+    static int requireInt(@Nullable Object value) {
+        return Math.toIntExact(requireType(Long.class, value, "an integer"));
+    }
+
+    static ObjectNode requireMap(@Nullable Object value) {
+        return requireType(ObjectNode.class, value, "a map");
+    }
+
+    static ArrayNode requireList(@Nullable Object value) {
+        return requireType(ArrayNode.class, value, "a list");
+    }
+
+    static <T> T requireType(Class<T> type, @Nullable Object value, String description) {
+        if (value == null || !type.isInstance(value)) {
+            throw createTypeError(value, description);
+        }
+        return type.cast(value);
+    }
+
+    static StoreException createTypeError(@Nullable Object value, String expected) {
+        String found = switch (value) {
+            case null -> "null";
+            case ObjectNode _ -> "Map";
+            case ArrayNode _ -> "List";
+            default -> value.getClass().getSimpleName();
+        };
+        return StoreException.ofIllegalArgument("a script expected " + expected + ", but found " + found);
+    }
+}

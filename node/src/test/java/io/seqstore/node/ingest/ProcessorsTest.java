@@ -1,0 +1,216 @@
+package io.seqstore.node.ingest;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Json;
+import io.seqstore.common.StoreException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ProcessorsTest {
+    private static final String SCRIPT_INPUT =
+            "{'n':7,'f':1.50,'big':18446744073709551616,'s':'TLSv1.2','l':[1,null,1],'m':{'a':null,'b':{'c':''}}}";
+
+    private final Map<String, Pipeline> pipelines = new HashMap<>();
+    private GeoIpDatabases databases = GeoIpDatabases.NONE;
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            {'split':{'field':'a','separator':'[ ,]+'}} => {'a':',x, y,'} => {'a':['','x','y']}
+            {'split':{'field':'a','separator':',','preserve_trailing':true}} => {'a':'x,,'} => {'a':['x','','']}
+            {'join':{'field':'a','separator':'-'}} => {'a':['x',1]} => {'a':'x-1'}
+            {'urldecode':{'field':'a'}} => {'a':'x%2Fy+z'} => {'a':'x/y z'}
+            {'uri_parts':{'field':'a','keep_original':false,'remove_if_successful':true}} => {'a':'https://u:p@h.org:8/a%20b/c.gif?k=v+w#f'} \
+             => {'url':{'scheme':'https','domain':'h.org','port':8,'path':'/a b/c.gif','extension':'gif','query':'k=v+w','fragment':'f','user_info':'u:p','username':'u','password':'p'}}
+            {'uri_parts':{'field':'a','target_field':'a'}} => {'a':'/v1.2/x?%zz|'} => {'a':{'path':'/v1.2/x','query':'%zz|','original':'/v1.2/x?%zz|'}}
+            {'user_agent':{'field':'a','target_field':'a','properties':['name','version','os','device']}} \
+             => {'a':'Mozilla/5.0 (Macintosh; Intel Mac OS X 10_10_5) AppleWebKit/537.36 (KHTML, like Gecko) Chrome/51.0.2704.103 Safari/537.36'} \
+             => {'a':{'name':'Chrome','version':'51.0.2704','os':{'name':'Mac OS X','version':'10.10.5','full':'Mac OS X 10.10.5'},'device':{'name':'Mac'}}}
+            {'user_agent':{'field':'a'}} => {'a':'-'} => {'a':'-','user_agent':{'name':'Other','device':{'name':'Other'},'original':'-'}}
+            {'geoip':{'field':'a'}} => {'a':'1.2.3.4'} => {'a':'1.2.3.4','tags':['_geoip_database_unavailable_GeoLite2-City.mmdb']}
+            {'foreach':{'field':'a','processor':{'uppercase':{'field':'_ingest._value.k'}}}} => {'a':[{'k':'x'},{'k':'y'}]} => {'a':[{'k':'X'},{'k':'Y'}]}
+            {'foreach':{'field':'a','processor':{'uppercase':{'field':'_ingest._key'}}}} => {'a':{'k':1}} => {'a':{'K':1}}
+            {'foreach':{'field':'a','processor':{'foreach':{'field':'_ingest._value','processor':{'trim':{'field':'_ingest._value'}}}}}} => {'a':[[' x'],[]]} => {'a':[['x'],[]]}
+            {'foreach':{'field':'a','processor':{'convert':{'field':'_ingest._value','type':'long','on_failure':[{'set':{'field':'_ingest._value','value':0}}]}}}} => {'a':['1','x']} => {'a':[1,0]}
+            {'grok':{'field':'a','patterns':['^%{INT}$','^%{WORD}$'],'trace_match':true}},{'set':{'field':'a','copy_from':'_ingest._grok_match_index'}} => {'a':'x'} => {'a':'1'}
+            {'grok':{'field':'a','patterns':['%{SYSLOG5424LINE}']}},{'remove':{'field':'a'}} => {'a':'<34>1 - host su - - [i@1 k=v] failed'} \
+             => {'syslog5424_pri':'34','syslog5424_ver':'1','syslog5424_host':'host','syslog5424_app':'su','syslog5424_sd':'[i@1 k=v]','syslog5424_msg':'failed'}
+            {'fail':{'message':'no {{a}}','on_failure':[{'set':{'field':'a','value':'{{_ingest.on_failure_message}}'}}]}} => {'a':1} => {'a':'no 1'}
+            {'set':{'if':{'source':'ctx.a == params.v','params':{'v':1}},'field':'a','value':2}} => {'a':1} => {'a':2}
+            """)
+    void processesDocument(String processors, String input, String expectedOutput) {
+        assertThat(normalizeJson(runProcessors(processors, input).getSource())).isEqualTo(parseJson(expectedOutput));
+    }
+
+    @Test
+    void compilesEveryAddedGrokPattern() throws IOException {
+        try (var input = Grok.class.getResourceAsStream("grok-patterns.txt")) {
+            var names = new String(input.readAllBytes(), UTF_8).lines().skip(1).map(line -> line.split(" ", 2)[0]);
+            assertThat(names.map(name -> compilePipeline("{'grok':{'field':'a','patterns':['%{" + name + "}']}}")))
+                    .hasSizeGreaterThan(30);
+        }
+    }
+
+    @Test
+    void callsPipelinesAndBoundsTheCalls() {
+        pipelines.put("inner", compilePipeline("{'append':{'field':'a','value':2}}"));
+        pipelines.put("cycle", compilePipeline("{'pipeline':{'name':'cycle'}}"));
+        String calls = "{'pipeline':{'name':'{{p}}'}},{'pipeline':{'name':'absent','ignore_missing_pipeline':true}}";
+        assertThat(runProcessors(calls + "," + calls, "{'p':'inner'}")
+                        .getSource()
+                        .get("a"))
+                .isEqualTo(parseJson("[2,2]"));
+        assertThatThrownBy(() -> runProcessors(calls, "{'p':'cycle'}")).hasMessageContaining("calls itself");
+        assertThatThrownBy(() -> runProcessors(calls, "{'p':'absent'}")).hasMessageContaining("does not exist");
+        assertThatThrownBy(() -> runProcessors((calls + ",").repeat(100) + calls, "{'p':'inner'}"))
+                .hasMessageContaining("100 other calls");
+    }
+
+    @Test
+    void describesAddressesFromADatabase(@TempDir Path directory) throws IOException {
+        // One node of two 24-bit records: the first bit 0 leads to the data, and 1 to none.
+        String tree = "\0\0\21\0\0\1" + "\0".repeat(16);
+        String data = "\342\107country\341\110iso_code\102DE\114subdivisions\1\4\341\110iso_code\102BE";
+        String metadata = "\253\315\357MaxMind.com\351\112node_count\301\1\113record_size\241\30\112ip_version\241\4"
+                + "\115database_type\104City\111languages\0\4\113description\340\113build_epoch\1\2\1"
+                + "\133binary_format_major_version\241\2\133binary_format_minor_version\240";
+        Files.writeString(directory.resolve("GeoLite2-City.mmdb"), tree + data + metadata, ISO_8859_1);
+        databases = new GeoIpDatabases(directory.toString());
+
+        String expected = "{'country_iso_code':'DE','region_iso_code':'DE-BE'}";
+        String addresses = "{'a':['200.0.0.1','1.2.3.4']}";
+        assertThat(runProcessors("{'geoip':{'field':'a'}}", addresses)
+                        .getSource()
+                        .get("geoip"))
+                .isEqualTo(parseJson(expected));
+        assertThat(runProcessors("{'geoip':{'field':'a','first_only':false}}", addresses)
+                        .getSource()
+                        .get("geoip"))
+                .isEqualTo(parseJson("[null," + expected + "]"));
+        assertThat(runProcessors("{'geoip':{'field':'a'}}", "{'a':'200.0.0.1'}")
+                        .getSource()
+                        .has("geoip"))
+                .isFalse();
+        assertThatThrownBy(() -> runProcessors("{'geoip':{'field':'a'}}", "{'a':'localhost'}"))
+                .hasMessageContaining("localhost");
+        assertThatThrownBy(() -> compilePipeline("{'geoip':{'field':'a','database_file':'../x.mmdb'}}"))
+                .hasMessageContaining("[database_file]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            ctx.r = [ctx.n / 2, ctx.n / 2.0, -ctx.n % 4, 1 + 2 * 3 - 1, (int) ctx.f, Math.round(ctx.f * 1000) * 1000L] => [3,3.5,-3,6,1,1500000]
+            double d = 1; long x; x += 2.9; ctx.r = [d / 2, x++, --x, 0x10, 1e3] => [0.5,2,2,16,1000.0]
+            ctx.r = [ctx.big, ctx.big > 9223372036854775807L, ctx.n == 7.0, ctx.x?.y?.length() ?: 'none'] => [18446744073709551616,true,true,'none']
+            ctx.r = 'a' + 1 + 2 + null + ctx.m + (ctx.n > 1 ? true : 0) /* comment */ // comment => 'a12null{a=null, b={c=}}true'
+            String[] parts = ctx.s.toLowerCase().splitOnToken("v"); ctx.r = [parts.length, parts[-1].replace('.', '_')] => [2,'1_2']
+            def m = /v(\\d)/i.matcher(ctx.s); ctx.r = [ctx.s ==~ /tls.*/i, ctx.s ==~ /TLS/, ctx.s =~ /v1/, m.find(), m.group(1)] => [true,false,true,true,'1']
+            Map map = new HashMap(); ctx.put('r', map); map.k = params.codes[ctx.s]; map['z'] = [:]; map.z.y = ['x': 1] => {'k':[12],'z':{'y':{'x':1}}}
+            ctx.r = []; for (int i = 0; ; i++) { if (i == 1) continue; else if (i > 2) break; ctx.r.add(i) } while (ctx.r.size() < 3) ctx.r.add(9) => [0,2,9]
+            ctx.r = []; for (Map.Entry e : ctx.m.entrySet()) ctx.r.add(e.getKey()); for (x in ctx.l) { if (x == null) return; ctx.r.add(x) } => ['a','b',1]
+            ctx.r = ctx.l.stream().distinct().filter(v -> v != null).map((v) -> { return v + ctx.n }).collect(Collectors.toList()) => [8]
+            boolean isEmpty(def o) { if (o instanceof Map) { ((Map) o).values().removeIf(v -> isEmpty(v)); return o.size() == 0 } return o == null || o == '' } ctx.r = [isEmpty(ctx.m), ctx.m] => [true,{}]
+            try { Integer.parseInt(ctx.s) } catch (NumberFormatException e) { try { ctx.x.y = 1 } catch (Exception f) { ctx.r = 2 } } => 2
+            def block = new CIDR('172.16.0.0/12'); ctx.r = [block.contains('172.31.9.9'), block.contains('172.32.0.0'), block.contains('::1')] => [true,false,false]
+            def key = '_index'; ctx[key] = 'x'; ctx._id = 'i'; ctx.r = [ctx._index, ctx[key], ctx['_id']] => ['index','x','i']
+            """)
+    void runsScript(String source, String expectedResult) {
+        ObjectNode output = runScript(source).getSource();
+        assertThat(normalizeJson(output.get("r"))).isEqualTo(parseJson(expectedResult));
+        assertThat(output.toString()).contains("\"f\":1.50");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
+            ctx.s.getClass() => [getClass] is not supported
+            System.exit(0) => [System.exit] is not supported
+            ctx.r = undefined => [undefined] is not supported
+            missing(1) => function [missing/1]
+            if (true) { => [end of input]
+            ctx.r = 1 / 0 => ArithmeticException
+            ctx.r = 1.0 / 0 => a JSON value
+            params.codes.x = 1 => must not change
+            try { while (true) {} } catch (Exception e) {} => interrupted
+            ctx.r = 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' ==~ /(.*a){20}b/ => interrupted
+            int f(int n) { return f(n) } f(1) => more than 200 calls
+            def s = 'x'; while (true) s += s => allocates more than
+            ctx.r = ctx => nested more than
+            def l = []; l.add(l); ctx.r = '' + l => contains itself
+            def l = [1]; for (int i = 0; i < 60; i++) l = [l, l]; ctx.r = l => adds more than
+            """)
+    void failsScript(String source, String expectedMessage) {
+        assertThatThrownBy(() -> runScript(source))
+                .isInstanceOf(StoreException.class)
+                .hasMessageContaining(expectedMessage);
+    }
+
+    @Test
+    void leavesNoSharedValueAndNoChangeByACondition() {
+        String script = "{'script':{'source':'ctx.b = ctx.a; ctx.c = params.p','params':{'p':[1]}}}";
+        pipelines.put(
+                "shared",
+                compilePipeline(script + ",{'append':{'field':'a','value':2}},{'append':{'field':'c','value':2}}"));
+        for (int round = 0; round < 2; round++) {
+            assertThat(runProcessors("{'pipeline':{'name':'shared'}}", "{'a':[1]}")
+                            .getSource())
+                    .isEqualTo(parseJson("{'a':[1,2],'b':[1],'c':[1,2]}"));
+        }
+        assertThatThrownBy(() -> compilePipeline("{'drop':{'if':'ctx.a = true'}}"))
+                .hasMessageContaining("[=]");
+        assertThatThrownBy(() -> runProcessors("{'drop':{'if':'ctx.a.add(1)'}}", "{'a':[]}"))
+                .hasMessageContaining("must not change");
+    }
+
+    private IngestDocument runScript(String source) {
+        ObjectNode definition = Json.MAPPER.createObjectNode();
+        definition
+                .putArray("processors")
+                .addObject()
+                .putObject("script")
+                .put("source", source)
+                .set("params", parseJson("{'codes':{'TLSv1.2':[12]}}"));
+        return runPipeline(new Pipeline(definition), SCRIPT_INPUT);
+    }
+
+    private IngestDocument runProcessors(String processors, String input) {
+        return runPipeline(compilePipeline(processors), input);
+    }
+
+    private IngestDocument runPipeline(Pipeline pipeline, String input) {
+        byte[] bytes = input.replace('\'', '"').getBytes(UTF_8);
+        ObjectNode source = (ObjectNode) IngestDocument.parseJson(bytes, 0, bytes.length, false);
+        IngestDocument document = new IngestDocument(source, "index", null, null, Instant.EPOCH, 1 << 20, _ -> {});
+        document.setEnvironment(new Environment(pipelines::get, pipelines::get, databases));
+        pipeline.processDocument(document);
+        return document;
+    }
+
+    private static Pipeline compilePipeline(String processors) {
+        return new Pipeline(parseJson("{'processors':[" + processors + "]}"));
+    }
+
+    private static JsonNode normalizeJson(JsonNode value) {
+        return parseJson(value.toString());
+    }
+
+    private static JsonNode parseJson(String json) {
+        try {
+            return Json.MAPPER.readTree(json.replace('\'', '"'));
+        } catch (IOException failure) {
+            throw new IllegalArgumentException(json, failure);
+        }
+    }
+}

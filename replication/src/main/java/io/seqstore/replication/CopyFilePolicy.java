@@ -51,6 +51,12 @@ public final class CopyFilePolicy {
                     || detachedMillis >= DEFAULT_RETENTION_MILLIS;
         }
         IndexSettings settings = metadata.getIndex(shardId.indexId()).settings();
+        // Files of a history that a forced promotion replaced can be the only copy of acknowledged writes.
+        boolean redundant = Math.max(1, historyId) == shard.historyId();
+        if (settings.getArchive() != null) {
+            return (redundant && settings.getArchive().getShard(shardId).historyId() == shard.historyId())
+                    || detachedMillis >= settings.getRetentionPeriodMillis();
+        }
         long startedCount = shard.inSyncCopies().stream()
                 .filter(copy -> metadata.isCopyStarted(shard, copy.nodeName()))
                 .count();
@@ -61,8 +67,6 @@ public final class CopyFilePolicy {
         boolean awaitsSpace =
                 isAtFloodStage && shard.findAssignedCopy(nodeName) != null && !metadata.isCopyStarted(shard, nodeName);
         boolean green = startedCount + (awaitsSpace ? 1 : 0) >= settings.getCopyCount();
-        // Files of a history that a forced promotion replaced can be the only copy of acknowledged writes.
-        boolean redundant = Math.max(1, historyId) == shard.historyId();
         return detachedMillis >= settings.getRetentionPeriodMillis() || (redundant && (needsSpace && green));
     }
 

@@ -1,5 +1,7 @@
 package io.seqstore.replication;
 
+import io.seqstore.common.metadata.IndexArchive;
+
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -75,7 +77,7 @@ final class DetachedCopyCleaner {
     private void onMetadataConfirmed(ClusterMetadata metadata) {
         for (DetachedCopy copy : listDeletableCopies(metadata)) {
             ShardMetadata shard = metadata.findShard(copy.shardId());
-            if (shard == null) {
+            if (shard == null || IndexArchive.findArchive(metadata, copy.shardId()) != null) {
                 deleteCopy(copy);
             } else {
                 requestBarrier(copy, shard);

@@ -1,5 +1,7 @@
 package io.seqstore.common.batch;
 
+import java.util.function.BiConsumer;
+
 import io.seqstore.common.Checksums;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -142,6 +144,13 @@ public final class SourceBlocks {
     Block findBlockStartingAt(int sourceIndex) {
         int position = Arrays.binarySearch(firstSourceIndices, 0, blocks.size(), sourceIndex);
         return position >= 0 ? blocks.get(position) : null;
+    }
+
+    /** Passes the offset and length that the {@link BlockLoader} has for the block of {@code sourceIndex}, and returns the index of the first source after it. */
+    public int locateBlock(int sourceIndex, BiConsumer<Integer, Integer> rangeConsumer) {
+        int blockIndex = findBlockIndex(sourceIndex);
+        rangeConsumer.accept(blocks.get(blockIndex).offset(), blocks.get(blockIndex).storedLength());
+        return firstSourceIndices[blockIndex + 1];
     }
 
     /** Returns the index of the first source in the block of {@code sourceIndex}. */

@@ -43,6 +43,10 @@ public record ClusterHealth(
 
     public static ClusterHealth ofShard(ClusterMetadata metadata, ShardMetadata shard) {
         IndexSettings settings = metadata.getIndex(shard.shardId().indexId()).settings();
+        if (settings.getArchive() != null) {
+            boolean isMounting = settings.getValues().containsKey(IndexSettings.RESTORE_SOURCE_KEY);
+            return new ClusterHealth(isMounting ? Status.YELLOW : Status.GREEN, 1, 1, 0, 0, 0, 0);
+        }
         int startedCount = 0;
         int recoveringCount = 0;
         int absentCount = 0;
@@ -78,6 +82,10 @@ public record ClusterHealth(
 
     /** Returns whether the shard has no started primary, fewer than {@code index.min_in_sync_copies} started copies with disk space, or an eligible copy. */
     public static boolean refusesWrites(ClusterMetadata metadata, ShardMetadata shard) {
+        if (IndexArchive.findArchive(metadata, shard.shardId()) != null) {
+            // No copy is missing, and no wait would end the refusal.
+            return false;
+        }
         int minInSyncCopies =
                 metadata.getIndex(shard.shardId().indexId()).settings().getMinInSyncCopies();
         long startedCount = shard.inSyncCopies().stream()

@@ -1,5 +1,9 @@
 package io.seqstore.common.metadata;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
+import io.seqstore.common.Json;
+import com.fasterxml.jackson.core.JsonProcessingException;
+
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
@@ -78,9 +82,12 @@ public final class IndexSettings {
 
     public static final String DATA_STREAM_RETENTION_KEY = "index.lifecycle.data_stream.data_retention";
 
+    /** No client can set these keys, and no snapshot has them. */
+    public static final List<String> ARCHIVE_KEYS = List.of(IndexArchive.SETTING_KEY, ArchiveRequest.SETTING_KEY);
+
     /** The feature level that introduced each setting, if it is above the first. */
     private static final Map<String, Integer> FEATURE_LEVELS = Map.of(
-            DATA_STREAM_ENABLED_KEY, Release.FEATURE_LEVEL_0_4_0, WRITE_RATE_LIMIT.key(), Release.FEATURE_LEVEL_0_4_0);
+            DATA_STREAM_ENABLED_KEY, Release.FEATURE_LEVEL_0_4_0, WRITE_RATE_LIMIT.key(), Release.FEATURE_LEVEL_0_4_0, IndexArchive.SETTING_KEY, Release.FEATURE_LEVEL_0_4_0, ArchiveRequest.SETTING_KEY, Release.FEATURE_LEVEL_0_4_0);
 
     private static final String PREFIX = "index.";
 
@@ -116,13 +123,16 @@ public final class IndexSettings {
     private final String finalPipeline;
     private final boolean isWriteBlocked;
     private final long writeRateLimit;
+    private final @Nullable IndexArchive archive;
+    private final @Nullable ArchiveRequest archiveRequest;
 
     private IndexSettings(SortedMap<String, String> values) {
         this.values = Collections.unmodifiableSortedMap(values);
         shardCount = get(NUMBER_OF_SHARDS);
-        replicaCount = get(NUMBER_OF_REPLICAS);
-        minInSyncCopies =
-                replicaCount >= 2 || values.containsKey(MIN_IN_SYNC_COPIES.key()) ? get(MIN_IN_SYNC_COPIES) : 1;
+        archive = findJsonValue(IndexArchive.SETTING_KEY, IndexArchive.class);
+        archiveRequest = findJsonValue(ArchiveRequest.SETTING_KEY, ArchiveRequest.class);
+        replicaCount = archive == null ? get(NUMBER_OF_REPLICAS) : 0;
+        minInSyncCopies = replicaCount >= 2 || (archive == null && values.containsKey(MIN_IN_SYNC_COPIES.key())) ? get(MIN_IN_SYNC_COPIES) : 1;
         retentionPeriodMillis = get(RETENTION_PERIOD).toMillis();
         delayedTimeoutMillis = get(DELAYED_TIMEOUT).toMillis();
         gcDeletesMillis = get(GC_DELETES).toMillis();
@@ -131,7 +141,7 @@ public final class IndexSettings {
         finalPipeline = get(FINAL_PIPELINE);
         // A restore writes the documents through the primaries.
         boolean isRestoring = values.containsKey(RESTORE_SOURCE_KEY);
-        isWriteBlocked = !isRestoring && get(BLOCKS_WRITE);
+        isWriteBlocked = archive != null || (!isRestoring && (get(BLOCKS_WRITE) || archiveRequest != null));
         writeRateLimit = isRestoring ? -1 : readStoredRateLimit();
     }
 
@@ -236,6 +246,15 @@ public final class IndexSettings {
         return finalPipeline;
     }
 
+    /** Returns null unless the index is archived. It then has no replicas, whatever its settings say. */
+    public @Nullable IndexArchive getArchive() {
+        return archive;
+    }
+
+    public @Nullable ArchiveRequest getArchiveRequest() {
+        return archiveRequest;
+    }
+
     public boolean isWriteBlocked() {
         return isWriteBlocked;
     }
@@ -295,8 +314,20 @@ public final class IndexSettings {
                 throw StoreException.ofIllegalArgument(
                         "setting [" + key + "] with value [" + value + "] is not supported");
             }
-        } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY)) {
+        } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY) && !ARCHIVE_KEYS.contains(key)) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
+        }
+    }
+
+    /** A later release may add members. */
+    private <T> @Nullable T findJsonValue(String key, Class<T> type) {
+        String json = values.get(key);
+        try {
+            return json == null
+                    ? null
+                    : Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).readValue(json);
+        } catch (JsonProcessingException e) {
+            throw StoreException.ofIllegalArgument("invalid value for setting [" + key + "]: " + e.getOriginalMessage());
         }
     }
 

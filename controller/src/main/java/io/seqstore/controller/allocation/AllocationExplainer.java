@@ -1,5 +1,7 @@
 package io.seqstore.controller.allocation;
 
+import io.seqstore.common.metadata.IndexArchive;
+
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -19,7 +21,9 @@ public final class AllocationExplainer {
 
     public static String explainShard(ClusterMetadata metadata, ShardMetadata shard) {
         ClusterHealth health = ClusterHealth.ofShard(metadata, shard);
-        if (shard.primaryTerm() == 0) {
+        if (IndexArchive.findArchive(metadata, shard.shardId()) != null) {
+            return "the shard is archived: it has no copies, and any data node serves it";
+        } else if (shard.primaryTerm() == 0) {
             return health.initializingShards() == 0
                     ? "no node can hold the new shard"
                     : "the assigned nodes are creating the new shard";

@@ -1,5 +1,7 @@
 package io.seqstore.controller.state;
 
+import io.seqstore.common.metadata.IndexArchive;
+
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -151,6 +153,7 @@ final class ShardController {
     void promoteStaleCopy(Command.PromoteStaleCopy command) {
         ClusterMetadata metadata = editor.getMetadata();
         ShardMetadata shard = metadata.getShard(command.shardId());
+        requireCondition(IndexArchive.findArchive(metadata, shard.shardId()) == null, shard, "is archived");
         if (shard.historyId() > command.historyId() && command.nodeName().equals(shard.primaryNode())) {
             return;
         }
@@ -240,7 +243,10 @@ final class ShardController {
         for (ShardId shardId : shardIds) {
             ShardMetadata shard = editor.getMetadata().findShard(shardId);
             PendingShard pending = getPendingShard(shardId);
-            if (shard != null) {
+            boolean isArchived = IndexArchive.findArchive(editor.getMetadata(), shardId) != null;
+            if (shard != null && isArchived) {
+                editor.putShard(shard.withoutCopies());
+            } else if (shard != null) {
                 pending.beginEvaluation(shard);
                 editor.putShard(copyPlanner.updateCopies(
                         primarySelector.updatePrimary(shard, pending, nowMillis), pending, nowMillis));
@@ -248,7 +254,7 @@ final class ShardController {
                 editor.putShard(
                         primarySelector.updatePrimary(editor.getMetadata().getShard(shardId), pending, nowMillis));
             }
-            if (shard == null || pending.isSettled()) {
+            if (shard == null || isArchived || pending.isSettled()) {
                 pendingShards.remove(shardId);
             }
         }

@@ -1,5 +1,7 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.common.metadata.IndexArchive;
+
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -23,7 +25,7 @@ public final class PrimaryConfirmation {
         Set<String> primaryNodes = new TreeSet<>();
         for (ShardId shardId : shardIds) {
             ShardMetadata shard = metadata.findShard(shardId);
-            if (shard == null || shard.primaryTerm() == 0) {
+            if (shard == null || shard.primaryTerm() == 0 || IndexArchive.findArchive(metadata, shardId) != null) {
                 continue;
             }
             // The previous primary of a shard that has none may be cut off, and still accept writes.

@@ -1,5 +1,7 @@
 package io.seqstore.replication.primary;
 
+import io.seqstore.common.metadata.IndexArchive;
+
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -33,10 +35,13 @@ public final class WriteBlock {
         return failure.getStatus() == REFUSAL_STATUS && failure.getType().equals(REFUSAL_TYPE);
     }
 
-    static StoreException createRefusal(IndexMetadata index) {
-        return new StoreException(
-                REFUSAL_STATUS,
-                REFUSAL_TYPE,
-                "index [" + index.name() + "] blocked by: [FORBIDDEN/8/index write (api)];");
+    public static StoreException createRefusal(IndexMetadata index) {
+        IndexArchive archive = index.settings().getArchive();
+        String advice = archive != null
+                ? " it is archived. " + archive.describeRestore()
+                : index.settings().getArchiveRequest() != null
+                        ? " it is being archived. To change it, first remove [searchable_snapshot] from its policy, or restore it afterwards"
+                        : "";
+        return new StoreException(REFUSAL_STATUS, REFUSAL_TYPE, "index [" + index.name() + "] blocked by: [FORBIDDEN/8/index write (api)];" + advice);
     }
 }

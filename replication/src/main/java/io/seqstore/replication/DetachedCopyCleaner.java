@@ -1,12 +1,11 @@
 package io.seqstore.replication;
 
-import io.seqstore.common.metadata.IndexArchive;
-
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DeletedIndices;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.message.ShardMessage;

@@ -76,19 +76,21 @@ sealed class HistoryReader implements History {
 
     @Override
     public List<@Nullable StoredOperation> readOperations(long[] seqNos) {
-        return callRead(history -> {
-            List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
-            SourceReader reader = new SourceReader();
-            Batch batch = null;
-            for (long seqNo : seqNos) {
-                if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
-                    batch = history.findCeilingBatch(seqNo);
-                }
-                int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-                operations.add(batch == null || index < 0 ? null : extractOperation(batch, index, reader));
+        return callRead(history -> readOperations(history, seqNos));
+    }
+
+    static List<@Nullable StoredOperation> readOperations(StableHistory history, long[] seqNos) throws IOException {
+        List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
+        SourceReader reader = new SourceReader();
+        Batch batch = null;
+        for (long seqNo : seqNos) {
+            if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
+                batch = history.findCeilingBatch(seqNo);
             }
-            return operations;
-        });
+            int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
+            operations.add(batch == null || index < 0 ? null : extractOperation(batch, index, reader));
+        }
+        return operations;
     }
 
     static StoredOperation extractOperation(Batch batch, int index, SourceReader reader) {

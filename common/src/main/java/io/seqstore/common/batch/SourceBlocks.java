@@ -1,7 +1,5 @@
 package io.seqstore.common.batch;
 
-import java.util.function.BiConsumer;
-
 import io.seqstore.common.Checksums;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -10,6 +8,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable list of document sources, in checksummed blocks of rows or of columns. {@link SourceReader} reads them. */
@@ -149,7 +148,8 @@ public final class SourceBlocks {
     /** Passes the offset and length that the {@link BlockLoader} has for the block of {@code sourceIndex}, and returns the index of the first source after it. */
     public int locateBlock(int sourceIndex, BiConsumer<Integer, Integer> rangeConsumer) {
         int blockIndex = findBlockIndex(sourceIndex);
-        rangeConsumer.accept(blocks.get(blockIndex).offset(), blocks.get(blockIndex).storedLength());
+        rangeConsumer.accept(
+                blocks.get(blockIndex).offset(), blocks.get(blockIndex).storedLength());
         return firstSourceIndices[blockIndex + 1];
     }
 

@@ -1,11 +1,10 @@
 package io.seqstore.common.metadata;
 
-import org.jspecify.annotations.Nullable;
-
 import io.seqstore.common.Json;
-import java.util.List;
 import io.seqstore.common.ShardId;
+import java.util.List;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Where the content of an archived index is stored. Such an index has no copies, and any data node serves it.

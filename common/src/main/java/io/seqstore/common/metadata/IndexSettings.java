@@ -1,9 +1,8 @@
 package io.seqstore.common.metadata;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import io.seqstore.common.Json;
-import com.fasterxml.jackson.core.JsonProcessingException;
-
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
@@ -87,7 +86,14 @@ public final class IndexSettings {
 
     /** The feature level that introduced each setting, if it is above the first. */
     private static final Map<String, Integer> FEATURE_LEVELS = Map.of(
-            DATA_STREAM_ENABLED_KEY, Release.FEATURE_LEVEL_0_4_0, WRITE_RATE_LIMIT.key(), Release.FEATURE_LEVEL_0_4_0, IndexArchive.SETTING_KEY, Release.FEATURE_LEVEL_0_4_0, ArchiveRequest.SETTING_KEY, Release.FEATURE_LEVEL_0_4_0);
+            DATA_STREAM_ENABLED_KEY,
+            Release.FEATURE_LEVEL_0_4_0,
+            WRITE_RATE_LIMIT.key(),
+            Release.FEATURE_LEVEL_0_4_0,
+            IndexArchive.SETTING_KEY,
+            Release.FEATURE_LEVEL_0_4_0,
+            ArchiveRequest.SETTING_KEY,
+            Release.FEATURE_LEVEL_0_4_0);
 
     private static final String PREFIX = "index.";
 
@@ -132,7 +138,9 @@ public final class IndexSettings {
         archive = findJsonValue(IndexArchive.SETTING_KEY, IndexArchive.class);
         archiveRequest = findJsonValue(ArchiveRequest.SETTING_KEY, ArchiveRequest.class);
         replicaCount = archive == null ? get(NUMBER_OF_REPLICAS) : 0;
-        minInSyncCopies = replicaCount >= 2 || (archive == null && values.containsKey(MIN_IN_SYNC_COPIES.key())) ? get(MIN_IN_SYNC_COPIES) : 1;
+        minInSyncCopies = replicaCount >= 2 || (archive == null && values.containsKey(MIN_IN_SYNC_COPIES.key()))
+                ? get(MIN_IN_SYNC_COPIES)
+                : 1;
         retentionPeriodMillis = get(RETENTION_PERIOD).toMillis();
         delayedTimeoutMillis = get(DELAYED_TIMEOUT).toMillis();
         gcDeletesMillis = get(GC_DELETES).toMillis();
@@ -314,7 +322,9 @@ public final class IndexSettings {
                 throw StoreException.ofIllegalArgument(
                         "setting [" + key + "] with value [" + value + "] is not supported");
             }
-        } else if (!STORED_KEYS.matcher(key).matches() && !key.equals(RESTORE_SOURCE_KEY) && !ARCHIVE_KEYS.contains(key)) {
+        } else if (!STORED_KEYS.matcher(key).matches()
+                && !key.equals(RESTORE_SOURCE_KEY)
+                && !ARCHIVE_KEYS.contains(key)) {
             throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");
         }
     }
@@ -325,9 +335,13 @@ public final class IndexSettings {
         try {
             return json == null
                     ? null
-                    : Json.MAPPER.readerFor(type).without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES).readValue(json);
+                    : Json.MAPPER
+                            .readerFor(type)
+                            .without(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+                            .readValue(json);
         } catch (JsonProcessingException e) {
-            throw StoreException.ofIllegalArgument("invalid value for setting [" + key + "]: " + e.getOriginalMessage());
+            throw StoreException.ofIllegalArgument(
+                    "invalid value for setting [" + key + "]: " + e.getOriginalMessage());
         }
     }
 

@@ -72,6 +72,8 @@ record IndexTable(
     }
 
     private static int countCopies(@Nullable IndexMetadata index) {
-        return index == null || index.settings().getArchive() != null ? 0 : index.getShardCount() * index.settings().getCopyCount();
+        return index == null || index.settings().getArchive() != null
+                ? 0
+                : index.getShardCount() * index.settings().getCopyCount();
     }
 }

@@ -117,7 +117,18 @@ public record ShardMetadata(
 
     /** Returns the state of an archived shard. Its term is never 0, which would mark a shard that has no data yet. */
     public ShardMetadata withoutCopies() {
-        return new ShardMetadata(shardId, Math.max(1, primaryTerm), null, inSyncVersion + (assignedCopies.isEmpty() ? 0 : 1), historyId, List.of(), List.of(), List.of(), null, null, HistorySummary.NONE);
+        return new ShardMetadata(
+                shardId,
+                Math.max(1, primaryTerm),
+                null,
+                inSyncVersion + (assignedCopies.isEmpty() ? 0 : 1),
+                historyId,
+                List.of(),
+                List.of(),
+                List.of(),
+                null,
+                null,
+                HistorySummary.NONE);
     }
 
     public ShardMetadata withInSyncVersion(long version) {

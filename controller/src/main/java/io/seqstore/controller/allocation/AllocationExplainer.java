@@ -1,12 +1,11 @@
 package io.seqstore.controller.allocation;
 
-import io.seqstore.common.metadata.IndexArchive;
-
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import java.time.Instant;

@@ -1,7 +1,5 @@
 package io.seqstore.controller.state;
 
-import io.seqstore.common.metadata.IndexArchive;
-
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.ShardId;
@@ -12,6 +10,7 @@ import io.seqstore.common.metadata.CopyReport;
 import io.seqstore.common.metadata.HistorySummary;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PlacementRule;

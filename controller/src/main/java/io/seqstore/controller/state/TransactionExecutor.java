@@ -165,7 +165,8 @@ final class TransactionExecutor {
                     "final setting [index.number_of_shards] of index [" + index.name() + "] cannot be updated");
         }
         if (index.settings().getArchive() != null && settings.getArchive() == null) {
-            throw StoreException.ofIllegalArgument("index [" + index.name() + "] is archived, and has no copies to return to");
+            throw StoreException.ofIllegalArgument(
+                    "index [" + index.name() + "] is archived, and has no copies to return to");
         }
         return updateIndex(index, settings, index.getMappingJson());
     }

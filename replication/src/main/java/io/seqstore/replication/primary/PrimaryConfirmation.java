@@ -1,9 +1,8 @@
 package io.seqstore.replication.primary;
 
-import io.seqstore.common.metadata.IndexArchive;
-
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.ShardMetadata;
 import java.util.List;
 import java.util.Set;

@@ -1,8 +1,7 @@
 package io.seqstore.replication.primary;
 
-import io.seqstore.common.metadata.IndexArchive;
-
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.port.CopyStatus;
@@ -42,6 +41,9 @@ public final class WriteBlock {
                 : index.settings().getArchiveRequest() != null
                         ? " it is being archived. To change it, first remove [searchable_snapshot] from its policy, or restore it afterwards"
                         : "";
-        return new StoreException(REFUSAL_STATUS, REFUSAL_TYPE, "index [" + index.name() + "] blocked by: [FORBIDDEN/8/index write (api)];" + advice);
+        return new StoreException(
+                REFUSAL_STATUS,
+                REFUSAL_TYPE,
+                "index [" + index.name() + "] blocked by: [FORBIDDEN/8/index write (api)];" + advice);
     }
 }

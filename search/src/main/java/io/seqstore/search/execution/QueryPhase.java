@@ -37,6 +37,7 @@ public final class QueryPhase {
     private final QueryResult nodeResult;
     private final AtomicLong nodeHitCount = new AtomicLong();
     private boolean hasPreviousRelease;
+    private boolean discardsResults;
     private @Nullable StoreException mergeFailure;
 
     public QueryPhase(SearchSource source, SearchState state, SearchTask task) {
@@ -44,6 +45,11 @@ public final class QueryPhase {
         this.state = state;
         this.task = task;
         this.nodeResult = new QueryResult(source);
+    }
+
+    /** Call before the first shard, if the phase only loads what another will read. */
+    public void discardResults() {
+        discardsResults = true;
     }
 
     /** Call before the first shard; see {@link QueryContext#assumePreviousRelease}. */
@@ -122,9 +128,9 @@ public final class QueryPhase {
 
         private void finishSlice(WireWriter encodedResult, @Nullable Throwable failure) {
             synchronized (this) {
-                if (failure == null) {
+                if (failure == null && !discardsResults) {
                     encodedResults.add(encodedResult);
-                } else if (firstFailure == null) {
+                } else if (failure != null && firstFailure == null) {
                     firstFailure = failure;
                     if (segments != null) {
                         segments.discardSegments();

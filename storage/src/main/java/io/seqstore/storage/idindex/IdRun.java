@@ -3,6 +3,7 @@ package io.seqstore.storage.idindex;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.replication.port.DocumentVersion;
+import io.seqstore.storage.io.CheckedFile;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.io.FileFormat;
@@ -18,13 +19,13 @@ public final class IdRun implements DataFile {
     static final String EXTENSION = ".ids";
 
     private final IdRunInfo info;
-    private final LazyMapping mapping;
+    private final CheckedFile mapping;
 
     public IdRun(CopyDirectory directory, IdRunInfo info) {
         this(info, new LazyMapping(directory.disk(), directory.resolveDataFile(info.fileNumber(), EXTENSION), null));
     }
 
-    private IdRun(IdRunInfo info, LazyMapping mapping) {
+    public IdRun(IdRunInfo info, CheckedFile mapping) {
         this.info = info;
         this.mapping = mapping;
     }

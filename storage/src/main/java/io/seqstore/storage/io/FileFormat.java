@@ -27,6 +27,7 @@ public enum FileFormat {
     DETACHED_COPY("SQDC", 1),
     SNAPSHOT("SQSN", 2),
     SNAPSHOT_INCREMENT("SQIN", 1),
+    ARCHIVE_DIRECTORY("SQAD", 1),
     RAFT_LOG("SQRL", 1),
     /** Every release must be able to read it, so its version never changes. */
     FEATURE_LEVEL("SQFL", 1),

@@ -1,15 +1,12 @@
 package io.seqstore.storage.io;
 
-import io.seqstore.common.Checksums;
-import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.wire.LittleEndian;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /** A file that is mapped on first use, so that a restart and a cold file cost nothing. Thread-safe. */
-public final class LazyMapping implements ReadableFile {
+public final class LazyMapping implements CheckedFile {
     private final Disk disk;
     private final Path path;
     private final byte @Nullable [] content;
@@ -23,11 +20,13 @@ public final class LazyMapping implements ReadableFile {
         mapping = content == null ? null : new MappedFile(MemorySegment.ofArray(content), () -> {});
     }
 
+    @Override
     public Path getPath() {
         return path;
     }
 
-    public boolean isInHeap() {
+    @Override
+    public boolean isGrowing() {
         return content != null;
     }
 
@@ -42,16 +41,6 @@ public final class LazyMapping implements ReadableFile {
     public byte[] readBytes(long offset, int length) throws IOException {
         MappedFile current = mapping;
         return (current != null ? current : mapFile()).readBytes(offset, length);
-    }
-
-    /** Reads and verifies a range that ends with the checksum of its other bytes. */
-    public byte[] readChecksummed(long offset, int length) throws IOException {
-        byte[] bytes = readBytes(offset, length);
-        int checksumOffset = length - Integer.BYTES;
-        if (Checksums.computeCrc32c(bytes, 0, checksumOffset) != LittleEndian.getInt(bytes, checksumOffset)) {
-            throw new CorruptDataException("checksum mismatch in " + path + " at offset=" + offset);
-        }
-        return bytes;
     }
 
     private synchronized MappedFile mapFile() throws IOException {

@@ -3,6 +3,7 @@ package io.seqstore.storage.segment;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BlockLoader;
+import io.seqstore.storage.io.CheckedFile;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.io.FileFormat;
@@ -22,7 +23,7 @@ public final class Segment implements DataFile {
 
     private final SegmentInfo info;
     private final ReadableFile data;
-    private final LazyMapping index;
+    private final CheckedFile index;
 
     public Segment(CopyDirectory directory, SegmentInfo info) {
         this(
@@ -40,7 +41,7 @@ public final class Segment implements DataFile {
                         directory.disk(), directory.resolveDataFile(info.fileNumber(), INDEX_EXTENSION), indexContent));
     }
 
-    private Segment(SegmentInfo info, ReadableFile data, LazyMapping index) {
+    public Segment(SegmentInfo info, ReadableFile data, CheckedFile index) {
         this.info = info;
         this.data = data;
         this.index = index;
@@ -97,7 +98,7 @@ public final class Segment implements DataFile {
 
     /** Returns whether this is a short-lived view of a segment that is being written. */
     public boolean isGrowing() {
-        return index.isInHeap();
+        return index.isGrowing();
     }
 
     private Batch readMetadata(BatchLocation location, BlockLoader loader) throws IOException {

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The bytes of a segment file. Thread-safe. Readers verify each page before its first use, so corrupt bytes are not
@@ -29,6 +30,15 @@ public final class SegmentData {
 
     private final Function<String, CorruptDataException> corruptionReporter;
     private final int contentBytes;
+
+    /** Null for a local file. */
+    private final @Nullable Remote remote;
+
+    /** What opening a segment reads from its end. An archive stores it apart, so that one request opens all segments. */
+    @SuppressWarnings("ArrayRecordComponent")
+    public record Outline(int contentBytes, byte[] fieldDirectory) {}
+
+    private record Remote(Outline outline, RangeLoader loader) {}
 
     /** Shared without synchronization: a lost update only repeats a verification. */
     private final boolean[] verifiedPages;
@@ -51,6 +61,39 @@ public final class SegmentData {
         }
         verifiedPages = new boolean[pageCount];
         prefetchedPages = new boolean[pageCount];
+        remote = null;
+    }
+
+    /** Opens a segment without reading it. {@code loader} fills {@code memory} on use. */
+    public SegmentData(
+            MemorySegment memory,
+            Outline outline,
+            RangeLoader loader,
+            Function<String, CorruptDataException> corruptionReporter) {
+        this(new MappedBytes(memory), new Remote(outline, loader), corruptionReporter);
+    }
+
+    private SegmentData(MappedBytes data, Remote remote, Function<String, CorruptDataException> corruptionReporter) {
+        this.data = data;
+        this.remote = remote;
+        this.corruptionReporter = corruptionReporter;
+        contentBytes = remote.outline.contentBytes;
+        verifiedPages = new boolean[Math.ceilDiv(contentBytes, PAGE_BYTES)];
+        prefetchedPages = new boolean[0];
+    }
+
+    public Outline readOutline() {
+        return remote != null ? remote.outline : new Outline(contentBytes, readFieldDirectory());
+    }
+
+    /** Returns a reader of the same bytes that tells {@code loader} which ranges it uses. */
+    public SegmentData withLoader(RangeLoader loader) {
+        return new SegmentData(data, new Remote(readOutline(), loader), corruptionReporter);
+    }
+
+    /** Returns null for a local file. */
+    public @Nullable RangeLoader findLoader() {
+        return remote == null ? null : remote.loader;
     }
 
     public int getSizeBytes() {
@@ -59,7 +102,7 @@ public final class SegmentData {
 
     /** Detects a truncation of the open file, after which its last page reads as zeros without a signal. */
     public void verifyLength() {
-        if (data.getInt(data.getLength() - Integer.BYTES) != MAGIC) {
+        if (remote == null && data.getInt(data.getLength() - Integer.BYTES) != MAGIC) {
             throw reportCorruption("it no longer ends with its trailer at length=" + data.getLength());
         }
     }
@@ -71,13 +114,17 @@ public final class SegmentData {
 
     /** Decodes the field directory. */
     public List<FieldEntry> readFields() {
+        return new WireReader(readOutline().fieldDirectory).readList(FieldEntry::readFrom);
+    }
+
+    private byte[] readFieldDirectory() {
         int end = contentBytes - Integer.BYTES;
         verifyRange(end, Integer.BYTES);
         int offset = data.getInt(end);
         verifyRange(offset, end - offset);
         byte[] directory = new byte[end - offset];
         data.copyBytes(offset, directory, 0, directory.length);
-        return new WireReader(directory).readList(FieldEntry::readFrom);
+        return directory;
     }
 
     /** Makes readers verify every page again, since a page can be evicted and read back damaged. */
@@ -88,7 +135,7 @@ public final class SegmentData {
     /** {@code progressListener} receives the byte count of each page. */
     public void verifyAllPages(LongConsumer progressListener) {
         for (int page = 0; page < verifiedPages.length; page++) {
-            verifyPage(page);
+            verifyPage(page, page);
             progressListener.accept(PAGE_BYTES);
         }
     }
@@ -107,7 +154,7 @@ public final class SegmentData {
         int page = offset >> PAGE_SHIFT;
         do {
             if (!verifiedPages[page]) {
-                verifyPage(page);
+                verifyPage(page, lastPage);
             }
         } while (page++ < lastPage);
     }
@@ -123,10 +170,15 @@ public final class SegmentData {
         data.prefetchRange(page << PAGE_SHIFT, (endPage - page) << PAGE_SHIFT);
     }
 
-    private void verifyPage(int page) {
+    /** @param lastPage the end of the range that the caller needs, which an archive fetches together */
+    private void verifyPage(int page, int lastPage) {
         int offset = page << PAGE_SHIFT;
         int length = Math.min(PAGE_BYTES, contentBytes - offset);
-        if (!prefetchedPages[page]) {
+        if (remote != null) {
+            remote.loader.loadRange(
+                    offset, Math.min(Math.max(1, lastPage - page + 1) << PAGE_SHIFT, contentBytes - offset));
+            remote.loader.loadRange(contentBytes + page * Integer.BYTES, Integer.BYTES);
+        } else if (!prefetchedPages[page]) {
             prefetchPages(page);
         }
         byte[] bytes = PAGE_BUFFERS.get();

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.search.index.format.RangeLoader;
 import io.seqstore.search.index.format.SegmentData;
 import java.io.IOException;
 import java.util.List;
@@ -14,6 +15,16 @@ public final class MappedReads {
      * index is marked for a rebuild and {@code CorruptDataException} is thrown, so the action's output must be discarded.
      */
     public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException {
+        RangeLoader loader =
+                segments.isEmpty() ? null : segments.getFirst().segment.data.findLoader();
+        if (loader == null) {
+            runVerified(segments, action);
+        } else {
+            loader.runPinned(() -> runVerified(segments, action));
+        }
+    }
+
+    private static void runVerified(List<SegmentLeaf> segments, IORunnable action) throws IOException {
         for (SegmentLeaf leaf : segments) {
             // A mapped page can be damaged at any time, so each action verifies the pages that it reads.
             leaf.segment.forEachFile(SegmentData::expireVerification);

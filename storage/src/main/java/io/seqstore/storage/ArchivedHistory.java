@@ -33,7 +33,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -58,7 +57,7 @@ public final class ArchivedHistory implements RetainedHistory {
     private final Runnable corruptionListener;
     private final SnapshotDescriptor descriptor;
     private final StableHistory content;
-    private final Map<Segment, Long> segmentOffsets = new IdentityHashMap<>();
+    private final IdentityHashMap<Segment, Long> segmentOffsets = new IdentityHashMap<>();
 
     /** Writes the files of {@code snapshot}, and returns their description. */
     public static byte[] writeFiles(FileSnapshot snapshot, OutputStream output) throws IOException {

@@ -2,6 +2,7 @@ package io.seqstore.common.metadata;
 
 import io.seqstore.common.Json;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.TimeBounds;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +21,7 @@ public record IndexArchive(String repositoryName, String snapshotName, boolean o
      * @param blobId names the blobs of the shard
      * @param directoryOffset of the directory in the shard's search blob, which ends with it
      * @param sizeBytes of both blobs
-     * @param minTimestampMillis with {@code maxTimestampMillis}, the inclusive bounds outside which no range on {@code @timestamp} matches
+     * @param timeBounds a search of a range of {@code @timestamp} outside them can omit the shard
      * @param hasUntypedValues whether some path is past the field limit, and would be indexed again after a mapping update
      */
     public record Shard(
@@ -34,8 +35,7 @@ public record IndexArchive(String repositoryName, String snapshotName, boolean o
             long documentCount,
             long receivedDocumentCount,
             long receivedBytes,
-            long minTimestampMillis,
-            long maxTimestampMillis,
+            TimeBounds timeBounds,
             boolean hasUntypedValues) {}
 
     public IndexArchive {

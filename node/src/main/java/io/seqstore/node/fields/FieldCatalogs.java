@@ -1,10 +1,14 @@
 package io.seqstore.node.fields;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
@@ -57,8 +61,9 @@ public final class FieldCatalogs {
     public static FieldCatalog getCatalog(ClusterMetadata metadata, IndexMetadata index) {
         IndexEntry entry = FieldEntries.findEntry(metadata, index.indexId());
         CachedCatalog cached = CATALOGS.getIfPresent(index);
-        int fieldLimit =
-                FieldEntries.isFull(metadata) ? 0 : index.mappings().getLast().fieldLimit();
+        int fieldLimit = FieldEntries.isFull(metadata) || hasFinalFields(index)
+                ? 0
+                : index.mappings().getLast().fieldLimit();
         if (cached == null || cached.entry != entry || cached.fieldLimit != fieldLimit) {
             DynamicFields fields = entry == null || entry.omitted() == null
                     ? readRestoredFields(getMapping(index, index.getMappingVersion()), getMapping(index, 0))
@@ -71,6 +76,11 @@ public final class FieldCatalogs {
 
     /** Returns a transaction that applies a PUT _mapping body, unless a dynamic field is decided meanwhile. */
     public static List<MetadataChange> planMappingUpdate(ClusterMetadata metadata, IndexMetadata index, JsonNode body) {
+        if (hasFinalFields(index)) {
+            throw StoreException.ofIllegalArgument("index [" + index.name()
+                    + "] is archived with paths past its field limit, so its mapping is final. "
+                    + requireNonNull(index.settings().getArchive()).describeRestore());
+        }
         JsonNode update = new AnalysisSettings(index.settings().getValues()).bindMapping(body);
         FieldCatalog catalog = getCatalog(metadata, index);
         DynamicFields fields = catalog.getDynamicFields();
@@ -146,6 +156,17 @@ public final class FieldCatalogs {
             }
         }
         return FieldEntries.planUpdate(metadata, index.indexId(), fields);
+    }
+
+    /** Returns a transaction that gives a mounted index exactly the dynamic fields that its segments have. */
+    public static List<MetadataChange> planMount(ClusterMetadata metadata, long indexId, DynamicFields fields) {
+        return FieldEntries.planUpdate(metadata, indexId, fields);
+    }
+
+    /** An archive cannot index its untyped values again, so no further path may get a type. */
+    private static boolean hasFinalFields(IndexMetadata index) {
+        IndexArchive archive = index.settings().getArchive();
+        return archive != null && archive.hasUntypedValues();
     }
 
     private static DynamicFields readRestoredFields(Mapping explicitMapping, Mapping restoredMapping) {

@@ -3,7 +3,9 @@ package io.seqstore.node.read;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.archive.ServingNodes;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -34,6 +36,9 @@ public final class CopyChooser {
 
     /** A wait decays with this time constant, so that an avoided node is tried again. */
     private static final long DECAY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    /** More would each wait for a failed store in turn. */
+    private static final int ARCHIVE_NODE_COUNT = 2;
 
     private static final double SAMPLE_WEIGHT = 1.0 / 3;
 
@@ -95,6 +100,18 @@ public final class CopyChooser {
 
     private List<Candidate> listCandidates(ClusterMetadata metadata, ShardMetadata shard, Preference preference) {
         List<Candidate> candidates = new ArrayList<>();
+        if (IndexArchive.findArchive(metadata, shard.shardId()) != null) {
+            // Distinct ranks keep the searches of a shard on one cache, whatever the waits.
+            for (String name : ServingNodes.listNodes(
+                    metadata,
+                    shard.shardId(),
+                    node -> !preference.onlyListedNodes() || preference.isListed(node),
+                    isSilent,
+                    ARCHIVE_NODE_COUNT)) {
+                candidates.add(new Candidate(name, candidates.size(), /* isPrimary= */ false));
+            }
+            return candidates;
+        }
         for (AssignedCopy copy : shard.assignedCopies()) {
             String name = copy.nodeName();
             boolean isListed = preference.isListed(name);

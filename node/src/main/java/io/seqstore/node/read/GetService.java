@@ -4,10 +4,12 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.archive.ArchivedShards;
 import io.seqstore.node.shard.BoundedExecutors;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.MessageTypes;
@@ -34,9 +36,11 @@ public final class GetService implements AutoCloseable {
     private final ShardLoops loops;
     private final ReadRouter router;
     private final LocalCopies copies;
+    private final ArchivedShards archives;
     private final ThreadPoolExecutor readExecutor;
 
-    public GetService(Peers peers, ShardLoops loops, LocalCopies copies, int processorCount) {
+    public GetService(Peers peers, ShardLoops loops, LocalCopies copies, ArchivedShards archives, int processorCount) {
+        this.archives = archives;
         this.copies = copies;
         readExecutor = BoundedExecutors.createExecutor("get", processorCount);
         this.peers = peers;
@@ -97,15 +101,33 @@ public final class GetService implements AutoCloseable {
                         response.readBoolean() ? Optional.of(Document.readFrom(response)) : Optional.empty());
     }
 
-    /** Times out like a remote attempt, because the disk or the shard's thread can block. */
-    private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id, Executor executor) {
+    private CompletableFuture<Optional<Document>> getArchivedDocument(ShardId shardId, String id) {
+        return archives.findOperation(shardId, id, ATTEMPT_TIMEOUT)
+                .thenApply(newest -> newest.filter(stored -> stored.operation().type() == OperationType.INDEX)
+                        .map(stored -> new Document(
+                                id,
+                                stored.operation().routing(),
+                                stored.operation().seqNo(),
+                                stored.term(),
+                                stored.operation().version(),
+                                stored.source())));
+    }
+
+    private CompletableFuture<Optional<Document>> getCopyDocument(ShardId shardId, String id, Executor executor) {
         return loops.getLoop(shardId)
                 .<Optional<DocumentVersion>>callHost((host, callback) -> host.getVersion(shardId, id, callback))
                 .thenComposeAsync(
                         version -> version.isEmpty()
                                 ? CompletableFuture.completedFuture(Optional.empty())
                                 : loadDocument(copies.getCopy(shardId).store(), id, version.get()),
-                        executor)
+                        executor);
+    }
+
+    /** Times out like a remote attempt, because the disk or the shard's thread can block. */
+    private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id, Executor executor) {
+        return (archives.isArchived(shardId)
+                        ? getArchivedDocument(shardId, id)
+                        : getCopyDocument(shardId, id, executor))
                 .orTimeout(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof TimeoutException || failure.getCause() instanceof TimeoutException

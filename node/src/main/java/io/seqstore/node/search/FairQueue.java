@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
@@ -75,6 +76,7 @@ final class FairQueue {
         private final Request request;
         private volatile boolean hasSlot;
         private boolean isStarted;
+
         private long chargedUntilNanos;
 
         Job(Request request) {
@@ -88,17 +90,25 @@ final class FairQueue {
     }
 
     private final int slotCount;
+    private final IntSupplier startedJobLimit;
     private final Map<String, Share> shares = new HashMap<>();
     private final List<Request> waitingRequests = new ArrayList<>();
     private final List<Job> runningJobs = new ArrayList<>();
     private long virtualClockNanos;
     private int startedJobCount;
+    private int suspendedJobCount;
 
     /** A job that only reports the end of its request, which must not wait. It has an extra slot that no other job can take. */
     private @Nullable Job endingJob;
 
     FairQueue(int slotCount) {
+        this(slotCount, () -> MAX_STARTED_JOBS_PER_SLOT * slotCount);
+    }
+
+    /** @param startedJobLimit takes the role of {@link #MAX_STARTED_JOBS_PER_SLOT} for all slots together */
+    FairQueue(int slotCount, IntSupplier startedJobLimit) {
         this.slotCount = slotCount;
+        this.startedJobLimit = startedJobLimit;
     }
 
     void addJob(Job job) {
@@ -116,6 +126,22 @@ final class FairQueue {
             waitingRequests.add(request);
         }
         request.waitingJobs.addLast(job);
+    }
+
+    /** Lets a started job wait for I/O without a slot, until {@link #resumeJob}. */
+    void suspendJob(Job job, long nowNanos) {
+        if (job.hasSlot) {
+            releaseSlot(job, nowNanos);
+        } else {
+            removeWaitingJob(job);
+        }
+        suspendedJobCount++;
+    }
+
+    /** Treats a suspended job as preempted. */
+    void resumeJob(Job job) {
+        suspendedJobCount--;
+        addPreemptedJob(job);
     }
 
     /** Removes a started job, which may have been preempted. */
@@ -157,8 +183,7 @@ final class FairQueue {
                 return first;
             }
             boolean mayRun = first.isStarted
-                    || request.share.startedJobCount
-                            < Math.max(1, MAX_STARTED_JOBS_PER_SLOT * slotCount - startedJobCount);
+                    || request.share.startedJobCount < Math.max(1, startedJobLimit.getAsInt() - startedJobCount);
             if (mayRun && (next == null || getLead(request, next, isMemoryScarce) > 0)) {
                 next = request;
             }
@@ -191,7 +216,7 @@ final class FairQueue {
     }
 
     boolean isEmpty() {
-        return endingJob == null && runningJobs.isEmpty() && waitingRequests.isEmpty();
+        return endingJob == null && suspendedJobCount == 0 && runningJobs.isEmpty() && waitingRequests.isEmpty();
     }
 
     int getWaitingRequestCount() {
@@ -232,6 +257,10 @@ final class FairQueue {
 
     private void preemptJob(Job job, long nowNanos) {
         releaseSlot(job, nowNanos);
+        addPreemptedJob(job);
+    }
+
+    private void addPreemptedJob(Job job) {
         if (job.request.waitingJobs.isEmpty()) {
             waitingRequests.add(job.request);
         }

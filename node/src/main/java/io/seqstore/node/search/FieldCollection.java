@@ -52,8 +52,11 @@ final class FieldCollection implements ShardRunner.ShardOperation {
                     }
                 };
         List<ShardTarget> targets = new ArrayList<>();
-        indices.forEach(index ->
-                index.getShardIds().forEach(shardId -> targets.add(new ShardTarget(targets.size(), shardId))));
+        // The metadata that names an archive has all its fields.
+        indices.stream()
+                .filter(index -> index.settings().getArchive() == null)
+                .forEach(index ->
+                        index.getShardIds().forEach(shardId -> targets.add(new ShardTarget(targets.size(), shardId))));
         fanOut.addTargets(targets);
         List<ShardFailure> failures = fanOut.awaitResponses();
         if (!failures.isEmpty()) {

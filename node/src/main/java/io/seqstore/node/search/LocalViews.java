@@ -4,12 +4,15 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.archive.ArchivedShard;
+import io.seqstore.node.archive.ArchivedShards;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.storage.RetainedHistory;
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,9 +20,18 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** Opens views of this node's copies. */
+/**
+ * Opens views of this node's copies, and of the archived shards that it serves.
+ *
+ * @param archiveScheduler runs all work on archived shards, so that no search of a copy queues behind a wait for a store
+ */
 record LocalViews(
-        Supplier<ClusterMetadata> metadata, LocalCopies copies, IndexingService indexing, RemoteSources remoteSources)
+        Supplier<ClusterMetadata> metadata,
+        LocalCopies copies,
+        IndexingService indexing,
+        RemoteSources remoteSources,
+        ArchivedShards archives,
+        SearchScheduler archiveScheduler)
         implements ViewRenewer.Copies {
     @Override
     public long getRefreshIntervalMillis(ShardId shardId) {
@@ -62,15 +74,31 @@ record LocalViews(
         openView.setIdResolver(ids -> RemoteSources.readWithFallback(
                 () -> indexing.findSeqNos(copy.withHistory(history), ids, openView.getMaxSeqNo()),
                 () -> remoteSources.findSeqNos(copy, ids, openView.getMaxSeqNo())));
-        // Few queries need the names. They are kept, so that all pages of a scroll see the same aliases.
-        AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
         return new ShardView(
-                openView,
-                index,
-                () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(shardId.indexId()) : names),
-                copy,
-                history,
-                remoteSources);
+                openView, index, supplyIndexNames(index), history, new ShardView.Local(copy, remoteSources));
+    }
+
+    /** May wait for the store. */
+    ShardView openArchivedView(ShardId shardId) {
+        IndexMetadata index = metadata.get().getIndex(shardId.indexId());
+        ArchivedShard shard = archives.acquireShard(shardId);
+        try {
+            return new ShardView(
+                    shard.getIndex().acquireView(),
+                    index,
+                    supplyIndexNames(index),
+                    shard.getHistory(),
+                    new ShardView.Archived(shard));
+        } catch (IOException | RuntimeException e) {
+            shard.releaseReference();
+            throw StoreException.from(e);
+        }
+    }
+
+    /** Few queries need the names. They are kept, so that all pages of a scroll see the same aliases. */
+    private Supplier<List<String>> supplyIndexNames(IndexMetadata index) {
+        AtomicReference<List<String>> indexNames = new AtomicReference<>(List.of());
+        return () -> indexNames.updateAndGet(names -> names.isEmpty() ? listIndexNames(index.indexId()) : names);
     }
 
     /** Returns the names of the index, its aliases and its data stream. Throws status 404 if it has been deleted. */

@@ -11,6 +11,8 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.esql.PlannedSearch;
+import io.seqstore.node.archive.ArchivedShard;
+import io.seqstore.node.archive.StoreReads;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.QueryResult;
@@ -27,18 +29,24 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 
 /** Serves the query and fetch phases on a data node. */
 final class QueryHandler {
     /** The heap that a parsed request takes per byte of its JSON. */
     static final int PARSED_BYTES_PER_BODY_BYTE = 16;
+
+    /** Bounds the blocks that a fetch requests from a store at once. */
+    private static final int PREFETCHED_HIT_COUNT = 512;
 
     private final ShardRunner runner;
     private final Supplier<ClusterMetadata> metadata;
@@ -93,7 +101,11 @@ final class QueryHandler {
                     return CompletableFuture.runAsync(
                             () -> Cancellation.createScope(task::checkActive)
                                     .run(() -> renderHits(source, shardHits, shard, task, renderedHits::put)),
-                            progress.createExecutor(shard.index().indexId()));
+                            shard.findArchive() == null
+                                    ? progress.createExecutor(shard.index().indexId())
+                                    : progress.createArchiveExecutor(
+                                            runner.views().archiveScheduler(),
+                                            shard.index().indexId()));
                 })
                 .thenApply(_ -> {
                     hits.forEach(hit -> response.writeByteArray(requireNonNull(renderedHits.remove(hit))));
@@ -108,11 +120,25 @@ final class QueryHandler {
                 QueryContext queryContext =
                         new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
             shard.view().runGuarded(() -> {
+                Consumer<List<Hit>> renderer;
                 if (source.query() instanceof PlannedSearch esql) {
-                    esql.renderHits(hits, queryContext, shard::loadDocuments, consumer);
+                    renderer = group -> esql.renderHits(group, queryContext, shard::loadDocuments, consumer);
                 } else {
-                    new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext)
-                            .renderHits(hits, shard::loadDocuments, consumer);
+                    HitRenderer hitRenderer = new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext);
+                    renderer = group -> hitRenderer.renderHits(group, shard::loadDocuments, consumer);
+                }
+                ArchivedShard archive = shard.findArchive();
+                if (archive == null) {
+                    renderer.accept(hits);
+                    return;
+                }
+                for (List<Hit> group : hits.stream()
+                        .sorted(Comparator.comparingInt(Hit::document))
+                        .gather(Gatherers.windowFixed(PREFETCHED_HIT_COUNT))
+                        .toList()) {
+                    archive.prefetchDocuments(
+                            shard.view(), group.stream().mapToInt(Hit::document).toArray());
+                    renderer.accept(group);
                 }
             });
         } catch (CorruptDataException e) {
@@ -148,9 +174,27 @@ final class QueryHandler {
         public CompletableFuture<?> processShard(int shardIndex, ShardView shard, SliceExecutor executor) {
             task.checkActive();
             SearchStatistics.RunningShard runningShard = statistics.queries.startShard();
-            return phase.searchShard(
-                            shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments, executor)
+            return (shard.findArchive() == null
+                            ? searchShard(shardIndex, shard, executor)
+                            : searchArchive(shardIndex, shard, executor))
                     .whenComplete((_, _) -> runningShard.close());
+        }
+
+        private CompletableFuture<?> searchShard(int shardIndex, ShardView shard, SliceExecutor executor) {
+            return phase.searchShard(
+                    shardIndex, shard.view(), shard.index(), shard.indexNames(), shard::loadDocuments, executor);
+        }
+
+        private CompletableFuture<?> searchArchive(int shardIndex, ShardView shard, SliceExecutor executor) {
+            SegmentPrefetch prefetch = new SegmentPrefetch(
+                    shard,
+                    executor,
+                    runner.contexts(),
+                    task.getRemainingTime(),
+                    prefetchTask -> new QueryPhase(source, request.state(), prefetchTask));
+            return StoreReads.observeMisses(() -> prefetch.startOnce(shardIndex))
+                    .call(() -> searchShard(shardIndex, shard, executor))
+                    .whenComplete((_, _) -> prefetch.close());
         }
 
         @Override

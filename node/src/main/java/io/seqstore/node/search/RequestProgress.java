@@ -2,11 +2,13 @@ package io.seqstore.node.search;
 
 import io.seqstore.search.execution.SliceExecutor;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Measures one request on a data node, and runs its work on the search threads. Thread-safe. */
 final class RequestProgress {
     private final long startNanos = System.nanoTime();
     private final SearchScheduler.ScheduledRequest scheduledRequest;
+    private SearchScheduler.@Nullable ScheduledRequest archiveRequest;
     private long barrierNanos;
     private long viewNanos;
 
@@ -19,6 +21,14 @@ final class RequestProgress {
         return scheduledRequest.createExecutor(indexId);
     }
 
+    /** As {@link #createExecutor}, for an archived index. */
+    synchronized SliceExecutor createArchiveExecutor(SearchScheduler archiveScheduler, long indexId) {
+        if (archiveRequest == null) {
+            archiveRequest = scheduledRequest.copyTo(archiveScheduler);
+        }
+        return archiveRequest.createExecutor(indexId);
+    }
+
     /** @param barrier the part of the wait for {@code view} that is not spent on indexing */
     void trackView(CompletableFuture<?> view, CompletableFuture<?> barrier) {
         long requestNanos = System.nanoTime();
@@ -28,8 +38,10 @@ final class RequestProgress {
 
     /** A response is completed on a search thread, so the running work counts too. */
     synchronized NodeTiming getTiming() {
-        long executionNanos = scheduledRequest.getExecutionNanos();
-        return new NodeTiming(System.nanoTime() - startNanos, barrierNanos, viewNanos - barrierNanos, executionNanos);
+        long totalNanos = System.nanoTime() - startNanos;
+        // A wait for the store is no queue of this node, which would make coordinators avoid its local copies.
+        long executionNanos = archiveRequest == null ? scheduledRequest.getExecutionNanos() : totalNanos - viewNanos;
+        return new NodeTiming(totalNanos, barrierNanos, viewNanos - barrierNanos, executionNanos);
     }
 
     private synchronized void recordWait(long waitNanos, boolean isForBarrier) {

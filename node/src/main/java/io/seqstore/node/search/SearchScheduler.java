@@ -1,6 +1,9 @@
 package io.seqstore.node.search;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.StoreException;
+import io.seqstore.node.archive.SuspendableThread;
 import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.query.PreemptibleThread;
 import io.seqstore.search.query.SearchTask;
@@ -43,7 +46,12 @@ final class SearchScheduler implements AutoCloseable {
         private final FairQueue.Request request;
         private final SearchTask task;
 
+        private final String shareKey;
+        private final long arrivalNanos;
+
         private ScheduledRequest(String shareKey, long arrivalNanos, SearchTask task) {
+            this.shareKey = shareKey;
+            this.arrivalNanos = arrivalNanos;
             this.request = new FairQueue.Request(shareKey, arrivalNanos, task::isActive);
             this.task = task;
         }
@@ -63,6 +71,11 @@ final class SearchScheduler implements AutoCloseable {
                             && hasFreeSlot();
                 }
             };
+        }
+
+        /** Returns a request with the same share, arrival and task in {@code other}. */
+        ScheduledRequest copyTo(SearchScheduler other) {
+            return other.createRequest(shareKey, arrivalNanos, task);
         }
 
         /** Returns for how long at least one command was running. */
@@ -99,7 +112,11 @@ final class SearchScheduler implements AutoCloseable {
     private boolean isClosed;
 
     SearchScheduler(int slotCount, BooleanSupplier isMemoryScarce, CpuRecorder cpuRecorder) {
-        this.queue = new FairQueue(slotCount);
+        this(new FairQueue(slotCount), isMemoryScarce, cpuRecorder);
+    }
+
+    SearchScheduler(FairQueue queue, BooleanSupplier isMemoryScarce, CpuRecorder cpuRecorder) {
+        this.queue = queue;
         this.isMemoryScarce = isMemoryScarce;
         this.cpuRecorder = cpuRecorder;
     }
@@ -166,7 +183,7 @@ final class SearchScheduler implements AutoCloseable {
         }
     }
 
-    private final class SearchThread extends Thread implements PreemptibleThread {
+    private final class SearchThread extends Thread implements PreemptibleThread, SuspendableThread {
         private @Nullable Job currentJob;
         private long quantumStartNanos;
         private long nextYieldNanos;
@@ -189,6 +206,27 @@ final class SearchScheduler implements AutoCloseable {
                 recordedCpuNanos = cpuNanos;
             }
             currentJob = null;
+        }
+
+        /** The job then continues to its next {@link SearchTask#checkActive}, because it may hold a lock that running jobs need. */
+        @Override
+        public void waitSuspended(CompletableFuture<?> future) {
+            Job job = requireNonNull(currentJob);
+            synchronized (SearchScheduler.this) {
+                queue.suspendJob(job, System.nanoTime());
+                assignSlots(/* isCallerIdle= */ false);
+            }
+            var _ = future.whenComplete((_, _) -> LockSupport.unpark(this));
+            while (!future.isDone() && job.task.isActive(System.nanoTime())) {
+                LockSupport.parkNanos(PAUSE_CHECK_NANOS);
+            }
+            synchronized (SearchScheduler.this) {
+                queue.resumeJob(job);
+                assignSlots(/* isCallerIdle= */ false);
+            }
+            if (!future.isDone()) {
+                job.task.checkActive();
+            }
         }
 
         @Override

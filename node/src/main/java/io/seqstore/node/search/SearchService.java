@@ -17,6 +17,7 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Settings;
+import io.seqstore.node.archive.ArchivedShards;
 import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.fields.FieldTypeService;
 import io.seqstore.node.indexing.IndexingService;
@@ -52,6 +53,11 @@ public final class SearchService implements AutoCloseable {
     public static final Duration BARRIER_EXPIRY_DELAY = Refresher.EXPIRY_DELAY;
 
     private static final int MAX_ATTEMPT_COUNT = 3;
+
+    /** Most of them wait for the store. Each has a thread, and some megabytes of heap. */
+    private static final int MAX_STARTED_ARCHIVE_JOBS =
+            Math.clamp(Runtime.getRuntime().maxMemory() >> 23, 32, 256);
+
     /** Lets a copy that failed during a fetch close, so that the next attempt uses another. */
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
@@ -63,6 +69,7 @@ public final class SearchService implements AutoCloseable {
     private final CopyChooser chooser;
     private final Duration maxDuration;
     private final SearchScheduler scheduler;
+    private final SearchScheduler archiveScheduler;
     private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor(
             Thread.ofPlatform().name("search-timer").daemon().factory());
     private final SearchContexts contexts;
@@ -73,7 +80,8 @@ public final class SearchService implements AutoCloseable {
     private final IdleShardReporter idleShardReporter;
     private final IdleIndexFilter idleIndexFilter;
 
-    public SearchService(Settings settings, Peers peers, LocalCopies copies, IndexingService indexing) {
+    public SearchService(
+            Settings settings, Peers peers, LocalCopies copies, IndexingService indexing, ArchivedShards archives) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
         this.peers = peers;
@@ -87,9 +95,19 @@ public final class SearchService implements AutoCloseable {
                 Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS)),
                 contexts::isMemoryScarce,
                 statistics::recordCpuTime);
+        int archiveSlotCount = Math.max(2, settings.get(NodeSettings.NODE_PROCESSORS) / 2);
+        archiveScheduler = new SearchScheduler(
+                new FairQueue(archiveSlotCount, () -> archives.isCacheOverfull() ? 0 : MAX_STARTED_ARCHIVE_JOBS),
+                contexts::isMemoryScarce,
+                statistics::recordCpuTime);
         scrolls = new Scrolls(peers, contexts, this::createTask, maxScrollCount);
-        LocalViews views =
-                new LocalViews(peers::getMetadata, copies, indexing, new RemoteSources(peers, copies, indexing));
+        LocalViews views = new LocalViews(
+                peers::getMetadata,
+                copies,
+                indexing,
+                new RemoteSources(peers, copies, indexing),
+                archives,
+                archiveScheduler);
         PendingBarriers barriers = new PendingBarriers(views);
         ViewRenewer renewer =
                 new ViewRenewer(barriers, System::nanoTime, System::currentTimeMillis, new CoalescingTimer(timer));
@@ -363,5 +381,6 @@ public final class SearchService implements AutoCloseable {
         timer.shutdownNow();
         contexts.removeAllContexts();
         scheduler.close();
+        archiveScheduler.close();
     }
 }

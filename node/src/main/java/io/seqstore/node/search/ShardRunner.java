@@ -17,6 +17,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -119,6 +120,10 @@ record ShardRunner(
             SearchContext context,
             ShardOperation operation,
             RequestProgress progress) {
+        ShardView openView = context.viewsByShardIndex.get(target.shardIndex());
+        if (openView != null ? openView.findArchive() != null : views.archives().isArchived(target.shardId())) {
+            return runArchivedShard(target, openView, context, operation, progress);
+        }
         CompletableFuture<Long> seqNo = request.readsOpenViews()
                 ? CompletableFuture.completedFuture(-1L)
                 : renewer.awaitRecentView(target.shardId());
@@ -172,6 +177,33 @@ record ShardRunner(
                                 && isProgressing.getAsBoolean()
                         ? awaitWhileProgressing(future, timeout, remainder, isProgressing)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** @param openView null if the request opens the view */
+    private CompletableFuture<Optional<ShardFailure>> runArchivedShard(
+            ShardTarget target,
+            @Nullable ShardView openView,
+            SearchContext context,
+            ShardOperation operation,
+            RequestProgress progress) {
+        SliceExecutor executor = progress.createArchiveExecutor(
+                views.archiveScheduler(), target.shardId().indexId());
+        CompletableFuture<?> barrier = openView != null
+                ? CompletableFuture.completedFuture(true)
+                : views.archives().passReadBarrier();
+        return barrier.handleAsync(
+                        (_, failure) -> {
+                            if (failure != null) {
+                                throw StoreException.from(failure);
+                            }
+                            // Opening waits for the store, so it must not hold a lock of the map.
+                            ShardView shard = openView != null ? openView : views.openArchivedView(target.shardId());
+                            context.viewsByShardIndex.put(target.shardIndex(), shard);
+                            return operation.processShard(target.shardIndex(), shard, executor);
+                        },
+                        executor)
+                .thenCompose(completion -> completion)
+                .handle((_, failure) -> Optional.ofNullable(failure).map(cause -> createFailure(target, cause)));
     }
 
     private StoreException createViewTimeoutError(NodeRequest request, Duration viewTimeout) {

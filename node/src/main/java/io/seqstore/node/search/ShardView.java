@@ -2,6 +2,7 @@ package io.seqstore.node.search;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.archive.ArchivedShard;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
@@ -10,19 +11,32 @@ import io.seqstore.storage.StoredOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
-/** A view of a local copy with the history that holds its sources. The open view keeps compaction from dropping them, and keeps their files if the copy moves. */
+/**
+ * A view of a shard with the history that holds its sources. The view of a local copy keeps compaction from dropping them, and keeps
+ * their files if the copy moves.
+ */
 record ShardView(
-        SearchView view,
-        IndexMetadata index,
-        Supplier<List<String>> indexNames,
-        LocalCopy copy,
-        RetainedHistory history,
-        RemoteSources remoteSources)
+        SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, RetainedHistory history, Origin origin)
         implements AutoCloseable {
+    sealed interface Origin {}
+
+    record Local(LocalCopy copy, RemoteSources remoteSources) implements Origin {}
+
+    /** The view holds one reference to {@code shard}. */
+    record Archived(ArchivedShard shard) implements Origin {}
+
+    @Nullable
+    ArchivedShard findArchive() {
+        return origin instanceof Archived archived ? archived.shard : null;
+    }
+
     List<StoredDocument> loadDocuments(long[] seqNos) {
-        return RemoteSources.readWithFallback(
-                () -> loadLocalDocuments(seqNos), () -> remoteSources.loadDocuments(copy, seqNos));
+        return origin instanceof Local local
+                ? RemoteSources.readWithFallback(
+                        () -> loadLocalDocuments(seqNos), () -> local.remoteSources.loadDocuments(local.copy, seqNos))
+                : loadLocalDocuments(seqNos);
     }
 
     private List<StoredDocument> loadLocalDocuments(long[] seqNos) {
@@ -41,6 +55,10 @@ record ShardView(
     public void close() {
         try (history) {
             view.close();
+        } finally {
+            if (origin instanceof Archived archived) {
+                archived.shard.releaseReference();
+            }
         }
     }
 }

@@ -30,6 +30,10 @@ public final class MessageTypes {
 
     public static final int TASKS = 170;
     public static final int BACKLOG_CHARGES = 218;
+    public static final int ARCHIVE_SHARD = 238;
+    public static final int VERIFY_ARCHIVE = 239;
+    public static final int ARCHIVE_SEARCH_TIMES = 240;
+    public static final int ARCHIVED_OPERATIONS = 241;
 
     private MessageTypes() {}
 }

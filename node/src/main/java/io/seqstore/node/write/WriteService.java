@@ -15,6 +15,7 @@ import io.seqstore.node.shard.PressureMonitor;
 import io.seqstore.node.shard.SequenceNumbers;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
+import io.seqstore.replication.primary.WriteBlock;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -159,6 +160,10 @@ public final class WriteService {
             return;
         }
         IndexMetadata index = group.getIndex();
+        if (index.settings().getArchive() != null) {
+            refuseArchivedGroup(group, onComplete);
+            return;
+        }
         ShardSelector selector =
                 selectorsByIndexId.computeIfAbsent(index.indexId(), _ -> new ShardSelector(selectorEnvironment, index));
         int shardNumber = group.getShardNumber() != ItemGroup.ANY_SHARD
@@ -173,5 +178,18 @@ public final class WriteService {
             failedShards.recordResponse(group);
             onComplete.run();
         });
+    }
+
+    /** An archived shard has no primary that could refuse the write. */
+    private void refuseArchivedGroup(ItemGroup group, Runnable onComplete) {
+        IndexMetadata index = group.getIndex();
+        int shardNumber = Math.max(0, group.getShardNumber());
+        metrics.recordRefusedItems(group.getItemCount());
+        group.trySetResponse(ShardResponse.ofFailure(
+                new ShardId(index.indexId(), shardNumber),
+                ShardWriter.generateRequestId(shardNumber, index.getShardCount()),
+                group.getItemCount(),
+                WriteBlock.createRefusal(index)));
+        onComplete.run();
     }
 }

@@ -3,6 +3,7 @@ package io.seqstore.replication.idle;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.TimeBounds;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -29,6 +30,10 @@ public final class IdleShardTable {
     public static final class Entry {
         private volatile @Nullable String primaryNode;
         private volatile @Nullable Declaration declaration;
+
+        /** Null unless the shard is archived. Such bounds need no poll, because they never change. */
+        private volatile @Nullable TimeBounds archivedBounds;
+
         private long inSyncVersion = -1;
 
         private Entry() {}
@@ -56,6 +61,10 @@ public final class IdleShardTable {
 
         /** Returns bounds that cover every write to the shard that was acknowledged before the search began. */
         public TimeBounds getBounds(Entry entry) {
+            TimeBounds archivedBounds = entry.archivedBounds;
+            if (archivedBounds != null) {
+                return archivedBounds;
+            }
             Declaration declaration = entry.declaration;
             return declaration != null && answeredLogs.contains(declaration.source)
                     ? new TimeBounds(declaration.minMillis, declaration.maxMillis)
@@ -78,6 +87,9 @@ public final class IdleShardTable {
         delta.deletedNodes().forEach(logsByNode::remove);
         for (ShardMetadata shard : delta.changedShards()) {
             Entry entry = entries.computeIfAbsent(shard.shardId(), _ -> new Entry());
+            IndexArchive archive = IndexArchive.findArchive(updated, shard.shardId());
+            entry.archivedBounds =
+                    archive == null ? null : archive.getShard(shard.shardId()).timeBounds();
             entry.primaryNode = shard.primaryNode();
             entry.inSyncVersion = shard.inSyncVersion();
             entry.discardObsoleteDeclaration();

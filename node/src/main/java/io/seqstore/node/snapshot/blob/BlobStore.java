@@ -62,6 +62,9 @@ public interface BlobStore {
     /** Durably deletes those of the blobs that exist. */
     void deleteBlobs(String directory, List<String> names) throws IOException;
 
+    /** Deletes {@code directory}, which must be empty, if it exists. */
+    void deleteDirectory(String directory) throws IOException;
+
     /** Returns null if the store is locked. */
     @Nullable
     Lock tryLock() throws IOException;

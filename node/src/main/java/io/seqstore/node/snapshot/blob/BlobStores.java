@@ -67,6 +67,8 @@ public final class BlobStores {
     /** Blobs have their own checksums, and many S3 servers lack the newer checksum headers. */
     private synchronized S3Client getS3Client() {
         if (s3Client == null) {
+            // The JDK otherwise keeps 5 idle connections, and the parallel reads of archives would each open another.
+            System.getProperties().putIfAbsent("http.maxConnections", "128");
             S3ClientBuilder builder = S3Client.builder()
                     .region(Region.of(settings.get(S3_REGION)))
                     .forcePathStyle(settings.get(S3_PATH_STYLE))

@@ -110,6 +110,11 @@ record DirectoryBlobStore(Path root) implements BlobStore {
     }
 
     @Override
+    public void deleteDirectory(String directory) throws IOException {
+        Files.deleteIfExists(root.resolve(directory));
+    }
+
+    @Override
     public @Nullable Lock tryLock() throws IOException {
         DirectoryLock lock = DirectoryLock.tryAcquire(root, DirectoryLock.LOCK_NAME);
         return lock == null ? null : new FileLock(lock);

@@ -69,6 +69,9 @@ record S3BlobStore(S3Client client, S3Location location) implements BlobStore {
     public void createDirectory(String directory) {}
 
     @Override
+    public void deleteDirectory(String directory) {}
+
+    @Override
     public List<String> listNames(String directory) throws IOException {
         String prefix = location.resolveKey(directory + "/");
         return sendRequest(

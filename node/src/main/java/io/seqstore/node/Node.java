@@ -15,9 +15,14 @@ import io.seqstore.controller.ControllerSettings;
 import io.seqstore.controller.protocol.RuntimeFile;
 import io.seqstore.migration.ControllerMigration;
 import io.seqstore.node.admin.AdminService;
+import io.seqstore.node.admin.ArchiveHandlers;
 import io.seqstore.node.admin.NodeMetrics;
+import io.seqstore.node.archive.ArchiveSettings;
+import io.seqstore.node.archive.ArchivedShards;
+import io.seqstore.node.archive.ShardUploader;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.indexing.IndexingSettings;
+import io.seqstore.node.indexing.OperationSources;
 import io.seqstore.node.read.GetService;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.search.SearchSettings;
@@ -26,6 +31,7 @@ import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardRuntime;
 import io.seqstore.node.shard.SilenceMonitor;
+import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.warmup.PrimaryWarmup;
 import io.seqstore.node.warmup.SuccessorWarmup;
@@ -60,7 +66,8 @@ public final class Node implements AutoCloseable {
                     DataNodeSettings.ALL,
                     IndexingSettings.ALL,
                     SearchSettings.ALL,
-                    BlobStores.S3_SETTINGS)
+                    BlobStores.S3_SETTINGS,
+                    ArchiveSettings.ALL)
             .<Setting<?>>flatMap(List::stream)
             .toList();
 
@@ -75,6 +82,8 @@ public final class Node implements AutoCloseable {
     private final ShardRuntime shards;
 
     private final WriteService writeService;
+    private final BlobStores blobStores;
+    private final ArchivedShards archivedShards;
     private final GetService getService;
     private final AdminService adminService;
     private final SearchService searchService;
@@ -121,10 +130,23 @@ public final class Node implements AutoCloseable {
                 new BacklogCharges(peers, shards.getLocalCopies(), indexingService),
                 metricsRegistry);
         controller.addListener(writeService::applyMetadata);
+        blobStores = new BlobStores(settings, settings.get(SnapshotService.ALLOWED_ROOTS));
+        archivedShards = new ArchivedShards(
+                settings,
+                controller,
+                blobStores,
+                new OperationSources(controller::getMetadata, indexingService.getFieldTypes())::createSource);
+        resources.push(archivedShards);
+        archivedShards.registerMetrics(metricsRegistry);
+        new ShardUploader(controller, shards.getLocalCopies(), indexingService, blobStores).registerHandler(peers);
         getService = new GetService(
-                peers, shards.getLoops(), shards.getLocalCopies(), settings.get(NodeSettings.NODE_PROCESSORS));
+                peers,
+                shards.getLoops(),
+                shards.getLocalCopies(),
+                archivedShards,
+                settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(getService);
-        searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService);
+        searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService, archivedShards);
         resources.push(searchService);
         PrimaryWarmup warmup = new PrimaryWarmup(peers, shards.getLocalCopies(), indexingService, searchService);
         resources.push(warmup);
@@ -138,6 +160,7 @@ public final class Node implements AutoCloseable {
                 shards.getStorage(),
                 settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(adminService);
+        ArchiveHandlers.registerHandlers(peers, archivedShards, searchService::getSearchCpuNanos);
         searchService.registerMetrics(metricsRegistry);
         controller.addListener(searchService::observeMetadata);
         NodeMetrics.registerMetrics(metricsRegistry, shards, adminService, controller::getMetadata);
@@ -233,6 +256,14 @@ public final class Node implements AutoCloseable {
 
     public WriteService getWriteService() {
         return writeService;
+    }
+
+    public BlobStores getBlobStores() {
+        return blobStores;
+    }
+
+    public ArchivedShards getArchivedShards() {
+        return archivedShards;
     }
 
     public GetService getGetService() {

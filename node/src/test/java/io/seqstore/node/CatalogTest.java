@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -328,7 +329,8 @@ class CatalogTest {
         return new LifecycleService(
                 node.getSettings().withValue(LifecycleService.POLL_INTERVAL.key(), "20ms"),
                 catalog,
-                new RolloverService(catalog, node.getAdminService()));
+                new RolloverService(catalog, node.getAdminService()),
+                _ -> Optional.empty());
     }
 
     /** Runs {@code concurrentChange} between the first run of {@code plan} and its commit. */

@@ -128,7 +128,7 @@ public final class Server implements AutoCloseable {
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
-        lifecycle = new LifecycleService(settings, catalog, rollover);
+        lifecycle = new LifecycleService(settings, catalog, rollover, snapshots.getScheduler()::findEvidence);
         node.joinCluster(getHttpEndpoint()).thenRun(() -> {
             revocations.startAnswering();
             membership.complete(true);

@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Statistics and maintenance of the copies on all nodes. Thread-safe. */
@@ -49,6 +50,7 @@ public final class AdminService implements AutoCloseable {
     private final ExecutorService feedExecutor;
     private final CopyMaintenance maintenance;
     private final CopyVerifier verifier;
+    private final ArchiveStatistics archiveStatistics;
     private final OperationFeed feed;
 
     public AdminService(
@@ -65,6 +67,7 @@ public final class AdminService implements AutoCloseable {
         maintenanceExecutor = BoundedExecutors.createExecutor("admin", Math.clamp(processorCount / 2, 1, 8));
         feedExecutor = BoundedExecutors.createExecutor("operation-feed", 2);
         maintenance = new CopyMaintenance(peers, copies, searchIndices, storage, maintenanceExecutor);
+        archiveStatistics = new ArchiveStatistics(peers, STATISTICS_TIMEOUT);
         verifier = new CopyVerifier(peers, copies, maintenanceExecutor);
         feed = new OperationFeed(peers, copies, feedExecutor);
         peers.registerHandler(
@@ -88,7 +91,11 @@ public final class AdminService implements AutoCloseable {
                                     STATISTICS_TIMEOUT)
                             .thenApply(response -> response.readList(CopyStatistics::readFrom));
                 })
-                .thenApply(lists -> lists.stream().flatMap(List::stream).toList());
+                .thenCombine(
+                        archiveStatistics.fetchStatistics(indices),
+                        (lists, archived) -> Stream.concat(lists.stream(), archived.stream())
+                                .flatMap(List::stream)
+                                .toList());
     }
 
     /** Returns all copies on this node. */

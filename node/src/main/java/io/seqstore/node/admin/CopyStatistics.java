@@ -1,6 +1,9 @@
 package io.seqstore.node.admin;
 
+import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.ReceivedCounts;
+import io.seqstore.common.metadata.IndexArchive;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.DerivedIndices;
@@ -28,6 +31,40 @@ public record CopyStatistics(
         boolean isThrottled,
         ReceivedCounts received,
         long indexSearchCpuNanos) {
+    /** Presents an archived shard as its only copy, on the node that serves it. */
+    static CopyStatistics ofArchive(
+            String nodeName, ShardMetadata shard, IndexArchive.Shard archived, long indexSearchCpuNanos) {
+        long checkpoint = archived.checkpoint();
+        CopyStatus status = new CopyStatus(
+                shard.shardId(),
+                0,
+                archived.historyId(),
+                true,
+                true,
+                shard.primaryTerm(),
+                checkpoint,
+                checkpoint,
+                checkpoint,
+                checkpoint,
+                0,
+                null,
+                null,
+                new RangeSet(),
+                new RangeSet());
+        return new CopyStatistics(
+                nodeName,
+                status,
+                archived.documentCount(),
+                archived.sizeBytes(),
+                0,
+                DerivedIndices.Statistics.EMPTY,
+                0,
+                0,
+                false,
+                new ReceivedCounts(archived.receivedDocumentCount(), archived.receivedBytes()),
+                indexSearchCpuNanos);
+    }
+
     static CopyStatistics readFrom(WireReader reader) {
         return reader.readRecord(CopyStatistics::readFields);
     }

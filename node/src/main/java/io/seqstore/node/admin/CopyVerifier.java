@@ -4,10 +4,12 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.admin.ShardVerification.CopyDigest;
+import io.seqstore.node.archive.ServingNodes;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.MessageTypes;
@@ -78,6 +80,22 @@ final class CopyVerifier {
 
     private CompletableFuture<ShardVerification> compareCopies(ShardId shardId) {
         ClusterMetadata metadata = peers.getMetadata();
+        IndexArchive archive = IndexArchive.findArchive(metadata, shardId);
+        if (archive != null) {
+            String nodeName = ServingNodes.listNodes(metadata, shardId, _ -> true, peers::isSilent, 1).stream()
+                    .findFirst()
+                    .orElseThrow(() -> StoreException.ofUnavailableShard("no data node is running"));
+            return readDigest(
+                            nodeName,
+                            peers.sendRequest(
+                                    nodeName,
+                                    Lane.SEARCH,
+                                    MessageTypes.VERIFY_ARCHIVE,
+                                    new WireWriter().writeShardId(shardId),
+                                    DIGEST_TIMEOUT))
+                    .thenApply(digest -> new ShardVerification(
+                            shardId, archive.getShard(shardId).checkpoint(), List.of(digest)));
+        }
         ShardMetadata shard = metadata.getShard(shardId);
         List<String> nodeNames = shard.inSyncCopies().stream()
                 .map(InSyncCopy::nodeName)
@@ -103,13 +121,19 @@ final class CopyVerifier {
     }
 
     private CompletableFuture<CopyDigest> requestDigest(String nodeName, ShardId shardId, Bounds bounds) {
-        return peers.sendRequest(
+        return readDigest(
+                nodeName,
+                peers.sendRequest(
                         nodeName,
                         Lane.SEARCH,
                         MessageTypes.HISTORY_DIGEST,
                         bounds.writeTo(new WireWriter().writeShardId(shardId)),
-                        DIGEST_TIMEOUT)
-                .thenApply(response -> new CopyDigest(nodeName, response.readVarLong(), response.readString(), null))
+                        DIGEST_TIMEOUT));
+    }
+
+    private static CompletableFuture<CopyDigest> readDigest(String nodeName, CompletableFuture<WireReader> request) {
+        return request.thenApply(
+                        response -> new CopyDigest(nodeName, response.readVarLong(), response.readString(), null))
                 .exceptionally(failure -> {
                     StoreException cause = StoreException.from(failure);
                     if (cause.getStatus() != 500) {
@@ -132,8 +156,11 @@ final class CopyVerifier {
                 throw StoreException.ofUnavailableShard("the copy of shard " + shardId + " on node ["
                         + peers.getLocalNodeName() + "] has " + localBounds + ", which does not cover " + bounds);
             }
-            HistoryDigest digest = HistoryDigest.computeDigest(history, bounds.compactedSeqNo, bounds.checkpoint);
-            return new WireWriter().writeVarLong(digest.operationCount()).writeString(digest.digest());
+            return encodeDigest(HistoryDigest.computeDigest(history, bounds.compactedSeqNo, bounds.checkpoint));
         }
+    }
+
+    static WireWriter encodeDigest(HistoryDigest digest) {
+        return new WireWriter().writeVarLong(digest.operationCount()).writeString(digest.digest());
     }
 }

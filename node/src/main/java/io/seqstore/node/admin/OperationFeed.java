@@ -3,6 +3,7 @@ package io.seqstore.node.admin;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.SourceReader;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.read.ReadRouter;
 import io.seqstore.node.shard.LocalCopies;
@@ -33,21 +34,25 @@ final class OperationFeed {
             new Semaphore(Math.clamp(Runtime.getRuntime().maxMemory() / (32L * MAX_PAGE_BYTES), 1, 1024), true);
 
     private final Peers peers;
-    private final LocalCopies copies;
+
     private final ReadRouter router;
 
     OperationFeed(Peers peers, LocalCopies copies, Executor executor) {
         this.peers = peers;
-        this.copies = copies;
+
         router = new ReadRouter(peers);
         peers.registerHandler(MessageTypes.OPERATIONS, request -> {
             ShardId shardId = request.readShardId();
+
             return copies.passReadBarrier(shardId)
                     .thenApplyAsync(
                             ignored -> {
                                 pagePermits.acquireUninterruptibly();
                                 try {
-                                    return readLocalPage(shardId, request.readVarLong(), request.readVarInt());
+                                    return readLocalPage(
+                                            copies.getCopy(shardId).history(),
+                                            request.readVarLong(),
+                                            request.readVarInt());
                                 } finally {
                                     pagePermits.release();
                                 }
@@ -66,7 +71,14 @@ final class OperationFeed {
         return router.routeRead(
                         shardId,
                         preference,
-                        nodeName -> peers.sendRequest(nodeName, Lane.SEARCH, MessageTypes.OPERATIONS, request, TIMEOUT))
+                        nodeName -> peers.sendRequest(
+                                nodeName,
+                                Lane.SEARCH,
+                                IndexArchive.findArchive(peers.getMetadata(), shardId) == null
+                                        ? MessageTypes.OPERATIONS
+                                        : MessageTypes.ARCHIVED_OPERATIONS,
+                                request,
+                                TIMEOUT))
                 .thenApply(response -> {
                     long oldestAvailableSeqNo = response.readVarLong();
                     if (fromSeqNo < oldestAvailableSeqNo) {
@@ -76,8 +88,7 @@ final class OperationFeed {
                 });
     }
 
-    private WireWriter readLocalPage(ShardId shardId, long fromSeqNo, int size) {
-        History history = copies.getCopy(shardId).history();
+    static WireWriter readLocalPage(History history, long fromSeqNo, int size) {
         long checkpoint = history.getStableCheckpoint();
         List<OperationPage.Entry> entries = new ArrayList<>();
         SourceReader sources = new SourceReader();

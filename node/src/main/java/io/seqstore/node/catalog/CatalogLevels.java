@@ -39,10 +39,17 @@ public final class CatalogLevels {
                     IndexSettings.ofStoredValues(new TreeMap<>(update.values())).requireFeatureLevel(metadata);
                 case MetadataChange.PutEntry put
                 when put.kind().equals(LifecyclePolicy.ENTRIES.getKind()) -> {
-                    if (LifecyclePolicy.parseStored(parseJson(put.json()).path("policy"))
-                                    .readOnlyAge()
-                            != null) {
+                    LifecyclePolicy policy =
+                            LifecyclePolicy.parseStored(parseJson(put.json()).path("policy"));
+                    if (policy.readOnlyAge() != null) {
                         requireLevel(metadata, "action [readonly]");
+                    } else if (policy.archive() != null) {
+                        requireLevel(metadata, "action [searchable_snapshot]");
+                    } else if (policy.deleteOptions().snapshotPolicyName() != null) {
+                        requireLevel(metadata, "action [wait_for_snapshot]");
+                    } else if (policy.problem() == null
+                            && parseJson(put.json()).at("/policy/phases").has("frozen")) {
+                        requireLevel(metadata, "phase [frozen]");
                     }
                 }
                 case MetadataChange.PutMapping put -> checkMapping(metadata, parseJson(put.mappingJson()));

@@ -7,7 +7,9 @@ import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.ArchiveRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.AnalysisSettings;
@@ -45,6 +47,8 @@ public record IndexDefinition(
             LifecyclePolicy.READ_ONLY_APPLIED_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,
+            IndexArchive.SETTING_KEY,
+            ArchiveRequest.SETTING_KEY,
             IndexSettings.DATA_STREAM_ENABLED_KEY,
             IndexSettings.DATA_STREAM_RETENTION_KEY,
             AliasFence.EPOCH.key());

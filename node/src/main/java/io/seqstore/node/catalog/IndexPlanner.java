@@ -164,7 +164,12 @@ public final class IndexPlanner {
         editedGroups.put(dataStreamName, new IndexGroup(true, members));
     }
 
+    /** Keeps the snapshot of an archived index. */
     public void deleteIndex(IndexMetadata index) {
+        deleteIndex(index, /* deletesArchive= */ false);
+    }
+
+    void deleteIndex(IndexMetadata index, boolean deletesArchive) {
         for (String groupName : IndexGroup.findGroups(metadata, index.name()).keySet()) {
             IndexGroup group = getGroup(groupName);
             if (group.findMember(index.name()) == null) {
@@ -178,6 +183,7 @@ public final class IndexPlanner {
         }
         editedGroups.replaceAll((groupName, group) -> group.withoutMember(index.name()));
         if (deletedIndexNames.add(index.name())) {
+            ArchivePlanner.planRelease(this, index, deletesArchive);
             changes.add(new MetadataChange.DeleteIndex(
                     index.indexId(), MetadataChange.DeleteIndex.sumInSyncVersions(metadata, index)));
         }

@@ -33,12 +33,19 @@ final class LifecyclePlanner {
 
     record BlockWrites() implements Action {}
 
+    record RequestArchive() implements Action {}
+
+    record WithdrawArchiveRequest() implements Action {}
+
     record Delete() implements Action {}
 
     private LifecyclePlanner() {}
 
     /** Returns the steps for {@code index}, in order. {@code nowMillis} may be one node's clock, since each step checks its age again. */
     static List<Action> selectActions(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        if (ArchivePlanner.isRequestObsolete(metadata, index)) {
+            return List.of(new WithdrawArchiveRequest());
+        }
         Map<String, String> settings = index.settings().getValues();
         if (!settings.containsKey(LifecyclePolicy.POLICY_NAME_KEY)
                 && !settings.containsKey(ReplicaExpansion.SETTING_KEY)
@@ -46,7 +53,8 @@ final class LifecyclePlanner {
             return List.of();
         }
         List<Action> actions = new ArrayList<>();
-        if (!ReplicaExpansion.planChanges(index, metadata).isEmpty()) {
+        if (index.settings().getArchive() == null
+                && !ReplicaExpansion.planChanges(index, metadata).isEmpty()) {
             actions.add(new ExpandReplicas());
         }
         if (settings.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
@@ -63,16 +71,28 @@ final class LifecyclePlanner {
             actions.add(new Delete());
         } else if (isBlockable(metadata, index, nowMillis)) {
             actions.add(new BlockWrites());
+        } else if (ArchivePlanner.isRequestDue(metadata, index, nowMillis)) {
+            actions.add(new RequestArchive());
         }
         return actions;
     }
 
     /** Plans the deletion of an index if it has expired at {@code earliestMillis}, the earliest of several clocks. */
-    static void planDeletion(IndexPlanner planner, long indexId, long earliestMillis) {
+    static void planDeletion(
+            IndexPlanner planner, long indexId, long earliestMillis, @Nullable SnapshotEvidence evidence) {
         IndexMetadata index = planner.getMetadata().findIndex(indexId);
         if (index != null && isDeletable(planner.getMetadata(), index, earliestMillis)) {
-            planner.deleteIndex(index);
+            LifecyclePolicy policy = LifecyclePolicy.getPolicy(planner.getMetadata(), index);
+            if (hasRequiredSnapshot(index, policy, evidence)) {
+                planner.deleteIndex(index, policy.deleteOptions().deletesArchive());
+            }
         }
+    }
+
+    static boolean hasRequiredSnapshot(
+            IndexMetadata index, LifecyclePolicy policy, @Nullable SnapshotEvidence evidence) {
+        return policy.deleteOptions().snapshotPolicyName() == null
+                || (evidence != null && evidence.permitsDeletion(index, policy));
     }
 
     /** As {@link #planDeletion}, for the action {@code readonly}. */
@@ -86,11 +106,14 @@ final class LifecyclePlanner {
         }
     }
 
-    /** A pending successor is about to become a write index. */
     private static boolean isBlockable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        return LifecyclePolicy.getPolicy(metadata, index).isReadOnlyDue(index, nowMillis) && isRetired(metadata, index);
+    }
+
+    /** Returns whether a policy may block the writes of {@code index}. A pending successor is about to become a write index. */
+    static boolean isRetired(ClusterMetadata metadata, IndexMetadata index) {
         return RestoreBlock.findSource(index) == null
                 && !index.settings().getValues().containsKey(IndexSettings.ROLLOVER_SOURCE_ID_KEY)
-                && LifecyclePolicy.getPolicy(metadata, index).isReadOnlyDue(index, nowMillis)
                 && !isWriteIndex(metadata, index);
     }
 

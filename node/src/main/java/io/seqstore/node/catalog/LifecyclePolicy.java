@@ -26,7 +26,25 @@ public record LifecyclePolicy(
         @Nullable RolloverConditions rollover,
         @Nullable Duration readOnlyAge,
         @Nullable Duration deleteAge,
-        @Nullable String problem) {
+        @Nullable String problem,
+        @Nullable ArchiveAction archive,
+        DeleteOptions deleteOptions) {
+    /** The action {@code searchable_snapshot}, of the first phase that has it. */
+    record ArchiveAction(String phaseName, Duration age, String repositoryName, boolean forcesMerge) {}
+
+    /** @param snapshotPolicyName of the action {@code wait_for_snapshot}, or null */
+    record DeleteOptions(boolean deletesArchive, @Nullable String snapshotPolicyName) {
+        static final DeleteOptions DEFAULT = new DeleteOptions(true, null);
+    }
+
+    LifecyclePolicy(
+            @Nullable RolloverConditions rollover,
+            @Nullable Duration readOnlyAge,
+            @Nullable Duration deleteAge,
+            @Nullable String problem) {
+        this(rollover, readOnlyAge, deleteAge, problem, null, DeleteOptions.DEFAULT);
+    }
+
     public static final EntryType<JsonNode> ENTRIES = new EntryType<>("lifecycle_policy", JsonNode.class);
     public static final String POLICY_NAME_KEY = "index.lifecycle.name";
     static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
@@ -110,6 +128,10 @@ public record LifecyclePolicy(
                 && hasReachedAge(index, readOnlyAge, nowMillis);
     }
 
+    boolean isArchiveDue(IndexMetadata index, long nowMillis) {
+        return archive != null && hasReachedAge(index, archive.age, nowMillis);
+    }
+
     private boolean hasReachedAge(IndexMetadata index, @Nullable Duration age, long nowMillis) {
         return age != null
                 && !awaitsRollover(index)
@@ -140,9 +162,12 @@ public record LifecyclePolicy(
         RolloverConditions rollover = null;
         Duration readOnlyAge = null;
         Duration deleteAge = null;
+        ArchiveAction archive = null;
+        boolean deletesArchive = true;
+        String snapshotPolicyName = null;
         // Phases run in order, so one without a min_age starts no earlier than its predecessor.
         Duration phaseAge = Duration.ZERO;
-        for (String phaseName : List.of("hot", "warm", "cold", "delete")) {
+        for (String phaseName : List.of("hot", "warm", "cold", "frozen", "delete")) {
             JsonFields phase = new JsonFields(phaseName, IndexDefinition.getObject(phases, phaseName));
             Duration minimumAge = phase.getParsed("min_age", Duration.ZERO, Quantities::parseDuration);
             if (minimumAge.isNegative()
@@ -163,8 +188,18 @@ public record LifecyclePolicy(
                     throw StoreException.ofIllegalArgument("[rollover] requires a max_* condition");
                 }
             } else if (phaseName.equals("delete") && actions.getNode("delete") != null) {
-                JsonFields.ofSupportedKeys("delete", actions.requireNode("delete"), "delete_searchable_snapshot");
+                deletesArchive = JsonFields.ofSupportedKeys(
+                                "delete", actions.requireNode("delete"), "delete_searchable_snapshot")
+                        .getBoolean("delete_searchable_snapshot", true);
                 deleteAge = phaseAge;
+            }
+            if (phaseName.equals("delete") && actions.getNode("wait_for_snapshot") != null) {
+                snapshotPolicyName = JsonFields.ofSupportedKeys(
+                                "wait_for_snapshot", actions.requireNode("wait_for_snapshot"), "policy")
+                        .requireString("policy");
+            }
+            if (List.of("cold", "frozen").contains(phaseName) && actions.getNode("searchable_snapshot") != null) {
+                archive = parseArchiveAction(phaseName, phaseAge, actions.requireNode("searchable_snapshot"), archive);
             }
             if (!phaseName.equals("delete") && actions.getNode("readonly") != null) {
                 JsonFields.ofSupportedKeys("readonly", actions.requireNode("readonly"));
@@ -179,6 +214,29 @@ public record LifecyclePolicy(
             phase.rejectUnreadKeys();
         }
         phases.rejectUnreadKeys();
-        return new LifecyclePolicy(rollover, readOnlyAge, deleteAge, null);
+        return new LifecyclePolicy(
+                rollover, readOnlyAge, deleteAge, null, archive, new DeleteOptions(deletesArchive, snapshotPolicyName));
+    }
+
+    private static ArchiveAction parseArchiveAction(
+            String phaseName, Duration age, JsonNode json, @Nullable ArchiveAction earlier) {
+        JsonFields fields = JsonFields.ofSupportedKeys(
+                "searchable_snapshot",
+                json,
+                "snapshot_repository",
+                "force_merge_index",
+                "force_merge_on_clone",
+                "total_shards_per_node",
+                "replicate_for");
+        ArchiveAction action = new ArchiveAction(
+                phaseName,
+                age,
+                fields.requireString("snapshot_repository"),
+                fields.getBoolean("force_merge_index", true));
+        if (earlier != null && !earlier.repositoryName.equals(action.repositoryName)) {
+            throw StoreException.ofIllegalArgument(
+                    "all [searchable_snapshot] actions of a policy must use the same [snapshot_repository]");
+        }
+        return earlier != null ? earlier : action;
     }
 }

@@ -16,15 +16,19 @@ import io.seqstore.node.catalog.LifecyclePlanner.BlockWrites;
 import io.seqstore.node.catalog.LifecyclePlanner.ConfirmDate;
 import io.seqstore.node.catalog.LifecyclePlanner.Delete;
 import io.seqstore.node.catalog.LifecyclePlanner.ExpandReplicas;
+import io.seqstore.node.catalog.LifecyclePlanner.RequestArchive;
 import io.seqstore.node.catalog.LifecyclePlanner.RollOver;
+import io.seqstore.node.catalog.LifecyclePlanner.WithdrawArchiveRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import org.jspecify.annotations.Nullable;
@@ -60,10 +64,21 @@ public final class LifecycleService implements AutoCloseable {
     private final Catalog catalog;
     private final RolloverService rolloverService;
 
+    private final Function<String, Optional<SnapshotEvidence>> evidenceReader;
+
     private record Step(IndexMetadata index, List<Action> actions) {}
 
-    /** Starts polling, unless the interval is 0 or -1. */
-    public LifecycleService(Settings settings, Catalog catalog, RolloverService rolloverService) {
+    /**
+     * Starts polling, unless the interval is 0 or -1.
+     *
+     * @param evidenceReader takes the name of a snapshot policy, and may block
+     */
+    public LifecycleService(
+            Settings settings,
+            Catalog catalog,
+            RolloverService rolloverService,
+            Function<String, Optional<SnapshotEvidence>> evidenceReader) {
+        this.evidenceReader = evidenceReader;
         this.nodeName = settings.get(NodeSettings.NODE_NAME);
         this.catalog = catalog;
         this.rolloverService = rolloverService;
@@ -142,6 +157,12 @@ public final class LifecycleService implements AutoCloseable {
                     case ConfirmDate _ -> confirmDate(index, streamName);
                     case RollOver rollover -> rollOverIndex(index, rollover);
                     case BlockWrites _ -> blockWrites(index, streamName);
+                    case RequestArchive _ -> requestArchive(index);
+                    case WithdrawArchiveRequest _ ->
+                        ArchivePlanner.commitPlan(
+                                catalog,
+                                index.indexId(),
+                                planner -> ArchivePlanner.planWithdrawal(planner, index.indexId()));
                     case Delete _ -> deleteIndex(index, streamName);
                 }
             }
@@ -198,6 +219,14 @@ public final class LifecycleService implements AutoCloseable {
                 planner -> LifecyclePlanner.planWriteBlock(planner, index.indexId(), earliestMillis));
     }
 
+    private void requestArchive(IndexMetadata index) {
+        long earliestMillis = sampleEarliestMillis();
+        ArchivePlanner.commitPlan(
+                catalog,
+                index.indexId(),
+                planner -> ArchivePlanner.planRequest(planner, index.indexId(), earliestMillis));
+    }
+
     private long sampleEarliestMillis() {
         ClockSample clocks = catalog.getMetadataAccess().sampleClocks();
         if (!clocks.isConfirmed()) {
@@ -208,11 +237,19 @@ public final class LifecycleService implements AutoCloseable {
     }
 
     private void deleteIndex(IndexMetadata index, @Nullable String streamName) {
+        LifecyclePolicy policy =
+                LifecyclePolicy.getPolicy(catalog.getMetadataAccess().getMetadata(), index);
+        SnapshotEvidence evidence = Optional.ofNullable(policy.deleteOptions().snapshotPolicyName())
+                .flatMap(evidenceReader)
+                .orElse(null);
+        if (!LifecyclePlanner.hasRequiredSnapshot(index, policy, evidence)) {
+            return;
+        }
         long earliestMillis = sampleEarliestMillis();
         ClusterMetadata committed = catalog.commitGroupPlan(
                 streamName,
                 /* acceptsDataLoss= */ false,
-                planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), earliestMillis));
+                planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), earliestMillis, evidence));
         if (committed.findIndex(index.indexId()) == null) {
             LOGGER.info("deleted index [{}]: it reached the delete phase of its lifecycle policy", index.name());
         }

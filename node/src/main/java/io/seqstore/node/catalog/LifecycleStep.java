@@ -1,12 +1,14 @@
 package io.seqstore.node.catalog;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ArchiveRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the lifecycle policy of an index waits for, in Elasticsearch's terms. Only the phases {@code hot} and {@code delete} act here.
+ * What the lifecycle policy of an index waits for, in Elasticsearch's terms. The phase {@code warm} is never reported.
  *
  * @param originMillis the time from which {@code min_age} counts
  * @param problem why the policy cannot proceed, or null
@@ -72,7 +74,11 @@ public record LifecycleStep(
                     "the index has not rolled over, and is not the write index of a data stream or of index.lifecycle.rollover_alias");
         }
         if (!policy.isExpired(index, nowMillis)) {
-            return new LifecycleStep(policyName, originMillis, "hot", "complete", "complete", null);
+            return computeArchiveStep(metadata, index, policy, policyName, nowMillis);
+        }
+        if (policy.deleteOptions().snapshotPolicyName() != null && !LifecyclePlanner.isWriteIndex(metadata, index)) {
+            return new LifecycleStep(
+                    policyName, originMillis, "delete", "wait_for_snapshot", "wait-for-snapshot", null);
         }
         return LifecyclePlanner.isWriteIndex(metadata, index)
                 ? new LifecycleStep(
@@ -83,5 +89,34 @@ public record LifecycleStep(
                         "ERROR",
                         "a write index is never deleted; add a rollover to the policy")
                 : new LifecycleStep(policyName, originMillis, "delete", "delete", "delete", null);
+    }
+
+    private static LifecycleStep computeArchiveStep(
+            ClusterMetadata metadata, IndexMetadata index, LifecyclePolicy policy, String policyName, long nowMillis) {
+        long originMillis = LifecyclePolicy.getAgeOriginMillis(index);
+        LifecyclePolicy.ArchiveAction action = policy.archive();
+        ArchiveRequest request = index.settings().getArchiveRequest();
+        if (action == null
+                || (index.settings().getArchive() == null
+                        && request == null
+                        && !policy.isArchiveDue(index, nowMillis))) {
+            return new LifecycleStep(policyName, originMillis, "hot", "complete", "complete", null);
+        } else if (index.settings().getArchive() != null) {
+            return new LifecycleStep(policyName, originMillis, action.phaseName(), "complete", "complete", null);
+        }
+        String problem = request != null ? request.failure() : null;
+        if (RepositoryLocations.ENTRIES.findValue(metadata, action.repositoryName()) == null) {
+            problem = RepositoryLocations.createMissingError(action.repositoryName())
+                    .getReason();
+        } else if (LifecyclePlanner.isWriteIndex(metadata, index)) {
+            problem = "a write index is never archived; add a rollover to the policy";
+        }
+        return new LifecycleStep(
+                policyName,
+                originMillis,
+                action.phaseName(),
+                "searchable_snapshot",
+                problem == null ? "create-snapshot" : "ERROR",
+                problem);
     }
 }

@@ -71,8 +71,9 @@ public final class WriteBlocks {
             }
         }
         return indices.stream()
-                .filter(index -> metadata.getShards(index).stream()
-                        .allMatch(shard -> WriteBlock.isSettled(shard, primaries.get(shard.shardId()))))
+                .filter(index -> index.settings().getArchive() != null
+                        || metadata.getShards(index).stream()
+                                .allMatch(shard -> WriteBlock.isSettled(shard, primaries.get(shard.shardId()))))
                 .map(IndexMetadata::indexId)
                 .toList();
     }

@@ -4,6 +4,7 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.OperationType;
+import io.seqstore.node.archive.ShardBlobs;
 import io.seqstore.node.snapshot.blob.BlobInputStream;
 import io.seqstore.storage.History;
 import io.seqstore.storage.io.DataFile;
@@ -69,6 +70,11 @@ final class IncrementFile {
 
     /** Passes each verified batch of {@code shard} to {@code consumer}, in order. */
     static void readBatches(Repository repository, Snapshot.Shard shard, Consumer<Batch> consumer) throws IOException {
+        if (shard.archived() != null) {
+            new ShardBlobs(repository.getStore(), shard.archived().snapshotName())
+                    .openHistory(shard.archived().content())
+                    .forEachBatch(consumer);
+        }
         for (Snapshot.Increment increment : shard.increments()) {
             String key = Repository.getIncrementKey(increment.fileId());
             Path path = repository.describeKey(key);

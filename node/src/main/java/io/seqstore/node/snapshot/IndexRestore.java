@@ -2,6 +2,7 @@ package io.seqstore.node.snapshot;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexPlanner;
@@ -100,9 +101,15 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
     }
 
     private void fillIndex(Repository repository, Snapshot.Index source, IndexMetadata target) {
+        IndexArchive archive = target.settings().getArchive();
+        if (archive != null) {
+            mountIndex(new ArchiveSnapshot(repository, archive.snapshotName()), source, target);
+            return;
+        }
         if (RestorePlan.defersDynamicFields(source, target)) {
             restoreDynamicFields(source, target);
         }
+
         // After the dynamic fields, because a later mapping can redefine one.
         List<Integer> mappingVersions =
                 source.earlierMappings().isEmpty() ? List.of() : restoreMappingVersions(source, target);
@@ -114,6 +121,23 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
                 .join();
         // A request for the mapping may have opened a view of the incomplete index.
         searchService.refreshShards(target.getShardIds()).join();
+    }
+
+    private void mountIndex(ArchiveSnapshot snapshot, Snapshot.Index source, IndexMetadata target) {
+        ClusterMetadata current = catalog.getMetadataAccess()
+                .commitChanges(metadata -> RestoreBlock.findSource(metadata.getIndex(target.indexId())) == null
+                        ? List.of()
+                        : FieldCatalogs.planMount(metadata, target.indexId(), source.decodeDynamicFields()));
+        while (!MappingHistory.planExactVersion(source, current, target.indexId())
+                .isEmpty()) {
+            current = catalog.getMetadataAccess()
+                    .commitChanges(metadata -> MappingHistory.planExactVersion(source, metadata, target.indexId()));
+        }
+        String clusterUuid = current.getClusterUuid();
+        SnapshotService.callRepository(() -> {
+            snapshot.pinSnapshot(clusterUuid, target.indexId());
+            return true;
+        });
     }
 
     /** One at a time, so that each index can share the field set of an earlier one. */

@@ -70,6 +70,19 @@ final class MappingHistory {
                 .toList();
     }
 
+    /** As {@link #planNextVersions}, for one version and under its number in {@code source}, which the segments of an archive record. */
+    static List<MetadataChange> planExactVersion(Snapshot.Index source, ClusterMetadata metadata, long targetId) {
+        IndexMetadata target = metadata.getIndex(targetId);
+        List<String> mappings = listMappings(source);
+        if (RestoreBlock.findSource(target) == null || target.getMappingVersion() + 1 >= mappings.size()) {
+            return List.of();
+        }
+        String json = mappings.get(target.getMappingVersion() + 1);
+        // The controller adds no version for an equal text.
+        return List.of(new MetadataChange.PutMapping(
+                targetId, target.getMappingVersion(), json.equals(target.getMappingJson()) ? json + " " : json));
+    }
+
     /** Returns the version in {@code target} of each mapping version of {@code source}, or none if that has no history. */
     static List<Integer> translateVersions(Snapshot.Index source, IndexMetadata target) {
         return listMappings(source).stream()

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
+import io.seqstore.node.archive.ArchiveKeys;
 import io.seqstore.node.snapshot.blob.BlobStore;
 import java.io.Closeable;
 import java.io.IOException;
@@ -114,11 +115,11 @@ public final class Repository {
         return callBlocking(store::isLockedByThisProcess);
     }
 
-    private <T> T callBlocking(Callable<T> action) throws IOException {
+    <T> T callBlocking(Callable<T> action) throws IOException {
         return RepositoryThreads.callAction(getLocation(), ShardTasks.TASK_TIMEOUT, action);
     }
 
-    private void runBlocking(IORunnable action) throws IOException {
+    void runBlocking(IORunnable action) throws IOException {
         callBlocking(() -> {
             action.run();
             return true;
@@ -138,7 +139,7 @@ public final class Repository {
      * the cluster. One whose coordinator died is reported as failed.
      */
     public void visitSnapshots(Predicate<String> nameFilter, Consumer<Snapshot> consumer) throws IOException {
-        for (String name : listSnapshotNames()) {
+        for (String name : listAllNames()) {
             try {
                 if (nameFilter.test(name)) {
                     synchronized (monitors.listings) {
@@ -153,9 +154,22 @@ public final class Repository {
         }
     }
 
-    /** Returns the names in alphabetical order. */
-    public List<String> listSnapshotNames() throws IOException {
-        return callBlocking(() -> store.listNames(SNAPSHOT_DIRECTORY)).stream()
+    /** Returns the names of the snapshots, and then those of the archives. */
+    public List<String> listAllNames() throws IOException {
+        List<String> names = new ArrayList<>(listSnapshotNames());
+        if (callBlocking(() -> store.hasDirectory(ArchiveKeys.ROOT_DIRECTORY))) {
+            names.addAll(listDescriptions(ArchiveKeys.ROOT_DIRECTORY));
+        }
+        return names;
+    }
+
+    /** Returns the names in alphabetical order, without the archives, which share no file or lock with other snapshots. */
+    List<String> listSnapshotNames() throws IOException {
+        return listDescriptions(SNAPSHOT_DIRECTORY);
+    }
+
+    private List<String> listDescriptions(String directory) throws IOException {
+        return callBlocking(() -> store.listNames(directory)).stream()
                 .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
                 .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
                 .toList();
@@ -194,18 +208,19 @@ public final class Repository {
                 if (snapshotLock == null
                         || (!restoredUuids.isEmpty()
                                 && restoredUuids.contains(readSnapshot(name).uuid()))) {
-                    throw new StoreException(
-                            503,
-                            "concurrent_snapshot_execution_exception",
-                            "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
+                    throw createRestoreConflict(name);
                 }
                 verifyLock(lock, lockVerifier);
                 recordDeletion(name, lock);
                 deleteUnusedIncrements(otherNames, lock);
                 lock.confirmOwnership();
-                store.deleteBlobs(SNAPSHOT_DIRECTORY, List.of(name + SNAPSHOT_SUFFIX, name + LOCK_SUFFIX));
+                deleteDescription(name);
             }
         });
+    }
+
+    void deleteDescription(String name) throws IOException {
+        store.deleteBlobs(getDescriptionDirectory(name), List.of(name + SNAPSHOT_SUFFIX, name + LOCK_SUFFIX));
     }
 
     /** The safety of a lock that can expire does not rest on exclusion. */
@@ -218,9 +233,7 @@ public final class Repository {
     /** Makes the snapshot unrestorable but keeps it listed, so that an interrupted deletion can be repeated. */
     private void recordDeletion(String name, BlobStore.Lock lock) throws IOException {
         try {
-            Snapshot deleted = readListedSnapshot(name)
-                    .withoutContent()
-                    .withFailure("its deletion is incomplete; if that was interrupted, repeat it");
+            Snapshot deleted = describeDeletion(name);
             store.updateBlob(getSnapshotKey(name), _ -> {
                 lock.confirmOwnership();
                 return SnapshotFile.encodeSnapshot(deleted);
@@ -231,6 +244,12 @@ public final class Repository {
             lock.confirmOwnership();
             store.deleteBlobs(SNAPSHOT_DIRECTORY, List.of(name + SNAPSHOT_SUFFIX));
         }
+    }
+
+    Snapshot describeDeletion(String name) throws IOException {
+        return readListedSnapshot(name)
+                .withoutContent()
+                .withFailure("its deletion is incomplete; if that was interrupted, repeat it");
     }
 
     /** Keeps {@code snapshot} from being deleted, by any cluster, until the result is closed or the process ends. */
@@ -378,7 +397,7 @@ public final class Repository {
     }
 
     /** Reports a corrupt description as a failed snapshot, so that the others stay usable. */
-    private Snapshot readListedSnapshot(String name) throws IOException {
+    Snapshot readListedSnapshot(String name) throws IOException {
         try {
             return readSnapshotFile(name);
         } catch (CorruptDataException failure) {
@@ -443,6 +462,13 @@ public final class Repository {
         return Path.of(getLocation(), key);
     }
 
+    static StoreException createRestoreConflict(String name) {
+        return new StoreException(
+                503,
+                "concurrent_snapshot_execution_exception",
+                "snapshot [" + name + "] is being restored; complete the restore, or delete its indices");
+    }
+
     public static StoreException createMissingError(String name) {
         return new StoreException(404, "snapshot_missing_exception", "snapshot [" + name + "] is missing");
     }
@@ -451,11 +477,15 @@ public final class Repository {
         return snapshot.outcome().state() == Snapshot.State.IN_PROGRESS;
     }
 
-    private static String getSnapshotKey(String name) {
-        return SNAPSHOT_DIRECTORY + "/" + validateName(name) + SNAPSHOT_SUFFIX;
+    private static String getDescriptionDirectory(String name) {
+        return ArchiveKeys.isArchiveName(name) ? ArchiveKeys.ROOT_DIRECTORY : SNAPSHOT_DIRECTORY;
     }
 
-    private static String getLockKey(String name) {
-        return SNAPSHOT_DIRECTORY + "/" + validateName(name) + LOCK_SUFFIX;
+    static String getSnapshotKey(String name) {
+        return getDescriptionDirectory(name) + "/" + validateName(name) + SNAPSHOT_SUFFIX;
+    }
+
+    static String getLockKey(String name) {
+        return getDescriptionDirectory(name) + "/" + validateName(name) + LOCK_SUFFIX;
     }
 }

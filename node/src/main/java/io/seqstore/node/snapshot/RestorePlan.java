@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -22,6 +24,7 @@ import io.seqstore.node.catalog.RestoredMembers;
 import io.seqstore.node.catalog.RestoredMembers.WriteIndexState;
 import io.seqstore.node.catalog.RolloverPlanner;
 import io.seqstore.node.catalog.Templates;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
@@ -44,7 +47,11 @@ import org.jspecify.annotations.Nullable;
  * @param targetNames the name of each index to restore, by its name in the snapshot
  */
 public record RestorePlan(
-        Snapshot snapshot, Map<String, String> targetNames, boolean includeAliases, boolean includeGlobalState) {
+        Snapshot snapshot,
+        Map<String, String> targetNames,
+        boolean includeAliases,
+        boolean includeGlobalState,
+        @Nullable MountOptions mount) {
     /** Half of what a controller accepts, which leaves room for data streams. */
     static final int MAX_TRANSACTION_BYTES = 2 << 20;
 
@@ -331,9 +338,23 @@ public record RestorePlan(
             // A rollover would derive the next name from the original one.
             settings.remove(IndexPlanner.PROVIDED_NAME_KEY);
         }
+        if (mount != null) {
+            prepareMount(planner, mount, targetName);
+            mount.applySettings(snapshot, index, settings);
+        }
         planner.addChange(
                 new MetadataChange.RequireEntry(IndexGroup.ENTRIES.getKind(), targetName, MetadataEntry.ABSENT));
         planner.addChange(new MetadataChange.CreateIndex(targetName, settings, getInitialMapping(index)));
+    }
+
+    private static void prepareMount(IndexPlanner planner, MountOptions mount, String targetName) {
+        FeatureLevels.requireLevel(planner.getMetadata(), Release.FEATURE_LEVEL_0_4_0, "a mount");
+        var _ = RepositoryLocations.getLocation(planner.getMetadata(), mount.repositoryName());
+        if (isBackingIndex(targetName) && !precedesWriteIndex(planner.getMetadata(), targetName)) {
+            throw createError(
+                    "[" + targetName
+                            + "] would be the write index of its data stream, and refuse all writes; create or roll over the data stream first, or set [renamed_index]");
+        }
     }
 
     private static boolean precedesWriteIndex(ClusterMetadata metadata, String indexName) {

@@ -1,8 +1,10 @@
 package io.seqstore.node.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An authorized restore, in a form that is small enough for the cluster metadata.
@@ -15,7 +17,8 @@ public record RestoreRequest(
         String snapshotUuid,
         List<Integer> indexNumbers,
         IndexRenaming renaming,
-        boolean includeAliases) {
+        boolean includeAliases,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MountOptions mount) {
 
     /** Throws status 404 if {@code snapshot} has replaced the one of this request. */
     public RestorePlan createPlan(Snapshot snapshot, boolean includeGlobalState) {
@@ -25,8 +28,8 @@ public record RestoreRequest(
         Map<String, String> targetNames = new TreeMap<>();
         for (int number : indexNumbers) {
             String name = snapshot.indices().get(number).name();
-            targetNames.put(name, renaming.renameIndex(name));
+            targetNames.put(name, mount != null ? mount.targetName() : renaming.renameIndex(name));
         }
-        return new RestorePlan(snapshot, targetNames, includeAliases, includeGlobalState);
+        return new RestorePlan(snapshot, targetNames, includeAliases, includeGlobalState, mount);
     }
 }

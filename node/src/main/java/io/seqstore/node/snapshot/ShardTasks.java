@@ -9,6 +9,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.archive.ArchivedShards;
 import io.seqstore.node.read.ReadRouter;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
@@ -64,11 +65,13 @@ final class ShardTasks {
     private final Peers peers;
     private final LocalCopies copies;
     private final BlobStores stores;
+    private final ArchivedShards archives;
 
     /** By location, so that a hung mount delays no other. A queue holds at most one task per local copy and running request. */
     private final Map<String, Executor> executors = new ConcurrentHashMap<>();
 
-    ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, BlobStores stores) {
+    ShardTasks(Peers peers, LocalCopies copies, WriteService writeService, BlobStores stores, ArchivedShards archives) {
+        this.archives = archives;
         this.peers = peers;
         this.copies = copies;
         this.stores = stores;
@@ -148,7 +151,7 @@ final class ShardTasks {
     }
 
     /** Repeats {@code check}, which may block, until {@code response} is done, and fails that if the check does. */
-    private static void watchResponse(CompletableFuture<?> response, Callable<?> check) {
+    static void watchResponse(CompletableFuture<?> response, Callable<?> check) {
         CompletableFuture.delayedExecutor(LIVENESS_CHECK_MILLIS, TimeUnit.MILLISECONDS, Thread::startVirtualThread)
                 .execute(() -> {
                     try {
@@ -169,8 +172,11 @@ final class ShardTasks {
             Executor executor = executors.computeIfAbsent(
                     task.location, _ -> RepositoryThreads.createExecutor("snapshot-", CONCURRENT_TASK_COUNT));
             // A task does not start once its response has failed.
-            CompletableFuture<WireWriter> response = copies.passReadBarrier(task.shardId)
-                    .thenApplyAsync(seqNo -> encodeJson(SnapshotService.callRepository(handler.apply(task))), executor);
+            CompletableFuture<?> barrier = archives.isArchived(task.shardId)
+                    ? archives.passReadBarrier()
+                    : copies.passReadBarrier(task.shardId);
+            CompletableFuture<WireWriter> response = barrier.thenApplyAsync(
+                    _ -> encodeJson(SnapshotService.callRepository(handler.apply(task))), executor);
             watchResponse(response, () -> {
                 repository.verifyId(null);
                 return true;
@@ -181,35 +187,50 @@ final class ShardTasks {
 
     private Snapshot.Shard writeIncrement(Task task) throws IOException {
         Repository repository = new Repository(stores.openStore(task.location));
+        if (archives.isArchived(task.shardId)) {
+            // A backup must outlive the archive, so it has the operations too.
+            return archives.runScan(
+                    task.shardId,
+                    (blobs, shard) -> extendShard(
+                            repository, task, blobs.openHistory(shard), shard.historyId(), shard.sizeBytes()));
+        }
         LocalCopy copy = copies.getCopy(task.shardId);
         History history = copy.history();
         try (var _ = history.acquireLease(Operation.NO_SEQ_NO)) {
             // The copy may have been replaced while the task was queued.
             copies.passReadBarrier(task.shardId).join();
             long unreplayableSeqNo = history.getUnreplayableSeqNo();
-            long checkpoint = history.getStableCheckpoint();
-            boolean reusable = task.shard.historyId() == copy.historyId()
-                    && task.shard.computeCheckpoint() >= unreplayableSeqNo
-                    && task.shard.computeSizeBytes()
-                            <= Math.max(
-                                    MIN_REPLACED_BYTES,
-                                    MAX_SIZE_RATIO
-                                            * copy.store().getStatistics().sizeBytes())
-                    && repository.containsFiles(task.shard)
-                    && isPrefix(task.shard, history)
-                    && ((!task.verifiesReusedFiles && unreplayableSeqNo < 0)
-                            || IncrementFile.isReusable(repository, task.shard, unreplayableSeqNo));
-            Snapshot.Shard base = reusable ? task.shard : Snapshot.Shard.EMPTY;
-            List<Snapshot.Increment> increments = new ArrayList<>(base.increments());
-            if (checkpoint > base.computeCheckpoint()) {
-                increments.add(IncrementFile.writeRange(repository, history, base.computeCheckpoint() + 1, checkpoint));
-            }
+            Snapshot.Shard shard = extendShard(
+                    repository,
+                    task,
+                    history,
+                    copy.historyId(),
+                    copy.store().getStatistics().sizeBytes());
             if (!copy.equals(copies.findCopy(task.shardId)) || history.getUnreplayableSeqNo() != unreplayableSeqNo) {
                 throw StoreException.ofUnavailableShard(
                         "the copy of shard " + task.shardId + " was replaced during its snapshot");
             }
-            return new Snapshot.Shard(copy.historyId(), increments);
+            return shard;
         }
+    }
+
+    private static Snapshot.Shard extendShard(
+            Repository repository, Task task, History history, long historyId, long sizeBytes) throws IOException {
+        long unreplayableSeqNo = history.getUnreplayableSeqNo();
+        long checkpoint = history.getStableCheckpoint();
+        boolean reusable = task.shard.historyId() == historyId
+                && task.shard.computeCheckpoint() >= unreplayableSeqNo
+                && task.shard.computeSizeBytes() <= Math.max(MIN_REPLACED_BYTES, MAX_SIZE_RATIO * sizeBytes)
+                && repository.containsFiles(task.shard)
+                && isPrefix(task.shard, history)
+                && ((!task.verifiesReusedFiles && unreplayableSeqNo < 0)
+                        || IncrementFile.isReusable(repository, task.shard, unreplayableSeqNo));
+        Snapshot.Shard base = reusable ? task.shard : Snapshot.Shard.EMPTY;
+        List<Snapshot.Increment> increments = new ArrayList<>(base.increments());
+        if (checkpoint > base.computeCheckpoint()) {
+            increments.add(IncrementFile.writeRange(repository, history, base.computeCheckpoint() + 1, checkpoint));
+        }
+        return new Snapshot.Shard(historyId, increments, null);
     }
 
     /** Returns whether {@code history}, cut at the checkpoint of {@code shard}, ends with the same operation. */

@@ -1,16 +1,25 @@
 package io.seqstore.node.snapshot;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.batch.Operation;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Setting;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +29,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -74,6 +84,7 @@ public record Snapshot(
     /**
      * @param earlierMappings the JSON of the mapping versions before {@code mappingJson}, by version; empty if a release before 0.3.0 took the snapshot
      * @param shards in shard order, and empty unless the snapshot succeeded
+     * @param dynamicFields in an archive, {@link DynamicFields#writeTo} in base64. Its segments need every variant, and {@code mappingJson} has only the first.
      */
     public record Index(
             String name,
@@ -84,7 +95,20 @@ public record Snapshot(
             @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
             List<String> earlierMappings,
 
-            List<Shard> shards) {
+            List<Shard> shards,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            String dynamicFields) {
+        Index(
+                String name,
+                long indexId,
+                Map<String, String> settings,
+                String mappingJson,
+                List<String> earlierMappings,
+                List<Shard> shards) {
+            this(name, indexId, settings, mappingJson, earlierMappings, shards, null);
+        }
+
         /** Most indices share their mapping. */
         public Index {
             mappingJson = mappingJson.intern();
@@ -92,7 +116,33 @@ public record Snapshot(
         }
 
         Index withEarlierMappings(List<String> mappings) {
-            return new Index(name, indexId, settings, mappingJson, mappings, shards);
+            return new Index(name, indexId, settings, mappingJson, mappings, shards, dynamicFields);
+        }
+
+        Index withDynamicFields(DynamicFields fields) {
+            WireWriter writer = new WireWriter();
+            fields.writeTo(writer);
+            return new Index(
+                    name,
+                    indexId,
+                    settings,
+                    mappingJson,
+                    earlierMappings,
+                    shards,
+                    Base64.getEncoder().encodeToString(writer.toByteArray()));
+        }
+
+        DynamicFields decodeDynamicFields() {
+            return DynamicFields.readFrom(new WireReader(Base64.getDecoder().decode(requireNonNull(dynamicFields))));
+        }
+
+        /** Returns no shards unless the snapshot is an archive. */
+        List<IndexArchive.Shard> listArchivedShards() {
+            return shards.stream()
+                    .map(Shard::archived)
+                    .filter(Objects::nonNull)
+                    .map(ArchivedShard::content)
+                    .toList();
         }
 
         /** A successful snapshot omits such an index. */
@@ -113,9 +163,28 @@ public record Snapshot(
         }
     }
 
-    /** The history of a shard, as increments with adjacent ranges that start at 0. */
-    public record Shard(long historyId, List<Increment> increments) {
-        static final Shard EMPTY = new Shard(0, List.of());
+    /** The blobs of a shard in the archive snapshot {@code snapshotName}. */
+    public record ArchivedShard(String snapshotName, IndexArchive.Shard content) {}
+
+    /**
+     * The history of a shard, as increments with adjacent ranges that start at 0.
+     *
+     * @param archived replaces the increments in an archive snapshot, and is otherwise null
+     */
+    public record Shard(
+            long historyId,
+            List<Increment> increments,
+
+            @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
+            ArchivedShard archived) {
+        static final Shard EMPTY = new Shard(0, List.of(), null);
+
+        /** Returns the size of each file. The two blobs of an archived shard count as one. */
+        public LongStream listFileSizes() {
+            return archived != null
+                    ? LongStream.of(archived.content.sizeBytes())
+                    : increments.stream().mapToLong(Increment::sizeBytes);
+        }
 
         long computeCheckpoint() {
             return increments.isEmpty() ? -1 : increments.getLast().toSeqNo;
@@ -131,7 +200,7 @@ public record Snapshot(
         }
 
         long computeSizeBytes() {
-            return increments.stream().mapToLong(Increment::sizeBytes).sum();
+            return listFileSizes().sum();
         }
     }
 
@@ -154,7 +223,40 @@ public record Snapshot(
         }
     }
 
-    public List<Increment> listIncrements() {
+    /** Returns a snapshot of {@code indices} that is in progress, and has no content yet. */
+    static Snapshot describeIndices(
+            String name,
+            ClusterMetadata metadata,
+            List<IndexMetadata> indices,
+            Map<String, IndexGroup> groups,
+            Map<String, Map<String, String>> globalEntries) {
+        return new Snapshot(
+                name,
+                UUID.randomUUID().toString(),
+                metadata.getClusterUuid(),
+                FaultPoints.getWallClockMillis(),
+                new Outcome(State.IN_PROGRESS, 0, 0, null),
+                indices.stream().map(Snapshot::describeIndex).toList(),
+                groups,
+                globalEntries,
+                /* hasMappingHistory= */ true,
+                null);
+    }
+
+    private static Index describeIndex(IndexMetadata index) {
+        Map<String, String> settings = new TreeMap<>(index.settings().getValues());
+        IndexSettings.ARCHIVE_KEYS.forEach(settings::remove);
+        return new Index(index.name(), index.indexId(), settings, index.getMappingJson(), List.of(), List.of());
+    }
+
+    public long computeSizeBytes() {
+        return indices.stream()
+                .flatMap(index -> index.shards.stream())
+                .mapToLong(Shard::computeSizeBytes)
+                .sum();
+    }
+
+    List<Increment> listIncrements() {
         return indices.stream()
                 .flatMap(index -> index.shards.stream())
                 .flatMap(shard -> shard.increments.stream())
@@ -166,10 +268,12 @@ public record Snapshot(
         Set<Increment> reusableIncrements = previousShards.stream()
                 .flatMap(shard -> shard.increments.stream())
                 .collect(Collectors.toSet());
-        long addedBytes = withOutcome(outcome, storedIndices).listIncrements().stream()
-                .filter(increment -> !reusableIncrements.contains(increment))
-                .mapToLong(Increment::sizeBytes)
-                .sum();
+        Snapshot stored = withOutcome(outcome, storedIndices);
+        long addedBytes = stored.computeSizeBytes()
+                - stored.listIncrements().stream()
+                        .filter(reusableIncrements::contains)
+                        .mapToLong(Increment::sizeBytes)
+                        .sum();
         String reason = describeOmissions(storedIndices);
         return withOutcome(
                 new Outcome(State.SUCCESS, FaultPoints.getWallClockMillis(), addedBytes, reason), storedIndices);

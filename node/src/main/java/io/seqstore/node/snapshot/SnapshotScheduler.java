@@ -1,6 +1,8 @@
 package io.seqstore.node.snapshot;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.seqstore.common.FaultPoints;
@@ -9,20 +11,25 @@ import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.node.archive.ArchiveKeys;
 import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.SnapshotEvidence;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +44,11 @@ public final class SnapshotScheduler implements AutoCloseable {
 
     private final SnapshotService service;
     private final MetadataAccess metadataAccess;
+
+    /** By repository and snapshot name. A poll of the lifecycle asks once for each index that waits. */
+    private final Cache<List<String>, Optional<SnapshotEvidence>> evidence =
+            Caffeine.newBuilder().expireAfterWrite(POLL_INTERVAL).build();
+
     private final Set<String> runningPolicyNames = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("snapshot-policies").factory());
@@ -110,6 +122,31 @@ public final class SnapshotScheduler implements AutoCloseable {
                                 old == null ? PolicyEntry.Results.NONE : old.results()));
     }
 
+    /** Describes the latest successful snapshot of the policy, if it has one and the repository still holds it. */
+    public Optional<SnapshotEvidence> findEvidence(String name) {
+        PolicyEntry entry = PolicyEntry.ENTRIES.findValue(metadataAccess.getMetadata(), name);
+        if (entry == null) {
+            throw createMissingError(name);
+        }
+        PolicyEntry.Attempt success = entry.results().lastSuccess();
+        return success == null
+                ? Optional.empty()
+                : evidence.get(
+                        List.of(entry.parsePolicy().repositoryName(), success.snapshotName()),
+                        key -> SnapshotService.callRepository(() -> {
+                            Snapshot snapshot =
+                                    service.openRepository(key.getFirst()).readSnapshot(key.getLast());
+                            return snapshot.outcome().state() == Snapshot.State.SUCCESS
+                                    ? Optional.of(new SnapshotEvidence(
+                                            name,
+                                            snapshot.startMillis(),
+                                            snapshot.indices().stream()
+                                                    .map(Snapshot.Index::indexId)
+                                                    .collect(Collectors.toSet())))
+                                    : Optional.<SnapshotEvidence>empty();
+                        }));
+    }
+
     /** Leaves the snapshots of the policy. */
     public void deletePolicy(String name) {
         fetchEntry(name);
@@ -145,7 +182,8 @@ public final class SnapshotScheduler implements AutoCloseable {
             for (String snapshotName : SnapshotService.callRepository(() -> listExpiredSnapshots(name, policy))) {
                 try {
                     SnapshotService.callRepository(() -> {
-                        service.deleteSnapshot(policy.repositoryName(), snapshotName);
+                        service.deleteSnapshot(
+                                policy.repositoryName(), snapshotName, /* ignoresOtherClusters= */ false);
                         return deletedNames.add(snapshotName);
                     });
                     LOGGER.info("snapshot policy [{}] deleted snapshot [{}]", name, snapshotName);
@@ -172,15 +210,16 @@ public final class SnapshotScheduler implements AutoCloseable {
     private List<String> listExpiredSnapshots(String name, SnapshotPolicy policy) throws IOException {
         String clusterUuid = metadataAccess.getMetadata().getClusterUuid();
         List<SnapshotPolicy.Candidate> candidates = new ArrayList<>();
-        service.openRepository(policy.repositoryName()).visitSnapshots(_ -> true, snapshot -> {
-            Snapshot.PolicyRun run = snapshot.policyRun();
-            if (run != null
-                    && run.policyName().equals(name)
-                    && snapshot.clusterUuid().equals(clusterUuid)) {
-                candidates.add(new SnapshotPolicy.Candidate(
-                        snapshot.name(), run, snapshot.outcome().state()));
-            }
-        });
+        service.openRepository(policy.repositoryName())
+                .visitSnapshots(Predicate.not(ArchiveKeys::isArchiveName), snapshot -> {
+                    Snapshot.PolicyRun run = snapshot.policyRun();
+                    if (run != null
+                            && run.policyName().equals(name)
+                            && snapshot.clusterUuid().equals(clusterUuid)) {
+                        candidates.add(new SnapshotPolicy.Candidate(
+                                snapshot.name(), run, snapshot.outcome().state()));
+                    }
+                });
         return policy.selectExpiredSnapshots(candidates, metadataAccess.sampleEarliestClockMillis());
     }
 

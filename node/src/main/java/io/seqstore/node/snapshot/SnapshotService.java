@@ -3,7 +3,6 @@ package io.seqstore.node.snapshot;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
@@ -13,6 +12,8 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.node.Node;
+import io.seqstore.node.archive.ArchiveKeys;
+import io.seqstore.node.catalog.ArchivePlanner;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexGroup;
@@ -27,6 +28,7 @@ import io.seqstore.node.shard.Futures;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.snapshot.blob.BlobStore;
 import io.seqstore.node.snapshot.blob.BlobStores;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import io.seqstore.search.mapping.FieldCatalog;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -34,10 +36,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -55,7 +55,7 @@ public final class SnapshotService implements AutoCloseable {
             "path.repo", "", text -> Path.of(text).toAbsolutePath().normalize());
 
     private static final Logger LOGGER = LoggerFactory.getLogger(SnapshotService.class);
-    private static final EntryType<String> LOCATIONS = new EntryType<>("snapshot_repository", String.class);
+    private static final EntryType<String> LOCATIONS = RepositoryLocations.ENTRIES;
 
     /** Each type precedes those that refer to it. */
     static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES = List.of(
@@ -69,17 +69,19 @@ public final class SnapshotService implements AutoCloseable {
     private final NodeClosure closure = new NodeClosure();
     private final RestoreCoordinator restores;
     private final SnapshotScheduler scheduler;
+    private final ArchiveService archives;
 
     public SnapshotService(Node node, Catalog catalog) {
         metadataAccess = catalog.getMetadataAccess();
-        stores = new BlobStores(node.getSettings(), node.getSettings().get(ALLOWED_ROOTS));
+        stores = node.getBlobStores();
         searchService = node.getSearchService();
         Peers peers = new Peers(node.getName(), node.getTransport(), node::getMetadata);
         identities = new RepositoryIdentities(peers, stores);
-        tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), stores);
+        tasks = new ShardTasks(peers, node.getLocalCopies(), node.getWriteService(), stores, node.getArchivedShards());
         restores = new RestoreCoordinator(node, catalog, tasks, closure, this::openRepository);
         scheduler = new SnapshotScheduler(this, metadataAccess, node.getName());
         scheduler.registerMetrics(node.getMetricsRegistry());
+        archives = new ArchiveService(node, peers, catalog, this::openRepository);
     }
 
     public SnapshotScheduler getScheduler() {
@@ -121,11 +123,28 @@ public final class SnapshotService implements AutoCloseable {
 
     private void storeRegistration(
             String name, @Nullable String location, RepositoryIdentities.@Nullable Identity identity) {
-        metadataAccess.commitChanges(metadata -> identity == null && RepositoryIdentities.findId(metadata, name) == null
-                ? List.of(LOCATIONS.createChange(metadata, name, location))
-                : List.of(
-                        LOCATIONS.createChange(metadata, name, location),
-                        RepositoryIdentities.ENTRIES.createChange(metadata, name, identity)));
+        metadataAccess.commitChanges(metadata -> {
+            String previousId = RepositoryIdentities.findId(metadata, name);
+            boolean keepsContent = previousId == null
+                    ? Objects.equals(location, LOCATIONS.findValue(metadata, name))
+                    : identity != null && identity.id().equals(previousId);
+            List<String> users = keepsContent
+                    ? List.of()
+                    : ArchivePlanner.listUsers(metadata, (repositoryName, _) -> repositoryName.equals(name));
+            if (!users.isEmpty()) {
+                throw new StoreException(
+                        400,
+                        "repository_conflict_exception",
+                        "repository [" + name + "] holds the archives of " + users.size() + " indices, such as ["
+                                + users.getFirst()
+                                + "]; until they are deleted, it can only move to a location with the same repository.id");
+            }
+            return identity == null && previousId == null
+                    ? List.of(LOCATIONS.createChange(metadata, name, location))
+                    : List.of(
+                            LOCATIONS.createChange(metadata, name, location),
+                            RepositoryIdentities.ENTRIES.createChange(metadata, name, identity));
+        });
     }
 
     /** Leaves the files of the repository as they are. */
@@ -139,13 +158,8 @@ public final class SnapshotService implements AutoCloseable {
     }
 
     private String fetchLocation(String repositoryName) {
-        return Optional.ofNullable(fetchLocations().get(repositoryName))
-                .orElseThrow(() -> createMissingError(repositoryName));
-    }
-
-    public static StoreException createMissingError(String repositoryName) {
-        return new StoreException(
-                404, "repository_missing_exception", "repository [" + repositoryName + "] is missing");
+        return RepositoryLocations.getLocation(
+                metadataAccess.fetchConfirmedMetadata().join(), repositoryName);
     }
 
     public Repository openRepository(String name) throws IOException {
@@ -169,9 +183,19 @@ public final class SnapshotService implements AutoCloseable {
         return repository;
     }
 
-    /** Needs a controller quorum, because stale metadata can name a former repository or lack a restore. */
-    public void deleteSnapshot(String repositoryName, String name) throws IOException {
+    /**
+     * Needs a controller quorum, because stale metadata can name a former repository or lack a restore.
+     *
+     * @param ignoresOtherClusters whether an archive is deleted although another cluster has mounted it
+     */
+    public void deleteSnapshot(String repositoryName, String name, boolean ignoresOtherClusters) throws IOException {
         metadataAccess.fetchConfirmedMetadata().join();
+        if (ArchiveKeys.isArchiveName(name)) {
+            new ArchiveSnapshot(openRepository(repositoryName), name)
+                    .deleteSnapshot(
+                            () -> closure.waitForResult(metadataAccess.fetchConfirmedMetadata()), ignoresOtherClusters);
+            return;
+        }
         openRepository(repositoryName)
                 .deleteSnapshot(
                         name,
@@ -188,6 +212,12 @@ public final class SnapshotService implements AutoCloseable {
             Snapshot.@Nullable PolicyRun policyRun,
             Consumer<String> authorizer)
             throws IOException {
+        if (ArchiveKeys.isArchiveName(name)) {
+            throw new StoreException(
+                    400,
+                    "invalid_snapshot_name_exception",
+                    "name [" + name + "] has the form that is reserved for archives");
+        }
         Repository repository = openRepositoryForSnapshot(repositoryName);
         ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
         List<IndexMetadata> indices = options.selectIndices(metadata);
@@ -223,6 +253,7 @@ public final class SnapshotService implements AutoCloseable {
     @Override
     public void close() {
         scheduler.close();
+        archives.close();
         restores.close();
         closure.endWaits();
     }
@@ -236,25 +267,7 @@ public final class SnapshotService implements AutoCloseable {
                     metadata.getEntries(type.getKind()).stream()
                             .collect(Collectors.toMap(MetadataEntry::name, MetadataEntry::json))));
         }
-        return new Snapshot(
-                name,
-                UUID.randomUUID().toString(),
-                metadata.getClusterUuid(),
-                FaultPoints.getWallClockMillis(),
-                new Snapshot.Outcome(Snapshot.State.IN_PROGRESS, 0, 0, null),
-                indices.stream()
-                        .map(index -> new Snapshot.Index(
-                                index.name(),
-                                index.indexId(),
-                                index.settings().getValues(),
-                                index.getMappingJson(),
-                                List.of(),
-                                List.of()))
-                        .toList(),
-                IndexGroup.ENTRIES.getValues(metadata),
-                globalEntries,
-                /* hasMappingHistory= */ true,
-                null);
+        return Snapshot.describeIndices(name, metadata, indices, IndexGroup.ENTRIES.getValues(metadata), globalEntries);
     }
 
     /** Returns what the latest snapshot of each shard holds. */

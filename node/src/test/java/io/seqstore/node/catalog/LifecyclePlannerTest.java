@@ -205,7 +205,7 @@ class LifecyclePlannerTest {
 
     private Command planDeletion(String name, IndexMetadata index) {
         return catalog.planTransaction(
-                name, planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), catalog.getNowMillis()));
+                name, planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), catalog.getNowMillis(), null));
     }
 
     private static RolloverService.Request createRequest(String name) {

@@ -3,6 +3,7 @@ package io.seqstore.node.catalog;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.controller.allocation.PlacementRule;
@@ -16,26 +17,26 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog's planners on the controller's state machine, with a manual clock and no I/O. */
-final class ModelCatalog {
+public final class ModelCatalog {
     private final Planner controller = new Planner(PlacementRule.DEFAULT);
     private ControllerState state = ControllerState.EMPTY;
     private long nowMillis = 1_000_000;
     private long lastTransactionId;
 
-    ModelCatalog() {
+    public ModelCatalog() {
         var node = new NodeDescriptor("n", "r", "h", new Endpoint("n", 9300), new Endpoint("n", 9200), false, true);
         applyCommands(List.of(new Command.RegisterNode(node, 0, 1, "disk", 0, 0)));
     }
 
-    ClusterMetadata getMetadata() {
+    public ClusterMetadata getMetadata() {
         return state.getMetadata();
     }
 
-    long getNowMillis() {
+    public long getNowMillis() {
         return nowMillis;
     }
 
-    void advanceClock(long millis) {
+    public void advanceClock(long millis) {
         nowMillis += millis;
     }
 
@@ -53,14 +54,18 @@ final class ModelCatalog {
         return new Command.Transaction(++lastTransactionId, changes);
     }
 
-    void commitPlan(@Nullable String groupName, Consumer<IndexPlanner> plan) {
+    public void commitPlan(@Nullable String groupName, Consumer<IndexPlanner> plan) {
         if (applyCommands(List.of(planTransaction(groupName, plan))).contains(false)) {
             throw new IllegalStateException("a plan from the latest metadata had a conflict");
         }
     }
 
+    public void deleteIfExpired(IndexMetadata index) {
+        commitPlan(null, planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), nowMillis, null));
+    }
+
     /** Applies {@code commands} in one log entry. Returns false for each that had a conflict, and throws any other failure. */
-    List<Boolean> applyCommands(List<Command> commands) {
+    public List<Boolean> applyCommands(List<Command> commands) {
         Planner.Plan plan = controller.planChange(state, nowMillis, commands);
         state = state.applyChange(plan.change());
         return plan.results().stream().map(ModelCatalog::isCommitted).toList();

@@ -8,6 +8,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
@@ -31,7 +32,8 @@ final class ExplanationRenderer {
         ShardMetadata shard =
                 request.isEmpty() ? findLeastHealthyShard(metadata) : RerouteParser.parseShard(metadata, fields);
         ClusterHealth health = ClusterHealth.ofShard(metadata, shard);
-        boolean hasPrimary = metadata.hasStartedPrimary(shard);
+        boolean hasPrimary =
+                metadata.hasStartedPrimary(shard) || IndexArchive.findArchive(metadata, shard.shardId()) != null;
         boolean describesPrimary = fields.getBoolean("primary", !hasPrimary);
         String state = "unassigned";
         if (hasPrimary && (describesPrimary || health.status() == ClusterHealth.Status.GREEN)) {

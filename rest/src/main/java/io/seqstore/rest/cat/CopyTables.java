@@ -4,6 +4,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -146,6 +147,16 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
 
     /** Returns the primary first. A copy on an absent node is unassigned, as it is in Elasticsearch. */
     private List<CopyRow> listCopyRows(IndexMetadata index, ShardMetadata shard, List<CopyStatistics> shardCopies) {
+        if (index.settings().getArchive() != null) {
+            Optional<CopyStatistics> served = shardCopies.stream().findAny();
+            return List.of(new CopyRow(
+                    index.name(),
+                    shard,
+                    true,
+                    "STARTED",
+                    served.map(copy -> metadata.findNode(copy.nodeName())),
+                    served));
+        }
         List<CopyRow> rows = new ArrayList<>();
         for (AssignedCopy assigned : shard.assignedCopies()) {
             NodeMetadata node = metadata.findNode(assigned.nodeName());
@@ -176,7 +187,9 @@ record CopyTables(ClusterMetadata metadata, List<IndexMetadata> indices, List<Co
         for (CopyStatistics copy : copies) {
             ShardId shardId = copy.status().shardId();
             RecoveryStatus recovery = findRecovery(copy);
-            if (recovery != null && !(isActiveOnly && recovery.stage() == RecoveryStatus.Stage.DONE)) {
+            if (recovery != null
+                    && IndexArchive.findArchive(metadata, shardId) == null
+                    && !(isActiveOnly && recovery.stage() == RecoveryStatus.Stage.DONE)) {
                 rows.add(new RecoveryRow(
                         metadata.getIndex(shardId.indexId()).name(),
                         copy,

@@ -211,7 +211,10 @@ public record HealthEndpoint(
                 shards.set(
                         Integer.toString(shard.shardId().shardNumber()),
                         renderCounts(ClusterHealth.ofShard(metadata, shard), 1, hasQuorum)
-                                .put("primary_active", metadata.hasStartedPrimary(shard)));
+                                .put(
+                                        "primary_active",
+                                        metadata.hasStartedPrimary(shard)
+                                                || index.settings().getArchive() != null));
             }
         }
         return description;

@@ -1,5 +1,7 @@
 package io.seqstore.rest.cluster;
 
+import io.seqstore.common.metadata.IndexArchive;
+
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -271,8 +273,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
     private static int countSilentCopies(
             ClusterMetadata metadata, List<IndexMetadata> indices, List<CopyStatistics> copies) {
         long reportedCount = copies.stream()
-                .filter(copy ->
-                        metadata.isCopyStarted(metadata.getShard(copy.status().shardId()), copy.nodeName()))
+                .filter(copy -> IndexArchive.findArchive(metadata, copy.status().shardId()) != null || metadata.isCopyStarted(metadata.getShard(copy.status().shardId()), copy.nodeName()))
                 .count();
         return (int) Math.max(0, ClusterHealth.ofIndices(metadata, indices).activeShards() - reportedCount);
     }

@@ -49,7 +49,7 @@ public final class BlockEndpoint {
                     IndexParameters.createResolver(metadata, request).resolveIndices(request.getParameter("index")));
             indices.forEach(RestoreBlock::requireRestored);
             return indices.stream()
-                    .filter(index -> !index.settings().isWriteBlocked())
+                    .filter(index -> !index.settings().get(IndexSettings.BLOCKS_WRITE))
                     .<MetadataChange>map(index -> new MetadataChange.UpdateSettings(
                             index.indexId(), Map.of(IndexSettings.BLOCKS_WRITE.key(), "true"), List.of()))
                     .toList();

@@ -9,6 +9,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -207,6 +208,13 @@ public final class IndexEndpoints {
         values.remove(LifecyclePolicy.READ_ONLY_APPLIED_KEY);
         values.remove(AliasFence.EPOCH.key());
         DataStreamLifecycle.SETTING_KEYS.forEach(values::remove);
+        IndexSettings.ARCHIVE_KEYS.forEach(values::remove);
+        IndexArchive archive = index.settings().getArchive();
+        if (archive != null) {
+            values.put("index.store.type", "snapshot");
+            values.put("index.store.snapshot.repository_name", archive.repositoryName());
+            values.put("index.store.snapshot.snapshot_name", archive.snapshotName());
+        }
         values.put("index.creation_date", Long.toString(index.creationTimeMillis()));
         values.put("index.provided_name", index.name());
         values.put("index.uuid", Long.toString(index.indexId()));

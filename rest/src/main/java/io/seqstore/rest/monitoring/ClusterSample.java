@@ -9,6 +9,7 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
@@ -159,8 +160,9 @@ final class ClusterSample {
     }
 
     private void addNodes(ArrayNode output, ClusterSample previous) {
-        Map<String, List<CopyStatistics>> copiesByNode =
-                copies.stream().collect(Collectors.groupingBy(CopyStatistics::nodeName));
+        Map<String, List<CopyStatistics>> copiesByNode = copies.stream()
+                .filter(copy -> IndexArchive.findArchive(metadata, copy.status().shardId()) == null)
+                .collect(Collectors.groupingBy(CopyStatistics::nodeName));
         Map<String, List<Long>> silentLags = groupSilentCopyLags(CopyKey::nodeName);
         Map<String, Long> assignedCounts = metadata.getShards().stream()
                 .flatMap(shard -> shard.assignedCopies().stream())

@@ -7,21 +7,26 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.node.snapshot.IndexRenaming;
+import io.seqstore.node.snapshot.MountOptions;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
 import io.seqstore.node.snapshot.RestoreRequest;
 import io.seqstore.node.snapshot.Snapshot;
 import io.seqstore.node.snapshot.SnapshotOptions;
 import io.seqstore.node.snapshot.SnapshotService;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
+import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.time.Instant;
@@ -33,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -45,6 +51,7 @@ public final class SnapshotEndpoints {
     private static final String REPOSITORY_PATH = "/_snapshot/{repository}";
     private static final String SNAPSHOT_PATH = REPOSITORY_PATH + "/{snapshot}";
     private static final String WAIT_PARAMETER = "wait_for_completion";
+    private static final String DATA_LOSS_PARAMETER = "accept_data_loss";
     private static final String GLOBAL_STATE_FIELD = "include_global_state";
 
     private final SnapshotService service;
@@ -68,7 +75,8 @@ public final class SnapshotEndpoints {
         for (String path : List.of("/_snapshot", REPOSITORY_PATH, SNAPSHOT_PATH)) {
             addRoute(router, "GET", this::getStatuses, path + "/_status");
         }
-        addRoute(router, "DELETE", this::deleteSnapshot, SNAPSHOT_PATH);
+        addRoute(router, "DELETE", this::deleteSnapshot, SNAPSHOT_PATH, DATA_LOSS_PARAMETER);
+        addRoute(router, "POST", this::mountSnapshot, SNAPSHOT_PATH + "/_mount", WAIT_PARAMETER, "storage");
         addRoute(router, "POST", this::restoreSnapshot, SNAPSHOT_PATH + "/_restore", WAIT_PARAMETER);
     }
 
@@ -94,7 +102,7 @@ public final class SnapshotEndpoints {
                 locations.keySet(),
                 List::of,
                 request.getParameter("repository", ""),
-                SnapshotService::createMissingError)) {
+                RepositoryLocations::createMissingError)) {
             response.set(name, RepositoryDefinitions.renderDefinition(Objects.requireNonNull(locations.get(name))));
         }
         return RestResponse.ofJson(response);
@@ -147,7 +155,7 @@ public final class SnapshotEndpoints {
             throws IOException {
         Repository repository = service.openRepository(repositoryName);
         Set<String> names = Set.copyOf(selectByName(
-                repository.listSnapshotNames(),
+                repository.listAllNames(),
                 List::of,
                 request.getParameter("snapshot", ""),
                 Repository::createMissingError));
@@ -167,7 +175,10 @@ public final class SnapshotEndpoints {
     }
 
     private RestResponse deleteSnapshot(RestRequest request) throws IOException {
-        service.deleteSnapshot(getRepositoryName(request), request.getRequiredParameter("snapshot"));
+        service.deleteSnapshot(
+                getRepositoryName(request),
+                request.getRequiredParameter("snapshot"),
+                request.getBooleanParameter(DATA_LOSS_PARAMETER, false));
         return RestResponse.ofAcknowledged();
     }
 
@@ -194,8 +205,61 @@ public final class SnapshotEndpoints {
                         .boxed()
                         .toList(),
                 parseRenaming(fields),
-                fields.getBoolean("include_aliases", true));
-        RestorePlan plan = restore.createPlan(snapshot, fields.getBoolean(GLOBAL_STATE_FIELD, false));
+                fields.getBoolean("include_aliases", true),
+                null);
+        return startRestore(
+                request,
+                repository,
+                restore,
+                restore.createPlan(snapshot, fields.getBoolean(GLOBAL_STATE_FIELD, false)));
+    }
+
+    /** Both values of {@code storage} read through the cache. */
+    private RestResponse mountSnapshot(RestRequest request) throws IOException {
+        request.getChoiceParameter("storage", "full_copy", "shared_cache");
+        JsonFields fields = JsonFields.ofSupportedKeys(
+                "mount", request.parseJsonBody(), "index", "renamed_index", "index_settings", "ignore_index_settings");
+        String indexName = fields.requireString("index");
+        authorizeIndex(request, Privilege.READ, indexName);
+        String targetName = Objects.requireNonNullElse(fields.getString("renamed_index"), indexName);
+        if (!targetName.equals(indexName)) {
+            IndexNames.validateName(targetName, false);
+        }
+        Map<String, String> settings = new TreeMap<>();
+        List<String> ignoredKeys = new ArrayList<>();
+        ObjectNode changes = IndexDefinition.getObject(fields, "index_settings").deepCopy();
+        fields.getStrings("ignore_index_settings").stream()
+                .filter(key -> !changes.has(key))
+                .forEach(changes::putNull);
+        IndexDefinition.readSettings(changes)
+                .forEach((key, value) ->
+                        value.ifPresentOrElse(text -> settings.put(key, text), () -> ignoredKeys.add(key)));
+        UnsupportedSettings.rejectIndexSettings(settings);
+        IndexPlanner.authorizeSuccessors(
+                targetName, settings, name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name));
+        Repository repository = openRepository(request);
+        Snapshot snapshot = repository.readSnapshot(request.getRequiredParameter("snapshot"));
+        int indexNumber =
+                snapshot.indices().stream().map(Snapshot.Index::name).toList().indexOf(indexName);
+        if (indexNumber < 0) {
+            throw StoreException.ofIndexNotFound(indexName);
+        }
+        AnalysisSettings.rejectChanges(snapshot.indices().get(indexNumber).settings(), settings, ignoredKeys);
+        RestoreRequest restore = new RestoreRequest(
+                getRepositoryName(request),
+                snapshot.name(),
+                snapshot.uuid(),
+                List.of(indexNumber),
+                IndexRenaming.NONE,
+                /* includeAliases= */ false,
+                new MountOptions(getRepositoryName(request), targetName, settings, ignoredKeys));
+        return startRestore(
+                request, repository, restore, restore.createPlan(snapshot, /* includeGlobalState= */ false));
+    }
+
+    private RestResponse startRestore(
+            RestRequest request, Repository repository, RestoreRequest restore, RestorePlan plan) throws IOException {
+        Snapshot snapshot = plan.snapshot();
         Map<String, String> targetNames = plan.targetNames();
         targetNames.values().forEach(name -> authorizeIndex(request, Privilege.ADMIN, name));
         for (Snapshot.Index index : snapshot.indices()) {
@@ -303,11 +367,7 @@ public final class SnapshotEndpoints {
                 .put("start_time_in_millis", snapshot.startMillis())
                 .put("end_time_in_millis", outcome.endMillis())
                 .put("duration_in_millis", Math.max(0, outcome.endMillis() - snapshot.startMillis()))
-                .put(
-                        "size_in_bytes",
-                        snapshot.listIncrements().stream()
-                                .mapToLong(Snapshot.Increment::sizeBytes)
-                                .sum())
+                .put("size_in_bytes", snapshot.computeSizeBytes())
                 .put("incremental_size_in_bytes", outcome.addedBytes());
         snapshot.indices().stream()
                 .map(index -> IndexNames.getResourceName(index.name()))

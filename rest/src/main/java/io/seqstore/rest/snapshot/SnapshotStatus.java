@@ -50,8 +50,7 @@ final class SnapshotStatus {
                 .put("total", shardCount);
         LongSummaryStatistics fileSizes = indices.stream()
                 .flatMap(index -> index.shards().stream())
-                .flatMap(shard -> shard.increments().stream())
-                .mapToLong(Snapshot.Increment::sizeBytes)
+                .flatMapToLong(Snapshot.Shard::listFileSizes)
                 .summaryStatistics();
         long endMillis = state == Snapshot.State.IN_PROGRESS
                 ? FaultPoints.getWallClockMillis()

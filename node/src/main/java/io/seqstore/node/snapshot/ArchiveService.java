@@ -1,0 +1,232 @@
+package io.seqstore.node.snapshot;
+
+import io.prometheus.metrics.core.metrics.GaugeWithCallback;
+import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ArchiveRequest;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.node.Node;
+import io.seqstore.node.archive.ShardUploader;
+import io.seqstore.node.catalog.ArchivePlanner;
+import io.seqstore.node.catalog.ArchiveRelease;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexPlanner;
+import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.shard.Peers;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IORunnable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Runs an {@link ArchiveProcedure} for each index that has a request, and applies each {@link ArchiveRelease}. The choice of the node only saves work. Thread-safe. */
+final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
+    private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveService.class);
+    private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+    private static final long MAX_RETRY_DELAY_SECONDS = 30;
+
+    /** Of each kind. Each data node also limits its uploads. */
+    private static final int MAX_RUNNING_JOB_COUNT = 64;
+
+    private final Node node;
+    private final Peers peers;
+    private final Catalog catalog;
+    private final IOFunction<String, Repository> repositoryOpener;
+    private final JobSet<Long> uploads = new JobSet<>();
+    private final JobSet<ArchiveRelease> releases = new JobSet<>();
+    private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
+            Thread.ofVirtual().name("archive-poll").factory());
+
+    ArchiveService(Node node, Peers peers, Catalog catalog, IOFunction<String, Repository> repositoryOpener) {
+        this.node = node;
+        this.peers = peers;
+        this.catalog = catalog;
+        this.repositoryOpener = repositoryOpener;
+        PeriodicTasks.scheduleTask(poller, POLL_INTERVAL, this::startJobs);
+        GaugeWithCallback.builder()
+                .name("seqstore_archive_delayed_jobs")
+                .help("Uploads and deletions of archives that this node coordinates, and whose last try failed")
+                .callback(callback -> callback.call((double) uploads.countFailed() + releases.countFailed()))
+                .register(node.getMetricsRegistry());
+    }
+
+    private void startJobs() {
+        ClusterMetadata metadata = node.getMetadata();
+        boolean isLowest = node.isReady() && RestoreCoordinator.isLowestDataNode(metadata, node.getName());
+        if (!isLowest && uploads.jobs.isEmpty() && releases.jobs.isEmpty()) {
+            return;
+        }
+        List<Long> indexIds = new ArrayList<>();
+        for (IndexMetadata index : metadata.getIndices()) {
+            ArchiveRequest request = index.settings().getArchiveRequest();
+            if (request != null && RestoreBlock.findSource(index) == null) {
+                String coordinator = ArchiveProcedure.findCoordinator(metadata, request);
+                if (coordinator == null ? isLowest : coordinator.equals(node.getName())) {
+                    indexIds.add(index.indexId());
+                }
+            }
+        }
+        uploads.startJobs(indexIds, indexId -> createUpload(metadata, indexId));
+        releases.startJobs(
+                isLowest ? ArchiveRelease.ENTRIES.getValues(metadata).values() : List.of(),
+                release -> new Job(
+                        "the release of snapshot [" + release.snapshotName() + "]",
+                        () -> applyRelease(release),
+                        _ -> {}));
+    }
+
+    private Job createUpload(ClusterMetadata metadata, long indexId) {
+        String indexName = metadata.getIndex(indexId).name();
+        ArchiveProcedure procedure = new ArchiveProcedure(
+                this, indexId, node.getName(), metadata.getNode(node.getName()).incarnation());
+        return new Job(
+                "the archiving of index [" + indexName + "]",
+                () -> {
+                    if (procedure.advanceIndex()) {
+                        LOGGER.info("archived index [{}], and released its copies", indexName);
+                    }
+                },
+                reason -> commitPlan(indexId, planner -> ArchivePlanner.planFailure(planner, indexId, reason)));
+    }
+
+    /** The files of an unregistered repository stay as they are. */
+    private void applyRelease(ArchiveRelease release) throws IOException {
+        if (RepositoryLocations.ENTRIES.findValue(fetchConfirmedMetadata(), release.repositoryName()) != null) {
+            new ArchiveSnapshot(openRepository(release.repositoryName()), release.snapshotName())
+                    .releaseSnapshot(release, this::fetchConfirmedMetadata);
+        }
+        node.getController()
+                .executeTransaction(List.of(new MetadataChange.DeleteEntry(
+                        ArchiveRelease.ENTRIES.getKind(), release.formatEntryName(), MetadataEntry.ANY_VERSION)))
+                .join();
+    }
+
+    @Override
+    public ClusterMetadata fetchConfirmedMetadata() {
+        return catalog.getMetadataAccess().fetchConfirmedMetadata().join();
+    }
+
+    @Override
+    public ClusterMetadata commitPlan(long indexId, Consumer<IndexPlanner> plan) {
+        return ArchivePlanner.commitPlan(catalog, indexId, plan);
+    }
+
+    @Override
+    public Repository openRepository(String name) throws IOException {
+        return repositoryOpener.apply(name);
+    }
+
+    @Override
+    public CompletableFuture<IndexArchive.Shard> uploadShard(
+            ClusterMetadata metadata, ShardId shardId, String snapshotName) {
+        String nodeName = metadata.getShard(shardId).primaryNode();
+        if (nodeName == null) {
+            return CompletableFuture.failedFuture(
+                    StoreException.ofUnavailableShard(metadata.describeShard(shardId) + " has no primary"));
+        }
+        long incarnation = metadata.getNode(nodeName).incarnation();
+        CompletableFuture<IndexArchive.Shard> upload =
+                ShardUploader.requestUpload(peers, nodeName, metadata.getVersion(), shardId, snapshotName);
+        ShardTasks.watchResponse(upload, () -> {
+            if (!peers.isReachable(nodeName)
+                    || node.getMetadata().getNode(nodeName).incarnation() != incarnation) {
+                throw StoreException.ofUnavailableShard("node [" + nodeName + "] left the cluster");
+            }
+            return true;
+        });
+        return upload;
+    }
+
+    @Override
+    public void close() {
+        poller.shutdownNow();
+    }
+
+    /** Work that is repeated, with a growing delay after failures, for as long as the metadata asks for it. */
+    private static final class Job {
+        private final String description;
+        private final IORunnable work;
+        private final Consumer<String> failureRecorder;
+        private volatile boolean isRunning;
+        private volatile int failureCount;
+        private volatile long dueNanos = System.nanoTime();
+
+        Job(String description, IORunnable work, Consumer<String> failureRecorder) {
+            this.description = description;
+            this.work = work;
+            this.failureRecorder = failureRecorder;
+        }
+
+        void runOnce() {
+            try {
+                SnapshotService.callRepository(() -> {
+                    work.run();
+                    return true;
+                });
+                failureCount = 0;
+            } catch (StoreException failure) {
+                int count = failureCount + 1;
+                failureCount = count;
+                dueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.min(count, MAX_RETRY_DELAY_SECONDS));
+                // A failover fails one try. Later reports follow at powers of two.
+                if (count > 1 && Integer.bitCount(count) == 1) {
+                    reportFailure(failure.getReason());
+                }
+            } finally {
+                isRunning = false;
+            }
+        }
+
+        private void reportFailure(String reason) {
+            LOGGER.warn("{} has failed {} times, and will be retried: {}", description, failureCount, reason);
+            try {
+                failureRecorder.accept(reason);
+            } catch (RuntimeException failure) {
+                LOGGER.debug("cannot record the failure of {}", description, failure);
+            }
+        }
+    }
+
+    /** Only the poller changes it. */
+    private static final class JobSet<K> {
+        private final Map<K, Job> jobs = new ConcurrentHashMap<>();
+
+        void startJobs(Collection<K> keys, Function<K, Job> jobFactory) {
+            Set<K> currentKeys = Set.copyOf(keys);
+            jobs.entrySet().removeIf(entry -> !entry.getValue().isRunning && !currentKeys.contains(entry.getKey()));
+            long runningCount =
+                    jobs.values().stream().filter(job -> job.isRunning).count();
+            for (K key : keys) {
+                Job job = jobs.computeIfAbsent(key, jobFactory);
+                if (runningCount < MAX_RUNNING_JOB_COUNT && !job.isRunning && System.nanoTime() - job.dueNanos >= 0) {
+                    runningCount++;
+                    job.isRunning = true;
+                    Thread.startVirtualThread(job::runOnce);
+                }
+            }
+        }
+
+        long countFailed() {
+            return jobs.values().stream().filter(job -> job.failureCount > 0).count();
+        }
+    }
+}

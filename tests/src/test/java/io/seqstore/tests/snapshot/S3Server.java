@@ -1,5 +1,7 @@
 package io.seqstore.tests.snapshot;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.seqstore.cli.cluster.PortReservation;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
@@ -18,19 +20,20 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A MinIO process on the loopback interface, with one bucket. */
-final class S3Server implements AutoCloseable {
-    static final String BUCKET = "backups";
+public final class S3Server implements AutoCloseable {
+    public static final String BUCKET = "backups";
 
     private static final String ACCESS_KEY = "test-access-key";
     static final String SECRET_KEY = "test-secret-key";
 
     private final PortReservation ports = PortReservation.reserve(2);
     private final String url = "http://127.0.0.1:" + ports.getBasePort();
-    private final Process process;
+    private final ProcessBuilder builder;
+    private Process process;
     private final S3Client client;
 
-    S3Server(Path directory) throws IOException {
-        ProcessBuilder builder = new ProcessBuilder(
+    public S3Server(Path directory) throws IOException {
+        builder = new ProcessBuilder(
                         TestTools.getPath("minio/bin/minio").toString(),
                         "server",
                         "--address=127.0.0.1:" + ports.getBasePort(),
@@ -38,7 +41,8 @@ final class S3Server implements AutoCloseable {
                         "--certs-dir=" + directory.resolve("certs"),
                         directory.resolve("data").toString())
                 .redirectErrorStream(true)
-                .redirectOutput(directory.resolve("minio.log").toFile());
+                .redirectOutput(ProcessBuilder.Redirect.appendTo(
+                        directory.resolve("minio.log").toFile()));
         builder.environment()
                 .putAll(Map.of(
                         "MINIO_ROOT_USER",
@@ -49,7 +53,7 @@ final class S3Server implements AutoCloseable {
                         "off",
                         "MINIO_BROWSER",
                         "off"));
-        process = builder.start();
+        startProcess();
         client = S3Client.builder()
                 .endpointOverride(URI.create(url))
                 .region(Region.US_EAST_1)
@@ -57,13 +61,30 @@ final class S3Server implements AutoCloseable {
                 .credentialsProvider(
                         StaticCredentialsProvider.create(AwsBasicCredentials.create(ACCESS_KEY, SECRET_KEY)))
                 .build();
-        Polling.retryUntilSuccess(
-                "MinIO takes writes",
-                () -> new JsonClient(url).get("/minio/health/cluster").requireSuccess());
+
         client.createBucket(request -> request.bucket(BUCKET));
     }
 
-    TestCluster.Builder createClusterBuilder(int nodeCount) {
+    public void startProcess() throws IOException {
+        process = builder.start();
+        Polling.retryUntilSuccess(
+                "MinIO takes writes",
+                () -> new JsonClient(url).get("/minio/health/cluster").requireSuccess());
+    }
+
+    public void killProcess() {
+        process.destroyForcibly().onExit().join();
+    }
+
+    /** @param signal such as STOP or CONT */
+    public void sendSignal(String signal) throws IOException, InterruptedException {
+        assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + process.pid())
+                        .start()
+                        .waitFor())
+                .isZero();
+    }
+
+    public TestCluster.Builder createClusterBuilder(int nodeCount) {
         return createBuilderForAnyRelease(nodeCount)
                 .withSetting("s3.client.default.endpoint", url)
                 .withSetting("s3.client.default.region", Region.US_EAST_1.id())
@@ -80,7 +101,7 @@ final class S3Server implements AutoCloseable {
                 .withJvmOption("-Daws.disableEc2Metadata=true");
     }
 
-    List<S3Object> listObjects(String prefix) {
+    public List<S3Object> listObjects(String prefix) {
         return client.listObjectsV2(request -> request.bucket(BUCKET).prefix(prefix))
                 .contents();
     }
@@ -97,7 +118,7 @@ final class S3Server implements AutoCloseable {
     @Override
     public void close() throws IOException {
         client.close();
-        process.destroyForcibly().onExit().join();
+        killProcess();
         ports.close();
     }
 }

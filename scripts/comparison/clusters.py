@@ -51,6 +51,7 @@ class Cluster(abc.ABC):
         self.resources = resources
         self.directory = directory
         self.environment = dict(os.environ)
+        self.extra_settings: dict[str, str] = {}
         self.processes: dict[int, subprocess.Popen[bytes]] = {}
 
     @abc.abstractmethod
@@ -65,7 +66,7 @@ class Cluster(abc.ABC):
 
     def get_common_settings(self, index: int) -> dict[str, Any]:
         processor_count = self.resources.processor_count
-        return ({"node.processors": processor_count} if processor_count else {}) | {
+        return self.extra_settings | ({"node.processors": processor_count} if processor_count else {}) | {
             "node.name": f"node-{index}",
             "network.host": "127.0.0.1",
             "http.port": self.resources.base_port + index,

@@ -29,6 +29,18 @@ def is_idle(cluster: Cluster) -> bool:
     return not any(node["indexing"]["backlog_operations"] or node["merges"]["current"] for node in nodes)
 
 
+def get_cpu_nanoseconds(cluster: Cluster) -> dict[Path, int]:
+    nanoseconds = {}
+    for process in cluster.processes.values():
+        for thread in Path(f"/proc/{process.pid}/task").iterdir():
+            try:
+                if "Compiler" not in (thread / "comm").read_text():
+                    nanoseconds[thread] = int((thread / "schedstat").read_text().split()[0])
+            except (FileNotFoundError, ProcessLookupError):
+                pass  # The thread has ended.
+    return nanoseconds
+
+
 def read_documents(path: Path) -> Iterator[bytes]:
     with open(path, "rb") as file:
         yield from filter(None, (line.removeprefix(codecs.BOM_UTF8).strip() for line in file))

@@ -10,9 +10,9 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.node.archive.ArchivedShard;
 import io.seqstore.node.archive.StoreReads;
+import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.node.shard.Futures;
 import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.QueryResult;
@@ -32,10 +32,10 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.function.Consumer;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -124,7 +124,8 @@ final class QueryHandler {
                 if (source.query() instanceof PlannedSearch esql) {
                     renderer = group -> esql.renderHits(group, queryContext, shard::loadDocuments, consumer);
                 } else {
-                    HitRenderer hitRenderer = new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext);
+                    HitRenderer hitRenderer =
+                            new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext);
                     renderer = group -> hitRenderer.renderHits(group, shard::loadDocuments, consumer);
                 }
                 ArchivedShard archive = shard.findArchive();

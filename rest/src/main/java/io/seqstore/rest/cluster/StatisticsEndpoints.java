@@ -1,7 +1,5 @@
 package io.seqstore.rest.cluster;
 
-import io.seqstore.common.metadata.IndexArchive;
-
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -12,6 +10,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
@@ -273,7 +272,9 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
     private static int countSilentCopies(
             ClusterMetadata metadata, List<IndexMetadata> indices, List<CopyStatistics> copies) {
         long reportedCount = copies.stream()
-                .filter(copy -> IndexArchive.findArchive(metadata, copy.status().shardId()) != null || metadata.isCopyStarted(metadata.getShard(copy.status().shardId()), copy.nodeName()))
+                .filter(copy -> IndexArchive.findArchive(metadata, copy.status().shardId()) != null
+                        || metadata.isCopyStarted(
+                                metadata.getShard(copy.status().shardId()), copy.nodeName()))
                 .count();
         return (int) Math.max(0, ClusterHealth.ofIndices(metadata, indices).activeShards() - reportedCount);
     }

@@ -35,7 +35,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -120,26 +119,19 @@ final class QueryHandler {
                 QueryContext queryContext =
                         new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
             shard.view().runGuarded(() -> {
-                Consumer<List<Hit>> renderer;
-                if (source.query() instanceof PlannedSearch esql) {
-                    renderer = group -> esql.renderHits(group, queryContext, shard::loadDocuments, consumer);
-                } else {
-                    HitRenderer hitRenderer =
-                            new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext);
-                    renderer = group -> hitRenderer.renderHits(group, shard::loadDocuments, consumer);
-                }
-                ArchivedShard archive = shard.findArchive();
-                if (archive == null) {
-                    renderer.accept(hits);
-                    return;
-                }
-                for (List<Hit> group : hits.stream()
-                        .sorted(Comparator.comparingInt(Hit::document))
-                        .gather(Gatherers.windowFixed(PREFETCHED_HIT_COUNT))
-                        .toList()) {
-                    archive.prefetchDocuments(
-                            shard.view(), group.stream().mapToInt(Hit::document).toArray());
-                    renderer.accept(group);
+                for (List<Hit> group : groupHits(shard, hits)) {
+                    ArchivedShard archive = shard.findArchive();
+                    if (archive != null) {
+                        archive.prefetchDocuments(
+                                shard.view(),
+                                group.stream().mapToInt(Hit::document).toArray());
+                    }
+                    if (source.query() instanceof PlannedSearch esql) {
+                        esql.renderHits(group, queryContext, shard::loadDocuments, consumer);
+                    } else {
+                        new HitRenderer(source.fetchOptions(), source.highlightQuery(), queryContext)
+                                .renderHits(group, shard::loadDocuments, consumer);
+                    }
                 }
             });
         } catch (CorruptDataException e) {
@@ -147,6 +139,16 @@ final class QueryHandler {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns the groups of hits whose sources are read together. */
+    private static List<List<Hit>> groupHits(ShardView shard, List<Hit> hits) {
+        return shard.findArchive() == null
+                ? List.of(hits)
+                : hits.stream()
+                        .sorted(Comparator.comparingInt(Hit::document))
+                        .gather(Gatherers.windowFixed(PREFETCHED_HIT_COUNT))
+                        .toList();
     }
 
     private final class QueryOperation implements ShardRunner.ShardOperation {

@@ -32,7 +32,7 @@ public final class MappedReads {
         try {
             verifyLengths(segments);
             try {
-                action.run();
+                SourceNumbers.runWithSharedReaders(action);
             } finally {
                 verifyLengths(segments);
             }

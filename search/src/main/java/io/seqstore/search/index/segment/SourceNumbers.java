@@ -2,6 +2,9 @@ package io.seqstore.search.index.segment;
 
 import static io.seqstore.search.index.format.ColumnReader.BLOCK_SIZE;
 
+import org.apache.lucene.util.IORunnable;
+import java.io.IOException;
+import java.util.IdentityHashMap;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.TableReader;
 import io.seqstore.common.column.PageBuffers;
@@ -17,22 +20,32 @@ import org.jspecify.annotations.Nullable;
  * exactly one scalar at the field's path, so the result does not depend on how this copy has encoded the sources since. Not thread-safe.
  */
 final class SourceNumbers implements ColumnReader.OmittedValues {
+    /** A reader takes up to about 150 KB, and a query can have thousands of cursors. So those of one thread share a few. */
+    private static final ScopedValue<IdentityHashMap<FieldEntry, BlockReader>> SHARED_READERS = ScopedValue.newInstance();
+
+    private static final int MAX_SHARED_READER_COUNT = 32;
+
     private final SegmentLeaf leaf;
     private final FieldEntry field;
 
-    /** Most cursors read no omitted block. */
-    private @Nullable BlockReader reader;
+    /** Used outside of {@link #runWithSharedReaders}, as by a merge. */
+    private @Nullable BlockReader ownReader;
 
     SourceNumbers(SegmentLeaf leaf, FieldEntry field) {
         this.leaf = leaf;
         this.field = field;
     }
 
+    static void runWithSharedReaders(IORunnable action) throws IOException {
+        ScopedValue.where(SHARED_READERS, new IdentityHashMap<>(4)).call(() -> {
+            action.run();
+            return null;
+        });
+    }
+
     @Override
     public void readValues(int start, int count, long[] target, long absentValue) {
-        if (reader == null) {
-            reader = new BlockReader();
-        }
+        BlockReader reader = acquireReader();
         BitSet absentIndices = reader.readValues(start, count, target);
         for (int index = absentIndices.nextSetBit(0); index >= 0; index = absentIndices.nextSetBit(index + 1)) {
             int document = reader.getDocument(start + index);
@@ -44,6 +57,19 @@ final class SourceNumbers implements ColumnReader.OmittedValues {
         }
     }
 
+    private BlockReader acquireReader() {
+        if (!SHARED_READERS.isBound()) {
+            ownReader = Objects.requireNonNullElseGet(ownReader, BlockReader::new);
+            return ownReader;
+        }
+        IdentityHashMap<FieldEntry, BlockReader> readers = SHARED_READERS.get();
+        if (readers.size() == MAX_SHARED_READER_COUNT && !readers.containsKey(field)) {
+            readers.clear();
+        }
+        return readers.computeIfAbsent(field, _ -> new BlockReader());
+    }
+
+    /** It does not depend on the deletions of its segment. */
     private final class BlockReader {
         private final NumberConversion conversion =
                 Objects.requireNonNull(NumberConversion.findConversion(field.name()));

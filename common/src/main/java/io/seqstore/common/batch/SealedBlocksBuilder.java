@@ -1,5 +1,10 @@
 package io.seqstore.common.batch;
 
+import io.seqstore.common.column.ConcatenationVerifier;
+import java.util.Comparator;
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.List;
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.SourceAssembler;
@@ -10,8 +15,8 @@ import java.util.Arrays;
 import java.util.function.Function;
 
 /**
- * Merges column blocks and split rows into large column blocks. Each is decoded, and must have the digest that was computed from
- * the sources as they were sent; otherwise the call throws. Not thread-safe.
+ * Merges column blocks and split rows into large column blocks. Each is decoded and compared with its input; if they differ, the call
+ * throws. Not thread-safe.
  */
 final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     /** Bounds the directory that a get decodes. */
@@ -19,11 +24,18 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
 
     private final Function<ColumnTable, byte[]> encoder;
     private TableConcatenator tables = new TableConcatenator();
-    private SourceDigest digest = new SourceDigest();
+    private final List<Input> inputs = new ArrayList<>();
     private Size pendingSize = Size.ZERO;
 
     /** Whether the blocks that follow have been sealed before, so that large ones need no encoding. */
     private boolean isInputSealed;
+
+    /**
+     * A table of the pending block, with the digest of its sources as they were sent.
+     *
+     * @param isVerified whether it was decoded from a block, which had been compared with its sources
+     */
+    private record Input(ColumnTable table, int firstRow, long sourceDigest, boolean isVerified) {}
 
     /** The limits bound the heap that encoding a block takes, and the templates that a get decodes. */
     private record Size(int rowCount, int sourceBytes, long valueCount, long textBytes) {
@@ -79,8 +91,7 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
             return;
         }
         closeSplitter();
-        addTable(table, size);
-        digest.addDigest(block.columns().sourceDigest(), block.sourceCount());
+        addTable(table, size, block.columns().sourceDigest(), /* isVerified= */ true);
     }
 
     @Override
@@ -89,8 +100,9 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
         if (sources.hasRepeatedFields(Math.max(sources.getSourceBytes(), SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES))
                 || (sources.getSourceBytes() < SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES && tables.getRowCount() > 0)) {
             ColumnTable table = sources.buildDetachedTable();
-            addTable(table, Size.measureTable(table, sources.getSourceBytes()));
+            SourceDigest digest = new SourceDigest();
             sources.addToDigest(digest);
+            addTable(table, Size.measureTable(table, sources.getSourceBytes()), digest.getValue(), /* isVerified= */ false);
         } else {
             closeBlock();
             appendRows(sources);
@@ -109,11 +121,12 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
         return SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES;
     }
 
-    private void addTable(ColumnTable table, Size size) {
+    private void addTable(ColumnTable table, Size size, long sourceDigest, boolean isVerified) {
         if (pendingSize.plus(size).exceedsLimit() || tables.estimateSchemaBytes() > MAX_SCHEMA_BYTES) {
             closeBlock();
         }
         pendingSize = pendingSize.plus(size);
+        inputs.add(new Input(table, tables.getRowCount(), sourceDigest, isVerified));
         tables.addTable(table);
     }
 
@@ -122,20 +135,36 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
         if (rowCount == 0) {
             return;
         }
+        SourceDigest digest = new SourceDigest();
+        inputs.forEach(input -> digest.addDigest(input.sourceDigest, input.table.getRowCount()));
         Block block = Block.ofColumns(
                 rowCount, pendingSize.sourceBytes, digest.getValue(), encoder.apply(tables.buildTable()));
         tables = new TableConcatenator();
-        SourceAssembler assembler = new SourceAssembler(block.openColumns(/* isCached= */ false));
-        SourceDigest decoded = new SourceDigest();
-        for (int row = 0; row < rowCount; row++) {
-            decoded.addSource(assembler.getBuffer(), 0, assembler.assembleSource(row));
-        }
-        if (decoded.getValue() != digest.getValue()) {
-            throw new IllegalStateException(
-                    "the decoded sources of a sealed block of rowCount=" + rowCount + " differ");
-        }
+        verifyBlock(block.openColumns(/* isCached= */ false));
         blocks.addBlock(block);
-        digest = new SourceDigest();
+        inputs.clear();
         pendingSize = Size.ZERO;
+    }
+
+    /**
+     * Assembling every source proves the block, and is the only proof for split rows. Otherwise a comparison by columns is faster, and
+     * assembling one input shows that the decoders of columns and of sources agree.
+     */
+    private void verifyBlock(ColumnBlock block) {
+        List<Input> assembled = inputs;
+        if (inputs.size() > 1 && inputs.stream().allMatch(Input::isVerified)) {
+            ConcatenationVerifier.verifyBlock(block, inputs.stream().map(Input::table).toList());
+            assembled = List.of(Collections.min(inputs, Comparator.comparingInt(input -> input.table.getRowCount())));
+        }
+        SourceAssembler assembler = new SourceAssembler(block);
+        for (Input input : assembled) {
+            SourceDigest decoded = new SourceDigest();
+            for (int row = input.firstRow; row < input.firstRow + input.table.getRowCount(); row++) {
+                decoded.addSource(assembler.getBuffer(), 0, assembler.assembleSource(row));
+            }
+            if (decoded.getValue() != input.sourceDigest) {
+                throw new IllegalStateException("the decoded sources of a sealed block differ from firstRow=" + input.firstRow + " on");
+            }
+        }
     }
 }

@@ -2,6 +2,7 @@ package io.seqstore.common.column;
 
 import static java.util.Objects.requireNonNullElseGet;
 
+import java.nio.ByteBuffer;
 import io.seqstore.common.Checksums;
 import io.seqstore.common.column.Directory.ColumnLayout;
 import io.seqstore.common.column.PageBuffers.ColumnBuffers;
@@ -51,6 +52,14 @@ public final class ColumnBlock {
         /** Returns a reader that does not consume {@link #bytes}. */
         WireReader openBytes() {
             return new WireReader(bytes.getBuffer(), bytes.getPosition(), bytes.getRemainingBytes());
+        }
+
+        boolean hasSameContent(StoredPage other) {
+            return valueCount == other.valueCount && wrapBytes().equals(other.wrapBytes());
+        }
+
+        private ByteBuffer wrapBytes() {
+            return ByteBuffer.wrap(bytes.getBuffer(), bytes.getPosition(), bytes.getRemainingBytes());
         }
     }
 

@@ -32,8 +32,9 @@ public final class ColumnTable {
     }
 
     record ColumnPart(ColumnTable table, int columnIndex) {
+        /** The table keeps the result, for the verification of the merged block. */
         Column loadColumn() {
-            return table.loadColumn(columnIndex);
+            return table.getColumn(columnIndex);
         }
 
         List<ColumnBlock.StoredPage> findTextFrames() {

@@ -13,6 +13,9 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Collections;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.SourceFuzzer;
@@ -228,6 +231,58 @@ class BatchSealerTest {
         Batch sealed = BatchSealer.sealBatches(LOG_BATCHES.subList(0, 1), _ -> true, _ -> wrongBlock);
         assertThat(sealed.getSources().hasColumnBlock()).isFalse();
         assertThat(readSources(sealed.getSources())).isEqualTo(LOGS.subList(0, 1000));
+    }
+
+    /** The changed row is outside the smallest request, which is assembled, so that only the comparison by columns can find it. */
+    @Test
+    void aBlockThatDiffersInOneCharacterFallsBackToRows() {
+        List<String> sources = LOGS.subList(0, 2100);
+        List<Batch> batches = stampRequests(sources, 1000);
+        assertThat(sealAs(batches, sources).getSources().hasColumnBlock()).isTrue();
+        Random random = new Random(1);
+        for (int offset = 0; offset < sources.getFirst().length(); offset += 1 + random.nextInt(3)) {
+            List<String> altered = new ArrayList<>(sources);
+            int row = random.nextInt(2000);
+            StringBuilder source = new StringBuilder(sources.get(row));
+            int position = Math.min(offset, source.length() - 1);
+            source.setCharAt(position, source.charAt(position) == '1' ? '2' : '1');
+            altered.set(row, source.toString());
+            assertThat(sealAs(batches, altered).getSources().hasColumnBlock()).as("%s", source).isFalse();
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = '|',
+            quoteCharacter = '`',
+            value = {
+                "{'a':1.5,'b':'x'} | {'a':1.50,'b':'x'}",
+                "{'a':15,'b':'x'} | {'a':1.5,'b':'x'}",
+                "{'a':1e3,'b':'x'} | {'a':1E3,'b':'x'}",
+                "{'a':1,'b':'x'} | {'b':'x','a':1}",
+                "{'a':1,'b':'x'} | {'a':1, 'b':'x'}",
+                "{'a':1,'b':'x'} | {'a':1,'b':''}",
+                "{'a':[1,2],'b':'x'} | {'a':[2,1],'b':'x'}",
+                "{'a':1,'b':true} | {'a':1,'b':false}",
+                "{'t':'2027-01-01T00:00:00Z'} | {'t':'2027-01-01 00:00:00Z'}",
+                "{'t':'2027-01-01T00:00:00Z'} | {'t':'2027-01-01T00:00:00+00:00'}"
+            })
+    void aBlockWithAnotherSpellingFallsBackToRows(String original, String replacement) {
+        String filler = "{\"other\":\"" + "x".repeat(100) + "\"}";
+        List<String> sources = new ArrayList<>(Collections.nCopies(700, filler));
+        sources.set(5, original.replace('\'', '"'));
+        List<Batch> batches = stampRequests(sources, 400);
+        assertThat(sealAs(batches, sources).getSources().hasColumnBlock()).isTrue();
+        sources.set(5, replacement.replace('\'', '"'));
+        assertThat(sealAs(batches, sources).getSources().hasColumnBlock()).isFalse();
+    }
+
+    /** Seals {@code batches} with an encoder that stores {@code sources} instead, in requests of the same size. */
+    private static Batch sealAs(List<Batch> batches, List<String> sources) {
+        List<Batch> requests = stampRequests(sources, batches.getFirst().getOperationCount());
+        WireReader stored = BatchSealer.sealBatches(requests).getSources().getBlock(0).openStoredBytes();
+        byte[] block = Arrays.copyOfRange(stored.getBuffer(), stored.getPosition(), stored.getPosition() + stored.getRemainingBytes());
+        return BatchSealer.sealBatches(batches, _ -> true, _ -> block);
     }
 
     @Test

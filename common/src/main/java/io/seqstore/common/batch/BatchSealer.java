@@ -27,8 +27,7 @@ public final class BatchSealer {
      * @param batches at least one, of one term and mapping version, with ascending ranges
      */
     public static Batch sealBatches(List<Batch> batches, LongPredicate seqNoFilter) {
-        MessageEncoder templateEncoder = new MessageEncoder();
-        return sealBatches(batches, seqNoFilter, table -> ColumnBlockWriter.writeBlock(table, templateEncoder));
+        return sealBatches(batches, seqNoFilter, ColumnBlockWriter.createSealingEncoder());
     }
 
     static Batch sealBatches(List<Batch> batches, LongPredicate seqNoFilter, Function<ColumnTable, byte[]> encoder) {

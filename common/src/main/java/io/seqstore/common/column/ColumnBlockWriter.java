@@ -1,5 +1,8 @@
 package io.seqstore.common.column;
 
+import java.util.function.Function;
+import java.util.HashSet;
+import java.util.Set;
 import io.seqstore.common.Checksums;
 import io.seqstore.common.column.ColumnBlock.StoredPage;
 import io.seqstore.common.column.ColumnTable.ColumnPart;
@@ -46,14 +49,20 @@ public final class ColumnBlockWriter {
 
     private final ColumnTable table;
     private final @Nullable MessageEncoder templateEncoder;
+
+    /** The paths whose text had templates in the previous block, and so needs no sample. */
+    private final Set<JsonPath> templatePaths;
+
     private final WireWriter text = new WireWriter(2048);
     private final WireWriter structure = new WireWriter(1024);
     private final WireWriter pages;
     private final WireWriter pageText = new WireWriter(0);
     private final IntegerPages integers = new IntegerPages();
     private int pageStart;
+    private int templateColumnCount;
 
-    private ColumnBlockWriter(ColumnTable table, @Nullable MessageEncoder templateEncoder) {
+    private ColumnBlockWriter(ColumnTable table, @Nullable MessageEncoder templateEncoder, Set<JsonPath> templatePaths) {
+        this.templatePaths = templatePaths;
         this.table = table;
         this.templateEncoder = templateEncoder;
         pages = new WireWriter(table.getRowCount() * Math.min(table.getMaxSourceLength() / 8, 128));
@@ -65,7 +74,14 @@ public final class ColumnBlockWriter {
      * @param templateEncoder null for the fast encoding of a write request
      */
     public static byte[] writeBlock(ColumnTable table, @Nullable MessageEncoder templateEncoder) {
-        return new ColumnBlockWriter(table, templateEncoder).writeBlock();
+        return new ColumnBlockWriter(table, templateEncoder, new HashSet<>()).writeBlock();
+    }
+
+    /** Returns an encoder for the consecutive blocks of one sealed batch. It is not thread-safe. */
+    public static Function<ColumnTable, byte[]> createSealingEncoder() {
+        MessageEncoder templateEncoder = new MessageEncoder();
+        Set<JsonPath> templatePaths = new HashSet<>();
+        return table -> new ColumnBlockWriter(table, templateEncoder, templatePaths).writeBlock();
     }
 
     private byte[] writeBlock() {
@@ -76,7 +92,8 @@ public final class ColumnBlockWriter {
         Column[] columns = new Column[schema.getColumnCount()];
         List<List<StoredPage>> reusedFrames = new ArrayList<>();
         for (int index = 0; index < columns.length; index++) {
-            reusedFrames.add(findReusableFrames(table.getParts(index)));
+            boolean hadTemplates = !templatePaths.isEmpty() && templatePaths.contains(schema.getPath(index));
+            reusedFrames.add(hadTemplates ? List.of() : findReusableFrames(table.getParts(index)));
             columns[index] = reusedFrames.getLast().isEmpty() ? table.loadColumn(index) : Column.ofCount(0);
         }
         @Nullable Dependency[] dependencies = KeyColumns.findDependencies(columns);
@@ -89,9 +106,14 @@ public final class ColumnBlockWriter {
             }
         }
         long textBytes = 0;
+        templatePaths.clear();
         for (int index = 0; index < columns.length; index++) {
             if (reusedFrames.get(index).isEmpty()) {
+                int earlierCount = templateColumnCount;
                 writeColumn(columns[index], dependencies[index], isCorrelated[index]);
+                if (templateColumnCount > earlierCount) {
+                    templatePaths.add(schema.getPath(index));
+                }
             } else {
                 structure.writeEnum(ValueType.TEXT).writeEnum(Encoding.FRAMES);
                 copyPages(reusedFrames.get(index));
@@ -183,6 +205,7 @@ public final class ColumnBlockWriter {
                     (start, end) -> writeTextPage(strings, start, end, pages));
             return;
         }
+        templateColumnCount++;
         structure.writeEnum(Encoding.TEMPLATES);
         copyPages(List.of(new StoredPage(new WireReader(messages.dictionary()), 1)));
         writePages(strings.getCount(), capacity, (start, _) -> {

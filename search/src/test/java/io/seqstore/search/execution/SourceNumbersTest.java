@@ -3,6 +3,7 @@ package io.seqstore.search.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.MemoryOperationSource;
 import io.seqstore.search.index.SearchView;
@@ -102,6 +103,20 @@ class SourceNumbersTest extends LocalSearchTestBase {
         assertThat(compareSearches()).isPositive();
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"long", "double"})
+    void readsNoSourceFromTheThirdSearchOn(String type) throws IOException {
+        hasFractions = true;
+        createShard(type);
+        addDocuments(DOCUMENT_COUNT, 0, 0);
+        shard.getHistory().takeFieldReadCount();
+        List<Boolean> readsSources = new ArrayList<>();
+        for (String aggregation : List.of("sum", "avg", "stats")) {
+            readsSources.add(countSourceReads("{'aggs':{'result':{'" + aggregation + "':{'field':'FIELD'}}}}") > 0);
+        }
+        assertThat(readsSources).containsExactly(true, true, false);
+    }
+
     @Test
     void storesTheValuesOfRows() throws IOException {
         createShard("long");
@@ -181,10 +196,14 @@ class SourceNumbersTest extends LocalSearchTestBase {
         };
     }
 
-    /** Returns the number of operations in the batches that the searches read. */
+    /** Returns the number of operations in the batches that the searches read. Each runs without and with cached blocks. */
     private int compareSearches() throws IOException {
         shard.getHistory().takeFieldReadCount();
         int readCount = 0;
+        for (String search : SEARCHES) {
+            shard.reopenIndex();
+            readCount += countSourceReads(search);
+        }
         for (String search : SEARCHES) {
             readCount += countSourceReads(search);
         }

@@ -7,7 +7,9 @@ import java.nio.file.Path;
 /** The production index of one shard, over a history in memory. */
 public final class TestIndex implements AutoCloseable {
     private final MemoryOperationSource history;
-    private final ShardIndex index;
+    private final Path directory;
+    private final long bufferBytes;
+    private ShardIndex index;
 
     public TestIndex(Path directory, String mappingJson) throws IOException {
         this(directory, mappingJson, 16 << 20);
@@ -15,7 +17,20 @@ public final class TestIndex implements AutoCloseable {
 
     public TestIndex(Path directory, String mappingJson, long bufferBytes) throws IOException {
         history = new MemoryOperationSource(mappingJson);
-        index = new ShardIndex(directory, history, new IndexResources(bufferBytes, Runnable::run));
+        this.directory = directory;
+        this.bufferBytes = bufferBytes;
+        index = openIndex();
+    }
+
+    private ShardIndex openIndex() throws IOException {
+        return new ShardIndex(directory, history, new IndexResources(bufferBytes, Runnable::run));
+    }
+
+    /** Commits the segments and opens them again, so that no cache has an entry for them. */
+    public void reopenIndex() throws IOException {
+        index.commit();
+        index.close();
+        index = openIndex();
     }
 
     /** Adds or replaces a document and returns the operation's sequence number. */

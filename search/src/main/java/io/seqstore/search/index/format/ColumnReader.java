@@ -50,8 +50,8 @@ public final class ColumnReader {
 
     /** Reads the values of a numeric field from the sources. */
     public interface OmittedValues {
-        /** Reads the block at the index {@code start}. A deleted document whose source is gone gets {@code absentValue}. */
-        void readValues(int start, int count, long[] target, long absentValue);
+        /** Reads the block at the index {@code start}. A deleted document whose source is gone gets {@code minimum}. */
+        void readValues(int start, int count, long[] target, long minimum, long maximum);
     }
 
     private final SegmentData segment;
@@ -505,7 +505,7 @@ public final class ColumnReader {
         encoding = OMITTED_ENCODING;
         omittedBlock = ArrayUtil.growNoCopy(omittedBlock, BLOCK_SIZE);
         Objects.requireNonNull(omittedValues, "omittedValues")
-                .readValues(start, Math.min(BLOCK_SIZE, valueCount - start), omittedBlock, minimum);
+                .readValues(start, Math.min(BLOCK_SIZE, valueCount - start), omittedBlock, minimum, getStoredMaximum(start >>> BLOCK_SHIFT));
     }
 
     private void loadPalette() {

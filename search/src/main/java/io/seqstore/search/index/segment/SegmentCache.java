@@ -57,9 +57,17 @@ public final class SegmentCache {
      */
     public static <V extends Accountable> @Nullable V loadIfRepeated(SegmentLeaf leaf, Key<V> key, IOSupplier<V> loader)
             throws IOException {
-        return ENTRIES.asMap().putIfAbsent(new EntryKey(leaf.segment.cacheKey, key), FIRST_REQUEST) == null
-                ? null
-                : loadValue(leaf, key, loader);
+        return recordRequest(leaf, key) ? loadValue(leaf, key, loader) : null;
+    }
+
+    /** Returns whether {@code key} was requested before. */
+    static boolean recordRequest(SegmentLeaf leaf, Key<?> key) {
+        return ENTRIES.asMap().putIfAbsent(new EntryKey(leaf.segment.cacheKey, key), FIRST_REQUEST) != null;
+    }
+
+    /** The caller has made sure that {@code value} does not come from an unreadable page. */
+    static <V extends Accountable> void putValue(SegmentLeaf leaf, Key<V> key, V value) {
+        ENTRIES.put(new EntryKey(leaf.segment.cacheKey, key), value);
     }
 
     /** Computes and caches the value of a key that is known to be repeated. */
@@ -67,7 +75,7 @@ public final class SegmentCache {
         // Other searches must not see a value that was computed from an unreadable page.
         AtomicReference<V> value = new AtomicReference<>();
         MappedReads.runGuarded(List.of(leaf), () -> value.set(loader.get()));
-        ENTRIES.put(new EntryKey(leaf.segment.cacheKey, key), Objects.requireNonNull(value.get()));
+        putValue(leaf, key, Objects.requireNonNull(value.get()));
         return value.get();
     }
 }

@@ -44,17 +44,37 @@ final class SourceNumbers implements ColumnReader.OmittedValues {
     }
 
     @Override
-    public void readValues(int start, int count, long[] target, long absentValue) {
+    public void readValues(int start, int count, long[] target, long minimum, long maximum) {
         BlockReader reader = acquireReader();
+        DecodedNumbers.Key key = new DecodedNumbers.Key(field.name(), start);
+        DecodedNumbers cached = reader.isRepeated ? SegmentCache.findValue(leaf, key) : null;
+        if (cached != null) {
+            cached.copyValues(target);
+            return;
+        }
         BitSet absentIndices = reader.readValues(start, count, target);
+        if (reader.isRepeated && absentIndices.isEmpty() && hasBounds(target, count, minimum, maximum)) {
+            SegmentCache.putValue(leaf, key, new DecodedNumbers(target, count, minimum, maximum));
+        }
         for (int index = absentIndices.nextSetBit(0); index >= 0; index = absentIndices.nextSetBit(index + 1)) {
             int document = reader.getDocument(start + index);
             if (leaf.liveDocuments == null || leaf.liveDocuments.get(document)) {
                 throw StoreException.ofUnavailableShard("history has no value at path=" + reader.path + " for document="
                         + document + " of " + leaf.getInfo().fileName());
             }
-            target[index] = absentValue;
+            target[index] = minimum;
         }
+    }
+
+    /** An unreadable page of sequence numbers fails this search only later, and would give the values of other documents. */
+    private static boolean hasBounds(long[] values, int count, long minimum, long maximum) {
+        long lowest = Long.MAX_VALUE;
+        long highest = Long.MIN_VALUE;
+        for (int index = 0; index < count; index++) {
+            lowest = Math.min(lowest, values[index]);
+            highest = Math.max(highest, values[index]);
+        }
+        return lowest == minimum && highest == maximum;
     }
 
     private BlockReader acquireReader() {
@@ -85,6 +105,10 @@ final class SourceNumbers implements ColumnReader.OmittedValues {
                 path,
                 conversion);
         private @Nullable SourcePathReader texts;
+
+        /** Blocks are cached from the second search of a field and segment on, as for a dashboard. */
+        private final boolean isRepeated =
+                SHARED_READERS.isBound() && SegmentCache.recordRequest(leaf, new DecodedNumbers.Key(field.name(), -1));
 
         /** Returns the indices of the values whose operations compaction has removed. */
         BitSet readValues(int start, int count, long[] target) {

@@ -2,7 +2,6 @@ package io.seqstore.common.batch;
 
 import io.seqstore.common.column.ColumnBlockWriter;
 import io.seqstore.common.column.ColumnTable;
-import io.seqstore.common.column.message.MessageEncoder;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongPredicate;

@@ -1,17 +1,17 @@
 package io.seqstore.common.batch;
 
-import io.seqstore.common.column.ConcatenationVerifier;
-import java.util.Comparator;
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.List;
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.ColumnTable;
+import io.seqstore.common.column.ConcatenationVerifier;
 import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.column.TableConcatenator;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.Function;
 
 /**
@@ -102,7 +102,11 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
             ColumnTable table = sources.buildDetachedTable();
             SourceDigest digest = new SourceDigest();
             sources.addToDigest(digest);
-            addTable(table, Size.measureTable(table, sources.getSourceBytes()), digest.getValue(), /* isVerified= */ false);
+            addTable(
+                    table,
+                    Size.measureTable(table, sources.getSourceBytes()),
+                    digest.getValue(),
+                    /* isVerified= */ false);
         } else {
             closeBlock();
             appendRows(sources);
@@ -153,7 +157,8 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     private void verifyBlock(ColumnBlock block) {
         List<Input> assembled = inputs;
         if (inputs.size() > 1 && inputs.stream().allMatch(Input::isVerified)) {
-            ConcatenationVerifier.verifyBlock(block, inputs.stream().map(Input::table).toList());
+            ConcatenationVerifier.verifyBlock(
+                    block, inputs.stream().map(Input::table).toList());
             assembled = List.of(Collections.min(inputs, Comparator.comparingInt(input -> input.table.getRowCount())));
         }
         SourceAssembler assembler = new SourceAssembler(block);
@@ -163,7 +168,8 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
                 decoded.addSource(assembler.getBuffer(), 0, assembler.assembleSource(row));
             }
             if (decoded.getValue() != input.sourceDigest) {
-                throw new IllegalStateException("the decoded sources of a sealed block differ from firstRow=" + input.firstRow + " on");
+                throw new IllegalStateException(
+                        "the decoded sources of a sealed block differ from firstRow=" + input.firstRow + " on");
             }
         }
     }

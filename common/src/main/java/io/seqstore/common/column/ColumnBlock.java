@@ -2,7 +2,6 @@ package io.seqstore.common.column;
 
 import static java.util.Objects.requireNonNullElseGet;
 
-import java.nio.ByteBuffer;
 import io.seqstore.common.Checksums;
 import io.seqstore.common.column.Directory.ColumnLayout;
 import io.seqstore.common.column.PageBuffers.ColumnBuffers;
@@ -11,6 +10,7 @@ import io.seqstore.common.column.message.MessageDecoder;
 import io.seqstore.common.column.message.MessageDictionary;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

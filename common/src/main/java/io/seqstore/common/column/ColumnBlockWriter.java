@@ -1,8 +1,5 @@
 package io.seqstore.common.column;
 
-import java.util.function.Function;
-import java.util.HashSet;
-import java.util.Set;
 import io.seqstore.common.Checksums;
 import io.seqstore.common.column.ColumnBlock.StoredPage;
 import io.seqstore.common.column.ColumnTable.ColumnPart;
@@ -14,7 +11,10 @@ import io.seqstore.common.column.message.MessageEncoder.EncodedMessages;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes one table as a column block, in the format of the package documentation. The caller verifies the result. */
@@ -61,7 +61,8 @@ public final class ColumnBlockWriter {
     private int pageStart;
     private int templateColumnCount;
 
-    private ColumnBlockWriter(ColumnTable table, @Nullable MessageEncoder templateEncoder, Set<JsonPath> templatePaths) {
+    private ColumnBlockWriter(
+            ColumnTable table, @Nullable MessageEncoder templateEncoder, Set<JsonPath> templatePaths) {
         this.templatePaths = templatePaths;
         this.table = table;
         this.templateEncoder = templateEncoder;

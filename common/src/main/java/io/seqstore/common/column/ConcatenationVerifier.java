@@ -41,8 +41,14 @@ public final class ConcatenationVerifier {
     /** Throws a {@code RuntimeException} unless {@code block} has exactly the rows of {@code inputs}, in order. */
     public static void verifyBlock(ColumnBlock block, List<ColumnTable> inputs) {
         ConcatenationVerifier verifier = new ConcatenationVerifier(block, inputs);
-        require(block.getRowCount() == inputs.stream().mapToInt(ColumnTable::getRowCount).sum(), "rowCount", block.getRowCount());
-        for (int input = 0, firstRow = 0; input < inputs.size(); firstRow += inputs.get(input++).getRowCount()) {
+        require(
+                block.getRowCount()
+                        == inputs.stream().mapToInt(ColumnTable::getRowCount).sum(),
+                "rowCount",
+                block.getRowCount());
+        for (int input = 0, firstRow = 0;
+                input < inputs.size();
+                firstRow += inputs.get(input++).getRowCount()) {
             verifier.inputColumns[input] = verifier.verifyRows(inputs.get(input), firstRow);
         }
         ColumnTable output = block.readTable();
@@ -70,14 +76,18 @@ public final class ConcatenationVerifier {
             int inputSkeleton = input.getSkeletonIndex(row);
             int skeleton = directory.skeletonIndices[firstRow + row];
             if (verifiedSkeletons[inputSkeleton] != skeleton) {
-                require(hasSameSkeleton(input.getSchema(), inputSkeleton, skeleton, columns, pairedColumns), "row", firstRow + row);
+                require(
+                        hasSameSkeleton(input.getSchema(), inputSkeleton, skeleton, columns, pairedColumns),
+                        "row",
+                        firstRow + row);
                 verifiedSkeletons[inputSkeleton] = skeleton;
             }
         }
         return columns;
     }
 
-    private boolean hasSameSkeleton(Schema input, int inputSkeleton, int skeleton, int[] columns, BitSet pairedColumns) {
+    private boolean hasSameSkeleton(
+            Schema input, int inputSkeleton, int skeleton, int[] columns, BitSet pairedColumns) {
         Schema schema = directory.schema;
         int[] inputFragments = input.skeletons[inputSkeleton];
         int[] fragments = schema.skeletons[skeleton];
@@ -109,7 +119,10 @@ public final class ConcatenationVerifier {
         ColumnLayout layout = directory.columns[column];
         if (layout.keyColumn != Directory.NO_KEY) {
             ColumnLayout key = directory.columns[layout.keyColumn];
-            require(key.type == ValueType.DICTIONARY && key.valueCount == layout.valueCount, "the key of column", column);
+            require(
+                    key.type == ValueType.DICTIONARY && key.valueCount == layout.valueCount,
+                    "the key of column",
+                    column);
         }
         PageIndex pages = layout.stringPages;
         if (layout.type == ValueType.DICTIONARY && layout.stringEncoding != Encoding.INLINE) {
@@ -134,7 +147,8 @@ public final class ConcatenationVerifier {
             if (inputColumns[input][column] == UNKNOWN) {
                 continue;
             }
-            List<StoredPage> expected = new ColumnTable.ColumnPart(inputs.get(input), inputColumns[input][column]).findTextFrames();
+            List<StoredPage> expected =
+                    new ColumnTable.ColumnPart(inputs.get(input), inputColumns[input][column]).findTextFrames();
             if (expected.isEmpty() || page + expected.size() > layout.stringPages.getPageCount()) {
                 return false;
             }
@@ -156,7 +170,10 @@ public final class ConcatenationVerifier {
                 start += expected.getValueCount();
             }
         }
-        require(start == actual.getValueCount() && start == directory.columns[column].valueCount, "the length of column", column);
+        require(
+                start == actual.getValueCount() && start == directory.columns[column].valueCount,
+                "the length of column",
+                column);
     }
 
     /** Compares the texts of all {@code expected} values with those of {@code actual} from {@code start} on. */
@@ -172,7 +189,10 @@ public final class ConcatenationVerifier {
         for (int index = 0; index < count; index++) {
             boolean isEqual = hasStrings
                     ? hasSameString(
-                            expected.getStrings(), getEntry(expected, index), actual.getStrings(), getEntry(actual, start + index))
+                            expected.getStrings(),
+                            getEntry(expected, index),
+                            actual.getStrings(),
+                            getEntry(actual, start + index))
                     : Arrays.equals(
                             expectedText,
                             0,

@@ -13,9 +13,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Collections;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.SourceFuzzer;
@@ -23,6 +20,7 @@ import io.seqstore.common.column.bytes.Frames;
 import io.seqstore.common.wire.WireReader;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +28,8 @@ import java.util.function.IntFunction;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchSealerTest {
     private static final List<String> LOGS = generateLogs(70_000, 1);
@@ -247,7 +247,9 @@ class BatchSealerTest {
             int position = Math.min(offset, source.length() - 1);
             source.setCharAt(position, source.charAt(position) == '1' ? '2' : '1');
             altered.set(row, source.toString());
-            assertThat(sealAs(batches, altered).getSources().hasColumnBlock()).as("%s", source).isFalse();
+            assertThat(sealAs(batches, altered).getSources().hasColumnBlock())
+                    .as("%s", source)
+                    .isFalse();
         }
     }
 
@@ -280,8 +282,10 @@ class BatchSealerTest {
     /** Seals {@code batches} with an encoder that stores {@code sources} instead, in requests of the same size. */
     private static Batch sealAs(List<Batch> batches, List<String> sources) {
         List<Batch> requests = stampRequests(sources, batches.getFirst().getOperationCount());
-        WireReader stored = BatchSealer.sealBatches(requests).getSources().getBlock(0).openStoredBytes();
-        byte[] block = Arrays.copyOfRange(stored.getBuffer(), stored.getPosition(), stored.getPosition() + stored.getRemainingBytes());
+        WireReader stored =
+                BatchSealer.sealBatches(requests).getSources().getBlock(0).openStoredBytes();
+        byte[] block = Arrays.copyOfRange(
+                stored.getBuffer(), stored.getPosition(), stored.getPosition() + stored.getRemainingBytes());
         return BatchSealer.sealBatches(batches, _ -> true, _ -> block);
     }
 

@@ -3,12 +3,12 @@ package io.seqstore.search.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.ArrayList;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.MemoryOperationSource;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;

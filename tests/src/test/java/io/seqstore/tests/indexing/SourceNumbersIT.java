@@ -44,12 +44,18 @@ class SourceNumbersIT {
                                     .at("/_all/total/store/search_index_size_in_bytes")
                                     .asLong()
                             < 3 * DOCUMENT_COUNT);
-            String id = client.post("/logs/_pit?keep_alive=5m").requireSuccess().get("id").asText();
+            String id = client.post("/logs/_pit?keep_alive=5m")
+                    .requireSuccess()
+                    .get("id")
+                    .asText();
             long[] earlierSizes = sizes.clone();
 
             writeDocuments(client, 7);
             client.post("/logs/_forcemerge").requireSuccess();
-            assertAnswers(client.post("/_search", "{\"pit\":{\"id\":\"" + id + "\"}," + SEARCH + "}").requireSuccess(), earlierSizes);
+            assertAnswers(
+                    client.post("/_search", "{\"pit\":{\"id\":\"" + id + "\"}," + SEARCH + "}")
+                            .requireSuccess(),
+                    earlierSizes);
             client.send("DELETE", "/_pit", Map.of("id", id)).requireSuccess();
             client.post("/logs/_forcemerge").requireSuccess();
             assertAnswersOfAllCopies(cluster);
@@ -70,7 +76,11 @@ class SourceNumbersIT {
                 sizes[id] = random.nextLong(2 * THRESHOLD);
                 body.append("{\"index\":{\"_id\":\"%d\"}}\n{\"size\":%d}\n".formatted(id, sizes[id]));
             }
-            assertThat(client.post("/logs/_bulk", body.toString()).requireSuccess().get("errors").asBoolean()).isFalse();
+            assertThat(client.post("/logs/_bulk", body.toString())
+                            .requireSuccess()
+                            .get("errors")
+                            .asBoolean())
+                    .isFalse();
         }
     }
 
@@ -78,14 +88,21 @@ class SourceNumbersIT {
         JsonClient client = cluster.getClient();
         client.post("/logs/_refresh").requireSuccess();
         for (String node : cluster.getDataNodeNames()) {
-            assertAnswers(client.post("/logs/_search?preference=_only_nodes:" + node, "{" + SEARCH + "}").requireSuccess(), sizes);
+            assertAnswers(
+                    client.post("/logs/_search?preference=_only_nodes:" + node, "{" + SEARCH + "}")
+                            .requireSuccess(),
+                    sizes);
         }
     }
 
     private static void assertAnswers(JsonNode response, long[] expectedSizes) {
-        assertThat(response.at("/aggregations/sum/value").asDouble()).isEqualTo((double) Arrays.stream(expectedSizes).sum());
+        assertThat(response.at("/aggregations/sum/value").asDouble())
+                .isEqualTo((double) Arrays.stream(expectedSizes).sum());
         assertThat(response.at("/aggregations/large/doc_count").asLong())
-                .isEqualTo(Arrays.stream(expectedSizes).filter(size -> size >= THRESHOLD).count());
-        assertThat(response.at("/hits/hits/0/sort/0").asLong()).isEqualTo(Arrays.stream(expectedSizes).max().orElseThrow());
+                .isEqualTo(Arrays.stream(expectedSizes)
+                        .filter(size -> size >= THRESHOLD)
+                        .count());
+        assertThat(response.at("/hits/hits/0/sort/0").asLong())
+                .isEqualTo(Arrays.stream(expectedSizes).max().orElseThrow());
     }
 }

@@ -505,7 +505,12 @@ public final class ColumnReader {
         encoding = OMITTED_ENCODING;
         omittedBlock = ArrayUtil.growNoCopy(omittedBlock, BLOCK_SIZE);
         Objects.requireNonNull(omittedValues, "omittedValues")
-                .readValues(start, Math.min(BLOCK_SIZE, valueCount - start), omittedBlock, minimum, getStoredMaximum(start >>> BLOCK_SHIFT));
+                .readValues(
+                        start,
+                        Math.min(BLOCK_SIZE, valueCount - start),
+                        omittedBlock,
+                        minimum,
+                        getStoredMaximum(start >>> BLOCK_SHIFT));
     }
 
     private void loadPalette() {

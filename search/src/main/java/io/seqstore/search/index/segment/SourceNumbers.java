@@ -2,17 +2,17 @@ package io.seqstore.search.index.segment;
 
 import static io.seqstore.search.index.format.ColumnReader.BLOCK_SIZE;
 
-import org.apache.lucene.util.IORunnable;
-import java.io.IOException;
-import java.util.IdentityHashMap;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.TableReader;
 import io.seqstore.common.column.PageBuffers;
 import io.seqstore.search.index.format.ColumnReader;
 import io.seqstore.search.index.format.FieldEntry;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.Objects;
+import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class SourceNumbers implements ColumnReader.OmittedValues {
     /** A reader takes up to about 150 KB, and a query can have thousands of cursors. So those of one thread share a few. */
-    private static final ScopedValue<IdentityHashMap<FieldEntry, BlockReader>> SHARED_READERS = ScopedValue.newInstance();
+    private static final ScopedValue<IdentityHashMap<FieldEntry, BlockReader>> SHARED_READERS =
+            ScopedValue.newInstance();
 
     private static final int MAX_SHARED_READER_COUNT = 32;
 

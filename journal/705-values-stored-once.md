@@ -72,6 +72,11 @@ The cache was not planned: 3 ns per value seemed small, but it is 1.6 to 1.8 tim
 so **a scan of more than about 8M values per GB of heap stays at the uncached cost.** Of that cost, unpacking was 35%, reading the file 17%, and finding the batch and its directory 17%.
 Unpacking several values per load came before the run on container logs, and shows no gain in it.
 
+## Ordinals in the sealed block
+
+Since the index keeps its ordinals, the sealed ones were made smaller: a tier of 2 bits marks a first occurrence, or selects one of three widths. The sources take 44.3 bytes for 45.5 on the reference corpus, and 93.2 for 94.5 on `bench`.
+Sealing took about 0.1 µs more on `bench`, and a sealed get 1 to 8 µs more. A Huffman code of the widths would save about 0.5 bytes more by its entropy, and was not built. Numbers keep plain packing, because searches scan them.
+
 ## Remaining costs
 
 - One number with an exponent turns its sealed column into text, so the omitted blocks among those 32,768 rows are parsed. That was not timed.

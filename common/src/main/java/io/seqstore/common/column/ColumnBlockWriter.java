@@ -61,6 +61,9 @@ public final class ColumnBlockWriter {
     private int pageStart;
     private int templateColumnCount;
 
+    /** The entries that the written pages of the current dictionary refer to. */
+    private int usedEntryCount;
+
     private ColumnBlockWriter(
             ColumnTable table, @Nullable MessageEncoder templateEncoder, Set<JsonPath> templatePaths) {
         this.templatePaths = templatePaths;
@@ -180,10 +183,18 @@ public final class ColumnBlockWriter {
             return;
         }
         structure.writeVarInt(Directory.NO_KEY + 1);
-        writePages(
-                column.getValueCount(),
-                IntegerPages.MAX_VALUE_COUNT,
-                (start, end) -> integers.writePage(column.getOrdinals(), start, end - start, pages));
+        int[] ordinals = column.getOrdinals();
+        usedEntryCount = 0;
+        writePages(ordinals.length, IntegerPages.MAX_VALUE_COUNT, (start, end) -> {
+            if (templateEncoder == null) {
+                integers.writePage(ordinals, start, end - start, pages);
+                return;
+            }
+            integers.writeOrdinalPage(ordinals, start, end - start, usedEntryCount, pages);
+            for (int index = start; index < end; index++) {
+                usedEntryCount = Math.max(usedEntryCount, ordinals[index] + 1);
+            }
+        });
     }
 
     private void writeStrings(ByteStrings strings, int maxInlineBytes, int maxTemplateCapacity) {

@@ -14,6 +14,10 @@ final class IntegerPages {
     private static final int PACKED = 0;
     private static final int DELTAS = 1;
     private static final int RUNS = 2;
+    private static final int TIERS = 3;
+
+    /** About the header of a page of {@link OrdinalTiers}. */
+    private static final int TIERS_HEADER_BYTES = 16;
 
     /** A wider value could span nine bytes, so it takes 64 bits. */
     private static final int MAX_UNALIGNED_BITS = 56;
@@ -33,6 +37,21 @@ final class IntegerPages {
             derived[index] = values[start + index];
         }
         writePage(derived, 0, count, output);
+    }
+
+    /** As {@link #writePage}, or with {@link OrdinalTiers} if that is shorter. It takes about twice as long. */
+    void writeOrdinalPage(int[] ordinals, int start, int count, int nextOrdinal, WireWriter output) {
+        int pageOffset = output.getLength();
+        writePage(ordinals, start, count, output);
+        int pageBytes = output.getLength() - pageOffset - TIERS_HEADER_BYTES;
+        // The tiers alone take a quarter of a byte per value.
+        OrdinalTiers tiers = pageBytes <= count / 4 ? null : OrdinalTiers.selectTiers(ordinals, start, count, nextOrdinal);
+        if (tiers != null && tiers.countBytes(count) < pageBytes) {
+            output.truncate(pageOffset);
+            int maximum = Arrays.stream(ordinals, start, start + count).max().orElseThrow();
+            output.writeSignedVarLong(0).writeVarLong(maximum).writeVarLong(1).writeByte(TIERS);
+            tiers.writeOrdinals(ordinals, start, count, derived, output);
+        }
     }
 
     void writePage(long[] values, int start, int count, WireWriter output) {
@@ -149,6 +168,7 @@ final class IntegerPages {
                     Arrays.fill(values, runStart, end, derived[run]);
                 }
             }
+            case TIERS -> OrdinalTiers.readOrdinals(input, values, start, count);
             default -> throw new CorruptDataException("integer page has mode=" + mode);
         }
     }
@@ -298,7 +318,7 @@ final class IntegerPages {
         return width == Long.SIZE ? -1 : (1L << width) - 1;
     }
 
-    private static void packBits(long[] values, int count, long base, int width, WireWriter output) {
+    static void packBits(long[] values, int count, long base, int width, WireWriter output) {
         int byteCount = Math.ceilDiv(count * width, Byte.SIZE);
         int offset = output.reserveBytes(byteCount + Long.BYTES);
         byte[] bytes = output.getBuffer();
@@ -316,7 +336,7 @@ final class IntegerPages {
         }
     }
 
-    private static void unpackBits(WireReader input, long[] values, int start, int count, long base, int width) {
+    static void unpackBits(WireReader input, long[] values, int start, int count, long base, int width) {
         int byteCount = Math.ceilDiv(count * width, Byte.SIZE);
         int offset = input.skipBytes(byteCount);
         byte[] bytes = input.getBuffer();

@@ -51,6 +51,8 @@
  * body      = mode 0: sequence of offsets
  *           | mode 1: firstOffset, sequence of zigzag differences
  *           | mode 2: runCount, sequence of offsets, sequence of run lengths
+ *           | mode 3: nextOffset 0:u8 width:u8{3} byteCount, bits of each offset in its tier's width, 2 bits of each tier
+ *                                                             tier 0 has no bits, and takes nextOffset, which then grows by 1
  * sequence  = base width:u8 exceptionCount bits [exceptionWidth:u8 bits of indices, bits of the part above width]
  * </pre>
  *

@@ -45,7 +45,8 @@ final class IntegerPages {
         writePage(ordinals, start, count, output);
         int pageBytes = output.getLength() - pageOffset - TIERS_HEADER_BYTES;
         // The tiers alone take a quarter of a byte per value.
-        OrdinalTiers tiers = pageBytes <= count / 4 ? null : OrdinalTiers.selectTiers(ordinals, start, count, nextOrdinal);
+        OrdinalTiers tiers =
+                pageBytes <= count / 4 ? null : OrdinalTiers.selectTiers(ordinals, start, count, nextOrdinal);
         if (tiers != null && tiers.countBytes(count) < pageBytes) {
             output.truncate(pageOffset);
             int maximum = Arrays.stream(ordinals, start, start + count).max().orElseThrow();

@@ -34,7 +34,9 @@ record OrdinalTiers(int nextOrdinal, int widths, int payloadBits) {
         OrdinalTiers best = new OrdinalTiers(nextOrdinal, 0, Integer.MAX_VALUE);
         for (int middle = 0; middle <= high; middle++) {
             for (int low = 0; low <= middle; low++) {
-                int bits = low * counts[low] + middle * (counts[middle] - counts[low]) + high * (counts[high] - counts[middle]);
+                int bits = low * counts[low]
+                        + middle * (counts[middle] - counts[low])
+                        + high * (counts[high] - counts[middle]);
                 if (bits < best.payloadBits) {
                     best = new OrdinalTiers(nextOrdinal, low << 8 | middle << 16 | high << 24, bits);
                 }
@@ -62,7 +64,9 @@ record OrdinalTiers(int nextOrdinal, int widths, int payloadBits) {
             int ordinal = ordinals[start + index];
             int isRepeated = isDifferent(ordinal, next);
             int tier = -isRepeated
-                    & (1 + isDifferent(ordinal >>> getWidth(widths, 1), 0) + isDifferent(ordinal >>> getWidth(widths, 2), 0));
+                    & (1
+                            + isDifferent(ordinal >>> getWidth(widths, 1), 0)
+                            + isDifferent(ordinal >>> getWidth(widths, 2), 0));
             next += 1 - isRepeated;
             scratch[index] = tier;
             pending |= (long) (ordinal & -isRepeated) << pendingBits;
@@ -86,7 +90,8 @@ record OrdinalTiers(int nextOrdinal, int widths, int payloadBits) {
         for (int index = start; index < start + count; index++) {
             int width = getWidth(widths, (int) values[index]);
             long firstMask = (values[index] - 1) >> 63;
-            values[index] = ((LittleEndian.getLong(payload, bit >>> 3) >>> (bit & 7)) & ~(-1L << width)) | (next & firstMask);
+            values[index] =
+                    ((LittleEndian.getLong(payload, bit >>> 3) >>> (bit & 7)) & ~(-1L << width)) | (next & firstMask);
             next -= firstMask;
             bit += width;
         }

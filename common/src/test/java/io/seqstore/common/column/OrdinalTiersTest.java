@@ -26,7 +26,8 @@ class OrdinalTiersTest {
             assertThat(decoded).as("seed=%d", seed).isEqualTo(ordinals);
             assertThat(input.hasRemaining()).isFalse();
             int index = random.nextInt(ordinals.length);
-            assertThat(pages.readValue(new WireReader(output.toByteArray()), ordinals.length, index)).isEqualTo(ordinals[index]);
+            assertThat(pages.readValue(new WireReader(output.toByteArray()), ordinals.length, index))
+                    .isEqualTo(ordinals[index]);
         }
     }
 
@@ -45,7 +46,9 @@ class OrdinalTiersTest {
         int[] ordinals = new int[count];
         int next = nextOrdinal;
         for (int index = 0; index < count; index++) {
-            ordinals[index] = next == 0 || random.nextInt(newInterval) == 0 ? next++ : (int) Math.pow(next, random.nextDouble()) - 1;
+            ordinals[index] = next == 0 || random.nextInt(newInterval) == 0
+                    ? next++
+                    : (int) Math.pow(next, random.nextDouble()) - 1;
         }
         return ordinals;
     }

@@ -32,24 +32,28 @@ class FormatFixtureIT {
         Path archive = MODULE_DIRECTORY.resolve("target/format-fixture.zip");
         try (TestCluster cluster = TestCluster.start(1)) {
             writeContent(cluster.getClient());
+            ColumnFixture.writeStoredBulks(cluster.getClient());
             cluster.stopNodes("node-1");
             cluster.startAllNodes();
             cluster.getClient()
                     .put("/logs/_doc/unflushed", Map.of("message", "only in the write-ahead log"))
                     .requireSuccess();
+            ColumnFixture.writeLastBulk(cluster.getClient());
             cluster.killNodes("node-1");
             Files.deleteIfExists(archive);
             try (var zip = FileSystems.newFileSystem(archive, Map.of("create", true))) {
                 copyFiles(cluster.getNode("node-1").getDataDirectory(), zip.getPath("/"));
             }
         }
-        verifyArchive(archive);
+        verifyArchive(archive, /* hasColumns= */ true);
     }
 
     @ParameterizedTest
     @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
     void opensDataDirectoryOfRelease(String version) throws Exception {
-        verifyArchive(MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + ".zip"));
+        verifyArchive(
+                MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + ".zip"),
+                /* hasColumns= */ false);
     }
 
     private static void writeContent(JsonClient client) {
@@ -74,7 +78,7 @@ class FormatFixtureIT {
                         && client.get("/logs/_operations?shard=0&from_seq_no=0").status() == 410);
     }
 
-    private static void verifyArchive(Path archive) throws Exception {
+    private static void verifyArchive(Path archive, boolean hasColumns) throws Exception {
         try (TestCluster cluster = TestCluster.builder(1).create();
                 var zip = FileSystems.newFileSystem(archive)) {
             copyFiles(zip.getPath("/"), cluster.getNode("node-1").getDataDirectory());
@@ -102,6 +106,9 @@ class FormatFixtureIT {
                             .asInt())
                     .isEqualTo(42);
             verifyConversion(client);
+            if (hasColumns) {
+                ColumnFixture.verifyIndex(client);
+            }
         }
     }
 

@@ -58,6 +58,9 @@ final class DeletionFence {
     /** Completes once no deleted index accepts writes to {@code name}, or fails with status 503. */
     CompletableFuture<?> confirmName(String name) {
         ClusterMetadata metadata = metadataAccess.getMetadata();
+        if (metadata.getJsonLength(UNCONFIRMED.getKind()) == 0) {
+            return CompletableFuture.completedFuture(true); // Every bulk calls this for each of its targets.
+        }
         return CompletableFuture.allOf(UNCONFIRMED.getValues(metadata).values().stream()
                 .filter(deletion -> deletion.reservesName(metadata, name))
                 .map(deletion -> confirmations.get(deletion, _ -> {

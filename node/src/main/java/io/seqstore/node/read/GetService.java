@@ -15,6 +15,7 @@ import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.MessageTypes;
 import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardLoops;
+import io.seqstore.node.shard.StallWatchdog;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.storage.StoredCopy;
@@ -24,7 +25,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import org.jspecify.annotations.Nullable;
 
@@ -38,6 +38,7 @@ public final class GetService implements AutoCloseable {
     private final LocalCopies copies;
     private final ArchivedShards archives;
     private final ThreadPoolExecutor readExecutor;
+    private final StallWatchdog watchdog = new StallWatchdog();
 
     public GetService(Peers peers, ShardLoops loops, LocalCopies copies, ArchivedShards archives, int processorCount) {
         this.archives = archives;
@@ -125,10 +126,10 @@ public final class GetService implements AutoCloseable {
 
     /** Times out like a remote attempt, because the disk or the shard's thread can block. */
     private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id, Executor executor) {
-        return (archives.isArchived(shardId)
+        CompletableFuture<Optional<Document>> document = archives.isArchived(shardId)
                         ? getArchivedDocument(shardId, id)
-                        : getCopyDocument(shardId, id, executor))
-                .orTimeout(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                        : getCopyDocument(shardId, id, executor);
+        return watchdog.applyTimeout(document, ATTEMPT_TIMEOUT)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof TimeoutException || failure.getCause() instanceof TimeoutException
                                 ? StoreException.ofUnavailableShard("node [" + peers.getLocalNodeName()
@@ -152,7 +153,7 @@ public final class GetService implements AutoCloseable {
                     readExecutor.execute(task);
                     // Abandoned reads would fill the queue of a blocked disk, and its 429 makes no get try another
                     // copy.
-                    result.orTimeout(ATTEMPT_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS)
+                    watchdog.applyTimeout(result, ATTEMPT_TIMEOUT)
                             .whenComplete((_, failure) -> {
                                 if (failure != null) {
                                     readExecutor.remove(task);

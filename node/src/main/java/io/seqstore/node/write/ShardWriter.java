@@ -8,13 +8,12 @@ import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.shard.ShardLoop;
+import io.seqstore.node.shard.StallWatchdog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -40,10 +39,7 @@ final class ShardWriter {
     private final ShardLoop loop;
     private final ShardRequestRunner runner;
     private final WriteMetrics metrics;
-    private final StallWatchdog watchdog = new StallWatchdog(
-            CompletableFuture.delayedExecutor(
-                    StallWatchdog.CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run),
-            ShardLoop::getMonotonicMillis);
+    private final StallWatchdog watchdog = new StallWatchdog();
     private final Map<MergeKey, MergeQueue> mergeQueues = new HashMap<>();
     private final WriteRequest.Builder mergeBuilder = new WriteRequest.Builder();
 

@@ -1,6 +1,10 @@
-package io.seqstore.node.write;
+package io.seqstore.node.shard;
 
+import java.time.Duration;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -11,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * Runs actions whose deadline has passed, without a shard loop. Nearly all are cancelled within milliseconds, so one
  * periodic check replaces a timer for each, which would wake the timer's thread twice. Thread-safe.
  */
-final class StallWatchdog {
+public final class StallWatchdog {
     static final long CHECK_INTERVAL_MILLIS = 250;
 
     private final Executor delayedExecutor;
@@ -19,7 +23,7 @@ final class StallWatchdog {
     private final Queue<Watch> watches = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean checkScheduled = new AtomicBoolean();
 
-    static final class Watch {
+    public static final class Watch {
         private final long deadlineMillis;
         private volatile @Nullable Runnable action;
 
@@ -29,9 +33,13 @@ final class StallWatchdog {
         }
 
         /** Releases the action, which can still run if it is already due. */
-        void cancel() {
+        public void cancel() {
             action = null;
         }
+    }
+
+    public StallWatchdog() {
+        this(CompletableFuture.delayedExecutor(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run), ShardLoop::getMonotonicMillis);
     }
 
     /** @param delayedExecutor runs each task after {@link #CHECK_INTERVAL_MILLIS} */
@@ -40,12 +48,19 @@ final class StallWatchdog {
         this.clock = clock;
     }
 
-    Watch startWatch(long timeoutMillis, Runnable action) {
+    public Watch startWatch(long timeoutMillis, Runnable action) {
         long nowMillis = clock.getAsLong();
         Watch watch = new Watch(nowMillis + Math.min(timeoutMillis, Long.MAX_VALUE / 2), action);
         watches.add(watch);
         scheduleCheck();
         return watch;
+    }
+
+    /** As {@link CompletableFuture#orTimeout}, but up to one check interval later. */
+    public <T> CompletableFuture<T> applyTimeout(CompletableFuture<T> future, Duration timeout) {
+        Watch watch = startWatch(timeout.toMillis(), () -> future.completeExceptionally(new TimeoutException()));
+        future.whenComplete((_, _) -> watch.cancel());
+        return future;
     }
 
     private void scheduleCheck() {

@@ -1,4 +1,4 @@
-package io.seqstore.node.write;
+package io.seqstore.node.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -6,6 +6,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.Test;
 
 class StallWatchdogTest {
@@ -28,5 +31,20 @@ class StallWatchdogTest {
 
         assertThat(runMillis).containsExactly(500L, 1_250L);
         assertThat(nowMillis).isEqualTo(1_250);
+    }
+
+    @Test
+    void failsOnlyTheFuturesThatOutlastTheirTimeout() {
+        CompletableFuture<Integer> answered = watchdog.applyTimeout(new CompletableFuture<>(), Duration.ofMillis(100));
+        CompletableFuture<Integer> stalled = watchdog.applyTimeout(new CompletableFuture<>(), Duration.ofMillis(100));
+        CompletableFuture<Integer> pending = watchdog.applyTimeout(new CompletableFuture<>(), Duration.ofSeconds(1));
+        answered.complete(7);
+
+        nowMillis = StallWatchdog.CHECK_INTERVAL_MILLIS;
+        checks.remove().run();
+
+        assertThat(answered).isCompletedWithValue(7);
+        assertThat(stalled.exceptionNow()).isInstanceOf(TimeoutException.class);
+        assertThat(pending).isNotDone();
     }
 }

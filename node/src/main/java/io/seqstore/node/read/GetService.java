@@ -127,8 +127,8 @@ public final class GetService implements AutoCloseable {
     /** Times out like a remote attempt, because the disk or the shard's thread can block. */
     private CompletableFuture<Optional<Document>> getLocalDocument(ShardId shardId, String id, Executor executor) {
         CompletableFuture<Optional<Document>> document = archives.isArchived(shardId)
-                        ? getArchivedDocument(shardId, id)
-                        : getCopyDocument(shardId, id, executor);
+                ? getArchivedDocument(shardId, id)
+                : getCopyDocument(shardId, id, executor);
         return watchdog.applyTimeout(document, ATTEMPT_TIMEOUT)
                 .exceptionallyCompose(failure -> CompletableFuture.failedFuture(
                         failure instanceof TimeoutException || failure.getCause() instanceof TimeoutException
@@ -153,12 +153,11 @@ public final class GetService implements AutoCloseable {
                     readExecutor.execute(task);
                     // Abandoned reads would fill the queue of a blocked disk, and its 429 makes no get try another
                     // copy.
-                    watchdog.applyTimeout(result, ATTEMPT_TIMEOUT)
-                            .whenComplete((_, failure) -> {
-                                if (failure != null) {
-                                    readExecutor.remove(task);
-                                }
-                            });
+                    watchdog.applyTimeout(result, ATTEMPT_TIMEOUT).whenComplete((_, failure) -> {
+                        if (failure != null) {
+                            readExecutor.remove(task);
+                        }
+                    });
                 });
     }
 

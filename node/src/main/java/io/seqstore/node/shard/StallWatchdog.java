@@ -3,10 +3,10 @@ package io.seqstore.node.shard;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -39,7 +39,9 @@ public final class StallWatchdog {
     }
 
     public StallWatchdog() {
-        this(CompletableFuture.delayedExecutor(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run), ShardLoop::getMonotonicMillis);
+        this(
+                CompletableFuture.delayedExecutor(CHECK_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run),
+                ShardLoop::getMonotonicMillis);
     }
 
     /** @param delayedExecutor runs each task after {@link #CHECK_INTERVAL_MILLIS} */

@@ -31,7 +31,11 @@ public final class BulkResults {
         return bulk.getItemCount();
     }
 
+    /** Takes no time per item unless a shard request has a failure. */
     public boolean hasFailures() {
+        if (!bulk.mayHaveFailures()) {
+            return false;
+        }
         // A shard request may be merged with those of other clients, so its failures need not be this bulk's.
         for (int itemIndex = 0; itemIndex < getItemCount(); itemIndex++) {
             if (getOutcome(itemIndex) == WriteOutcome.FAILED) {
@@ -103,7 +107,6 @@ public final class BulkResults {
 
     /** Returns the items that were not applied because an alias of their index had moved. */
     public int[] findAliasRefusals() {
-        // This runs on a shard's thread, so the usual request must not cost a pass over its items.
         return IntStream.range(0, bulk.hasAliasItems() ? getItemCount() : 0)
                 .filter(index -> bulk.getGroup(index) != null
                         && AliasFence.isRefusal(getResponse(index).results(), getResultIndex(index)))

@@ -77,9 +77,12 @@ final class InSyncManager {
     }
 
     boolean isIdle() {
-        return handoffStartMillis == NO_HANDOFF
-                && !ownDiskProgress.isBehind()
-                && group.getPeers().stream().noneMatch(peer -> peer.membership == Peer.Membership.ADMITTING);
+        for (Peer peer : group.getPeers()) {
+            if (peer.membership == Peer.Membership.ADMITTING) {
+                return false;
+            }
+        }
+        return handoffStartMillis == NO_HANDOFF && !ownDiskProgress.isBehind();
     }
 
     /** Compares the primary's disk with that of its fastest replica; it must also finish the promotion's voids. */

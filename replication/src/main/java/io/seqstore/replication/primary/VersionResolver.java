@@ -430,9 +430,10 @@ final class VersionResolver {
     private Batch buildBatch(long mappingVersion) {
         BatchBuilder builder = new BatchBuilder(log.getTerm(), mappingVersion);
         // The request's compressed blocks are reused unless most of their sources would be unreferenced.
-        long unchangedCount = stagedOperations.stream()
-                .filter(staged -> staged.mergedSource() == null)
-                .count();
+        int unchangedCount = 0;
+        for (StagedOperation staged : stagedOperations) {
+            unchangedCount += staged.mergedSource() == null ? 1 : 0;
+        }
         boolean reuseBlocks = 2 * unchangedCount > request.getItemCount();
         int firstSourceIndex = reuseBlocks ? builder.addBlocks(request.getSources()) : 0;
         for (StagedOperation staged : stagedOperations) {

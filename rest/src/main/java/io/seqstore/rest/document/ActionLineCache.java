@@ -1,9 +1,12 @@
 package io.seqstore.rest.document;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,10 +15,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ActionLineCache {
     private static final int CAPACITY = 16;
+    private static final int MAX_OLDER_LINE_COUNT = 1000;
 
     private final byte[] body;
     private final int bodyEnd;
     private final List<ParsedLine> lines = new ArrayList<>();
+
+    /** The lines without a variable id that have left {@link #lines}, as in a bulk for hundreds of indices. */
+    private final Map<ByteBuffer, WriteHeader> olderHeaders = new HashMap<>();
+
     private int matchEnd;
 
     /** The line spans {@code start} to {@code end}, line feed included. Without a variable id, all later positions are equal. */
@@ -33,7 +41,10 @@ final class ActionLineCache {
     void addLine(WriteHeader header, int start, int idStart, int end) {
 
         if (lines.size() == CAPACITY) {
-            lines.removeLast();
+            ParsedLine oldest = lines.removeLast();
+            if (oldest.idStart == oldest.end && olderHeaders.size() < MAX_OLDER_LINE_COUNT) {
+                olderHeaders.put(ByteBuffer.wrap(body, oldest.start, oldest.end - oldest.start), oldest.header);
+            }
         }
         int idEnd = idStart < 0 ? -1 : skipPlainCharacters(idStart);
         boolean hasPlainId = idEnd >= 0
@@ -63,7 +74,15 @@ final class ActionLineCache {
                 return line.header.withId(decodeId(idStart, idLength));
             }
         }
-        return null;
+        return olderHeaders.isEmpty() ? null : matchOlderLine(start);
+    }
+
+    private @Nullable WriteHeader matchOlderLine(int start) {
+        matchEnd = start;
+        while (matchEnd < bodyEnd && body[matchEnd] != '\n') {
+            matchEnd++;
+        }
+        return matchEnd == bodyEnd ? null : olderHeaders.get(ByteBuffer.wrap(body, start, ++matchEnd - start));
     }
 
     int getMatchEnd() {

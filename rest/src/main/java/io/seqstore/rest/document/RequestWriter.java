@@ -157,6 +157,9 @@ final class RequestWriter {
      * data stream may have rolled over. Each round needs another move or another blocked index.
      */
     private CompletableFuture<BulkResults> redirectRefusedItems(WriteItems items, BulkResults results) {
+        if (!results.hasFailures()) {
+            return CompletableFuture.completedFuture(results);
+        }
         int[] blockedItemIndices = results.findBlockRefusals()
                 .filter(index -> {
                     WriteTarget target = items.getHeader(index).target();

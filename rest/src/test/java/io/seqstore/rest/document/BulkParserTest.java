@@ -50,6 +50,18 @@ class BulkParserTest {
         assertThat(acceptedBodyCount).isGreaterThan(1000);
     }
 
+    @Test
+    void recognizesTheActionLinesOfManyIndices() {
+        ByteArrayOutputStream body = new ByteArrayOutputStream();
+        List<String> expected = new ArrayList<>();
+        for (int itemIndex = 0; itemIndex < 500; itemIndex++) {
+            byte[] item = ("{\"create\":{\"_index\":\"logs-" + random.nextInt(60) + "\"}}\n{}\n").getBytes(UTF_8);
+            body.writeBytes(item);
+            expected.addAll(describeItems(item));
+        }
+        assertThat(describeItems(body.toByteArray())).isEqualTo(expected);
+    }
+
     private byte[] generateItem() {
         String line = ACTION_LINES
                 .get(random.nextInt(ACTION_LINES.size()))

@@ -161,7 +161,7 @@ public final class Rebalancer {
     }
 
     private void evacuateNode(NodeMetadata source) {
-        for (ShardMetadata shard : listMovableShards(source)) {
+        for (ShardMetadata shard : listMovableShards(source, _ -> true)) {
             if (source.draining() || getLoad(source.name()).relocatingCount == 0) {
                 moveCopy(shard, source, target -> source.draining() || isHarmlessMove(shard, source, target));
             }
@@ -169,22 +169,31 @@ public final class Rebalancer {
     }
 
     private void separateFailureDomains(NodeMetadata source, int rackCount) {
-        for (ShardMetadata shard : listMovableShards(source)) {
-            List<NodeDescriptor> holders = shard.assignedCopies().stream()
-                    .map(copy -> metadata.getNode(copy.nodeName()).descriptor())
-                    .toList();
-            if (holders.stream().map(NodeDescriptor::rack).distinct().count() < Math.min(rackCount, holders.size())
-                    || holders.stream().map(NodeDescriptor::hostId).distinct().count() < holders.size()) {
-                List<NodePlacement> peers = NodeSelector.listPeers(placement, shard, source.name());
-                double conflictCost = NodeSelector.computeConflictCost(source, peers);
-                moveCopy(shard, source, target -> NodeSelector.computeConflictCost(target, peers) < conflictCost);
-            }
+        for (ShardMetadata shard : listMovableShards(source, candidate -> sharesFailureDomain(candidate, rackCount))) {
+            List<NodePlacement> peers = NodeSelector.listPeers(placement, shard, source.name());
+            double conflictCost = NodeSelector.computeConflictCost(source, peers);
+            moveCopy(shard, source, target -> NodeSelector.computeConflictCost(target, peers) < conflictCost);
         }
+    }
+
+    private boolean sharesFailureDomain(ShardMetadata shard, int rackCount) {
+        Set<String> racks = new HashSet<>();
+        Set<String> hostIds = new HashSet<>();
+        for (AssignedCopy copy : shard.assignedCopies()) {
+            NodeDescriptor holder = metadata.getNode(copy.nodeName()).descriptor();
+            racks.add(holder.rack());
+            hostIds.add(holder.hostId());
+        }
+        int copyCount = shard.assignedCopies().size();
+        return racks.size() < Math.min(rackCount, copyCount) || hostIds.size() < copyCount;
     }
 
     private void balanceCopies(NodeMetadata source, double minimumLoad, double tolerance) {
         NodeLoad load = getLoad(source.name());
-        for (ShardMetadata shard : listMovableShards(source)) {
+        if (load.copyLoad - tolerance <= minimumLoad || load.relocatingCount > 0) {
+            return;
+        }
+        for (ShardMetadata shard : listMovableShards(source, _ -> true)) {
             double targetLoadLimit = load.copyLoad - Math.max(tolerance, HYSTERESIS * computeWeight(shard));
             if (targetLoadLimit > minimumLoad && load.relocatingCount == 0) {
                 moveCopy(
@@ -198,10 +207,12 @@ public final class Rebalancer {
 
     private void balancePrimaries(NodeMetadata source) {
         NodeLoad load = getLoad(source.name());
-        for (ShardMetadata shard : listMovableShards(source)) {
-            if (!source.name().equals(shard.primaryNode())) {
-                continue;
-            }
+        if (loads.values().stream()
+                .allMatch(other -> other.primaryLoad >= (1 - PRIMARY_LOAD_TOLERANCE) * load.primaryLoad)) {
+            return;
+        }
+        for (ShardMetadata shard :
+                listMovableShards(source, candidate -> source.name().equals(candidate.primaryNode()))) {
             double weight = computeWeight(shard);
             shard.inSyncCopies().stream()
                     .map(copy -> metadata.getNode(copy.nodeName()))
@@ -272,15 +283,17 @@ public final class Rebalancer {
     }
 
     /** Lists first the shards of the indices that have the most copies on {@code node}. */
-    private List<ShardMetadata> listMovableShards(NodeMetadata node) {
+    private List<ShardMetadata> listMovableShards(NodeMetadata node, Predicate<ShardMetadata> filter) {
         Map<Long, Integer> copyCounts = placement.getPlacement(node.name()).copyCountsByIndex;
+        Comparator<ShardId> order = Comparator.comparingInt(
+                        (ShardId shardId) -> -copyCounts.getOrDefault(shardId.indexId(), 0))
+                // Nodes order equal indices differently, so that a new node receives shards of all indices.
+                .thenComparingLong(shardId -> (shardId.indexId() + node.incarnation()) * 0x9E3779B97F4A7C15L);
         return placement.getShardIds(node.name()).stream()
                 .filter(shardId -> node.isLive() && !busyShards.contains(shardId))
-                .sorted(Comparator.comparingInt((ShardId shardId) -> -copyCounts.getOrDefault(shardId.indexId(), 0))
-                        // Nodes order equal indices differently, so that a new node receives shards of all indices.
-                        .thenComparingLong(shardId -> (shardId.indexId() + node.incarnation()) * 0x9E3779B97F4A7C15L))
                 .map(metadata::getShard)
-                .filter(shard -> ClusterMetadata.isCopyStarted(shard, node))
+                .filter(shard -> filter.test(shard) && ClusterMetadata.isCopyStarted(shard, node))
+                .sorted(Comparator.comparing(ShardMetadata::shardId, order))
                 .toList();
     }
 

@@ -33,6 +33,7 @@ A rollover followed at once by `_block/write`, without a pause, lost none of 8,1
 | Raise it with the block | Rejected. A retry of a stored write would get an unknown outcome after a failover, instead of its result. |
 | After the refusal, the coordinator confirms the metadata and resolves the name again, once per request and index | Chosen. A stream whose write index is blocked costs one more attempt, and the refused attempt counts as failed items in the metrics. |
 
-A write whose index is deleted meanwhile already gets 503. A bulk with `resend_index` keeps its 403, because its lines may be in that index.
+A write whose index is deleted meanwhile already gets 503. A bulk with `resend_index` at first kept its 403, because its lines may be in that index. A client then reported stored lines as rejected, and dropped the others.
+The primary now answers a `create` of an existing id with its conflict, so the remaining refusals prove that those lines are not stored, and become the 412 that such clients follow.
 
 **Test.** `WriteLimitIT.writeThatResolvedABackingIndexBeforeItsRolloverAndBlockReachesTheSuccessor`, which got 403 before.

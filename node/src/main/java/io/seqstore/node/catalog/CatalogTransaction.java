@@ -1,5 +1,6 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.replication.primary.AliasFence;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.StoreException;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Two kinds of transaction commute with each other, so the controller commits any number of them in one log entry: a
  * creation, and a change of one data stream. The latter may write only that stream and its indices, and may read of other
  * streams and indices only what it has conditions on. It rewrites the stream's entry, which orders the changes of one stream.
+ * The steps of an alias's rollover count as such changes if they touch no other alias, and need no confirmation by primaries.
  */
 final class CatalogTransaction {
     private static final EntryType<Boolean> LOCKS = new EntryType<>("catalog_lock", Boolean.class);
@@ -55,7 +57,7 @@ final class CatalogTransaction {
 
     /**
      * @param processId the same for all transactions that one crash, pause or partition stops
-     * @param groupName if it names a data stream, the plan is a change of only that stream
+     * @param groupName if it names a data stream, the plan is a change of only that stream; if an alias, a step of its rollover
      */
     CatalogTransaction(
             ControllerClient controller,
@@ -173,13 +175,15 @@ final class CatalogTransaction {
         List<MetadataChange> changes = new ArrayList<>(List.of(
                 LOCKS.createCondition(metadata, CHANGE_LOCK),
                 new MetadataChange.PutEntry(LOCKS.getKind(), CREATION_LOCK, "true", MetadataEntry.ANY_VERSION)));
-        if (groupName != null && IndexGroup.isDataStream(metadata, groupName)) {
-            MetadataEntry stream = requireNonNull(metadata.findEntry(IndexGroup.ENTRIES.getKind(), groupName));
+        MetadataEntry group = groupName == null ? null : metadata.findEntry(IndexGroup.ENTRIES.getKind(), groupName);
+        if (group != null
+                && (IndexGroup.isDataStream(metadata, group.name())
+                        || planned.stream().allMatch(change -> commutesWithOtherAliases(change, group.key())))) {
             changes.add(
-                    planned.stream().anyMatch(change -> writesEntry(change, stream.key()))
-                            ? IndexGroup.ENTRIES.createCondition(metadata, groupName)
+                    planned.stream().anyMatch(change -> writesEntry(change, group.key()))
+                            ? IndexGroup.ENTRIES.createCondition(metadata, group.name())
                             : new MetadataChange.PutEntry(
-                                    stream.key().kind(), groupName, stream.json(), stream.version()));
+                                    group.key().kind(), group.name(), group.json(), group.version()));
             return changes;
         }
         // A creation has conditions on the names that it takes.
@@ -189,6 +193,16 @@ final class CatalogTransaction {
                 : List.of(
                         LOCKS.createCondition(metadata, CREATION_LOCK),
                         LOCKS.createChange(metadata, CHANGE_LOCK, true));
+    }
+
+    /** Aliases can share an index. Of concurrent increments of its epoch, only those from 0 cannot lower it. */
+    private static boolean commutesWithOtherAliases(MetadataChange change, EntryKey aliasKey) {
+        return switch (change) {
+            case MetadataChange.UpdateSettings update ->
+                update.values().getOrDefault(AliasFence.EPOCH.key(), "1").equals("1");
+            case MetadataChange.CreateIndex _, MetadataChange.RequireEntry _, MetadataChange.RequireIndexAbsent _ -> true;
+            default -> writesEntry(change, aliasKey);
+        };
     }
 
     private static boolean writesEntry(MetadataChange change, EntryKey key) {

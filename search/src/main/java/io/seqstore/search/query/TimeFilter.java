@@ -23,6 +23,12 @@ import org.jspecify.annotations.Nullable;
 public final class TimeFilter {
     private static final long NANOS_PER_MILLI = 1_000_000;
 
+    /** Each range is resolved once per combination of types. Further ones are ignored, which only omits less. */
+    private static final int MAX_RANGE_COUNT = 8;
+
+    /** The coordinator caches the types of these fields, and so their names. */
+    private static final int MAX_FIELD_CHARACTERS = 2_048;
+
     private final List<RangeBounds> ranges = new ArrayList<>();
     private final Set<String> typedFields = new TreeSet<>();
     private final long nowMillis;
@@ -42,12 +48,13 @@ public final class TimeFilter {
         }
         filter.collectSortFields(body.path("sort"));
         List.of("aggs", "aggregations", "collapse").forEach(key -> filter.collectFields(key, body.path(key)));
-        return filter.ranges.isEmpty() || filter.readsUnmatchedDocuments ? null : filter;
+        boolean hasFewFields = filter.typedFields.stream().mapToLong(String::length).sum() <= MAX_FIELD_CHARACTERS;
+        return !filter.ranges.isEmpty() && !filter.readsUnmatchedDocuments && hasFewFields ? filter : null;
     }
 
     private void collectRanges(JsonNode query) {
         JsonNode range = query.path("range").path(TIMESTAMP_NAME);
-        if (range.isObject()) {
+        if (range.isObject() && ranges.size() < MAX_RANGE_COUNT) {
             ranges.add(RangeBounds.parse(new JsonFields("range", range)));
         }
         for (String pointer : List.of("/bool/filter", "/bool/must", "/constant_score/filter")) {
@@ -137,7 +144,8 @@ public final class TimeFilter {
                 bounds = bounds.computeUnion(toMillis(timestamp, skipper.minValue(), skipper.maxValue()));
             }
         }
-        return bounds;
+        // Empty bounds would stay valid under any later mapping.
+        return bounds.equals(TimeBounds.EMPTY) ? null : bounds;
     }
 
     /** Returns null unless the timestamp has one variant, which is a date. The target of an alias could change. */

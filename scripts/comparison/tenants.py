@@ -14,11 +14,23 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
-from comparison.clusters import NODE_RANGE, Cluster, ReleaseCluster, Resources, SeqstoreCluster, wait_until
+from comparison.clusters import NODE_RANGE, Cluster, Resources, SeqstoreCluster, wait_until
 
 # Less than a node's limit, as the balance is not exact.
 COPIES_PER_NODE = 4_800
 RELEASE_COPIES_PER_NODE = 1_000
+MAX_NODE_COUNT = 20
+
+
+class LargeCluster(SeqstoreCluster):
+    """Nodes of this checkout, or of the release that the resources name."""
+
+    def get_launcher(self) -> Path:
+        release_directory = self.resources.release_directory
+        return release_directory / "bin" / "seqstore" if release_directory else super().get_launcher()
+
+    def get_transport_port(self, index: int) -> int:
+        return self.resources.base_port + MAX_NODE_COUNT + 2 * index
 
 
 class Client:
@@ -60,7 +72,7 @@ def add_cluster_arguments(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--streams", type=int, nargs="+", default=[2_000, 20_000], help="in increasing order")
     parser.add_argument("--heap", default="1g")
     parser.add_argument("--release-directory", type=Path, help="measure this checkout of release 0.3.0 instead")
-    parser.add_argument("--base-port", type=int, default=9400, help="first of 30 ports")
+    parser.add_argument("--base-port", type=int, default=9400, help=f"first of {3 * MAX_NODE_COUNT} ports")
 
 
 @contextlib.contextmanager
@@ -69,12 +81,12 @@ def start_cluster(arguments: argparse.Namespace, copy_count: int) -> Iterator[Cl
     release_directory = arguments.release_directory and arguments.release_directory.resolve()
     copies_per_node = RELEASE_COPIES_PER_NODE if release_directory else COPIES_PER_NODE
     node_count = max(len(NODE_RANGE), math.ceil(copy_count / copies_per_node))
-    if node_count > 10:
-        raise SystemExit(f"{copy_count} copies need {node_count} nodes, but the ports allow 10")
+    if node_count > MAX_NODE_COUNT:
+        raise SystemExit(f"{copy_count} copies need {node_count} nodes, but the ports allow {MAX_NODE_COUNT}")
     cpus = ",".join(map(str, os.sched_getaffinity(0)))
     resources = Resources([cpus] * node_count, cpus, arguments.heap, arguments.base_port, None, release_directory, None)
     with tempfile.TemporaryDirectory(prefix="seqstore-tenants-") as directory:
-        cluster = (ReleaseCluster if release_directory else SeqstoreCluster)(resources, Path(directory))
+        cluster = LargeCluster(resources, Path(directory))
         try:
             cluster.start_nodes()
             for index in range(len(NODE_RANGE), node_count):

@@ -358,7 +358,7 @@ public final class IndexPlanner {
                 ReplicaExpansion.applyToNewIndex(defaults.withOverrides(definition), metadata)
                         .withSettings(createDateSettings(LifecyclePolicy.START_DATE))
                         .settings(),
-                definition.composeMapping().toJson().toString()));
+                ComposedMappings.getJson(definition)));
     }
 
     private void requireUnusedName(String name) {

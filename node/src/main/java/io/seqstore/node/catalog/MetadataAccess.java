@@ -44,6 +44,11 @@ public final class MetadataAccess {
     private final Transport transport;
     private final UUID processId = UUID.randomUUID();
 
+    // Concurrent transactions share these requests to all peers. Guarded by this.
+    private long announcedVersion = -1;
+    private CompletableFuture<?> announcement = CompletableFuture.completedFuture(true);
+    private CompletableFuture<List<PeerState>> peerSample = CompletableFuture.completedFuture(List.of());
+
     private record PeerState(String nodeName, long wallClockMillis, boolean isUnconfigured) {}
 
     MetadataAccess(List<NodeAddress> configuredControllers, ControllerClient controller, Transport transport) {
@@ -115,10 +120,17 @@ public final class MetadataAccess {
         if (!changes.stream()
                 .allMatch(change -> change instanceof MetadataChange.CreateIndex
                         || change instanceof MetadataChange.RequireEntry)) {
-            queryPeers(listPeers(NodeMetadata::isReachable), committed.getVersion(), PEER_TIMEOUT)
-                    .join();
+            announceVersion(committed.getVersion()).join();
         }
         return committed;
+    }
+
+    private synchronized CompletableFuture<?> announceVersion(long version) {
+        if (announcedVersion < version) {
+            announcedVersion = Math.max(version, getMetadata().getVersion());
+            announcement = queryPeers(listPeers(NodeMetadata::isReachable), announcedVersion, PEER_TIMEOUT);
+        }
+        return announcement;
     }
 
     /** Commits the changes that {@code planner} derives from current metadata, planning again after a conflict. Blocks. */
@@ -166,7 +178,7 @@ public final class MetadataAccess {
 
     /** Blocks. */
     ClockSample sampleClocks() {
-        LongSummaryStatistics clocks = samplePeers(PEER_TIMEOUT).join().stream()
+        LongSummaryStatistics clocks = samplePeers().join().stream()
                 .mapToLong(PeerState::wallClockMillis)
                 .summaryStatistics();
         clocks.accept(FaultPoints.getWallClockMillis());
@@ -223,10 +235,13 @@ public final class MetadataAccess {
                 .toList();
     }
 
-    private CompletableFuture<List<PeerState>> samplePeers(Duration timeout) {
-        List<NodeMetadata> peers = new ArrayList<>(listPeers(NodeMetadata::isReachable));
-        Collections.shuffle(peers);
-        return queryPeers(peers.subList(0, Math.min(peers.size(), SAMPLED_PEER_COUNT)), 0, timeout);
+    private synchronized CompletableFuture<List<PeerState>> samplePeers() {
+        if (peerSample.isDone()) {
+            List<NodeMetadata> peers = new ArrayList<>(listPeers(NodeMetadata::isReachable));
+            Collections.shuffle(peers);
+            peerSample = queryPeers(peers.subList(0, Math.min(peers.size(), SAMPLED_PEER_COUNT)), 0, PEER_TIMEOUT);
+        }
+        return peerSample;
     }
 
     /** Returns the states of the peers that reach {@code minimumVersion} in time. */

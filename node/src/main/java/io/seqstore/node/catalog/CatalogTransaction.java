@@ -1,8 +1,5 @@
 package io.seqstore.node.catalog;
 
-import io.seqstore.replication.primary.AliasFence;
-import static java.util.Objects.requireNonNull;
-
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
@@ -10,6 +7,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.controller.ControllerClient;
+import io.seqstore.replication.primary.AliasFence;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -200,7 +198,8 @@ final class CatalogTransaction {
         return switch (change) {
             case MetadataChange.UpdateSettings update ->
                 update.values().getOrDefault(AliasFence.EPOCH.key(), "1").equals("1");
-            case MetadataChange.CreateIndex _, MetadataChange.RequireEntry _, MetadataChange.RequireIndexAbsent _ -> true;
+            case MetadataChange.CreateIndex _, MetadataChange.RequireEntry _, MetadataChange.RequireIndexAbsent _ ->
+                true;
             default -> writesEntry(change, aliasKey);
         };
     }

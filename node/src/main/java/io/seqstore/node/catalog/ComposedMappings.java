@@ -15,7 +15,8 @@ final class ComposedMappings {
     private record Composition(List<WeakReference<JsonNode>> parts, Map<String, String> analysisSettings, String json) {
         boolean hasParts(List<JsonNode> otherParts) {
             return parts.size() == otherParts.size()
-                    && IntStream.range(0, parts.size()).allMatch(index -> parts.get(index).refersTo(otherParts.get(index)));
+                    && IntStream.range(0, parts.size())
+                            .allMatch(index -> parts.get(index).refersTo(otherParts.get(index)));
         }
     }
 

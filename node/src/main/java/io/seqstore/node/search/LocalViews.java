@@ -105,8 +105,7 @@ record LocalViews(
     private List<String> listIndexNames(long indexId) {
         ClusterMetadata current = metadata.get();
         String indexName = current.getIndex(indexId).name();
-        Map<String, IndexGroup> groups = IndexGroup.ENTRIES.getValues(current);
-        groups.values().removeIf(group -> group.findMember(indexName) == null);
+        Map<String, IndexGroup> groups = IndexGroup.findGroups(current, indexName);
         return Stream.concat(Stream.of(indexName), groups.keySet().stream()).toList();
     }
 }

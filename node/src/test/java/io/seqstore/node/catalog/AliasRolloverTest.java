@@ -19,8 +19,9 @@ class AliasRolloverTest {
                 IntStream.range(0, 50).mapToObj(number -> "tenant" + number).toList();
         aliases.forEach(alias -> createIndex(alias + "-000001", alias));
 
-        assertThat(catalog.applyCommands(
-                        aliases.stream().map(alias -> planSuccessor(alias, null)).toList()))
+        assertThat(catalog.applyCommands(aliases.stream()
+                        .map(alias -> planSuccessor(alias, null))
+                        .toList()))
                 .containsOnly(true);
         assertThat(catalog.applyCommands(
                         aliases.stream().map(alias -> planSwitch(alias, null)).toList()))

@@ -48,7 +48,8 @@ public final class TimeFilter {
         }
         filter.collectSortFields(body.path("sort"));
         List.of("aggs", "aggregations", "collapse").forEach(key -> filter.collectFields(key, body.path(key)));
-        boolean hasFewFields = filter.typedFields.stream().mapToLong(String::length).sum() <= MAX_FIELD_CHARACTERS;
+        boolean hasFewFields =
+                filter.typedFields.stream().mapToLong(String::length).sum() <= MAX_FIELD_CHARACTERS;
         return !filter.ranges.isEmpty() && !filter.readsUnmatchedDocuments && hasFewFields ? filter : null;
     }
 

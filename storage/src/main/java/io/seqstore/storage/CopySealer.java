@@ -222,9 +222,13 @@ final class CopySealer {
             FileSet files = history.getFiles();
             lastSeqNo = files.sealedSeqNo();
             Group first = scanGroup(lastSeqNo);
-            boolean isIdle = (Math.abs(nowMillis - activeMillis) >= policy.idleMillis()
-                            || markedCheckpoint == observedCheckpoint)
-                    && log.getRetentionFloor() >= observedCheckpoint;
+            boolean isQuiet = Math.abs(nowMillis - activeMillis) >= policy.idleMillis();
+            boolean isHeldByAllCopies = log.getRetentionFloor() >= observedCheckpoint;
+            if (isQuiet && !isHeldByAllCopies) {
+                // Otherwise all shards of an absent node would be due in the moment of its return.
+                activeMillis = nowMillis;
+            }
+            boolean isIdle = (isQuiet || markedCheckpoint == observedCheckpoint) && isHeldByAllCopies;
             Action action = first == null ? Action.WAIT : policy.selectAction(first, isIdle, isForced);
             if (first == null || action == Action.WAIT) {
                 hasDueGroup = false;

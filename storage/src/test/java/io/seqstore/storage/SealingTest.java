@@ -94,7 +94,10 @@ class SealingTest {
         assertThat(listOperationCounts(primary)).containsExactly(2, 2, 2);
 
         primary.copy.appendState(1, 1, primary.copy.getState().historyId(), documentCount - 1);
-        sealAt(primary, POLICY.idleMillis());
+        // Each copy finishes its own idle period, so the copies of a node are not due together.
+        sealAt(primary, 2 * POLICY.idleMillis() - 1);
+        assertThat(listOperationCounts(primary)).containsExactly(2, 2, 2);
+        sealAt(primary, 2 * POLICY.idleMillis());
         assertThat(listOperationCounts(primary)).containsExactly(6);
     }
 

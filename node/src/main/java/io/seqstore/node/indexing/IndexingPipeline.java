@@ -39,6 +39,9 @@ final class IndexingPipeline implements AutoCloseable {
     /** When a task last added operations to an index. Any thread may read it. */
     volatile long lastExtensionNanos = System.nanoTime();
 
+    /** Whether an in-sync copy has ever had to build its own segments, as a primary does. Any thread may read it. */
+    volatile boolean hadPrimaryRole;
+
     private final Peers peers;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("indexing-planner").factory(), new ThreadPoolExecutor.DiscardPolicy());
@@ -83,7 +86,12 @@ final class IndexingPipeline implements AutoCloseable {
     }
 
     CopyRole findRole(ShardId shardId) {
-        return CopyRole.find(peers.getMetadata(), shardId, peers.getLocalNodeName(), settings.shareSegments());
+        CopyRole found =
+                CopyRole.find(peers.getMetadata(), shardId, peers.getLocalNodeName(), settings.shareSegments());
+        if (found.role().inSync() && found.role().sourceNode() == null) {
+            hadPrimaryRole = true;
+        }
+        return found;
     }
 
     void recordLoad(CopyPipeline copy, CopyLoad load) {

@@ -116,6 +116,11 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
                 .toList();
     }
 
+    /** Returns whether a copy of this process has had to build its own segments. */
+    public boolean hasHadPrimaryRole() {
+        return pipeline.hadPrimaryRole;
+    }
+
     /** See {@link ShardIndex#indexAndDiscard}. Blocks. */
     public void indexAndDiscard(ShardId shardId, long fromSeqNo, long toSeqNo) throws IOException {
         getCopy(shardId).getWorker().getOpenIndex().index().indexAndDiscard(fromSeqNo, toSeqNo);

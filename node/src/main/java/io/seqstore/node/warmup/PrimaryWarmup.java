@@ -1,8 +1,6 @@
 package io.seqstore.node.warmup;
 
 import io.seqstore.common.ShardId;
-import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.LocalCopies;
@@ -28,7 +26,6 @@ public final class PrimaryWarmup implements AutoCloseable {
 
     private static final Duration RETRY_DELAY = Duration.ofMillis(500);
 
-    private final Peers peers;
     private final LocalCopies copies;
     private final IndexingService indexing;
     private final WarmupSteps steps;
@@ -36,7 +33,6 @@ public final class PrimaryWarmup implements AutoCloseable {
     private final CompletableFuture<WarmupSchedule.Outcome> outcome = new CompletableFuture<>();
 
     public PrimaryWarmup(Peers peers, LocalCopies copies, IndexingService indexing, SearchService searches) {
-        this.peers = peers;
         this.copies = copies;
         this.indexing = indexing;
         steps = new WarmupSteps(peers, copies, indexing, searches);
@@ -59,19 +55,11 @@ public final class PrimaryWarmup implements AutoCloseable {
     }
 
     private boolean isWorthwhile() {
-        return !hasPrimary()
+        return !indexing.hasHadPrimaryRole()
                 && copies.getCopies().stream()
                                 .mapToLong(copy -> copy.history().getLiveDocumentCount())
                                 .sum()
                         >= MIN_DOCUMENT_COUNT;
-    }
-
-    private boolean hasPrimary() {
-        ClusterMetadata metadata = peers.getMetadata();
-        return copies.getCopies().stream().anyMatch(copy -> {
-            ShardMetadata shard = metadata.findShard(copy.shardId());
-            return shard != null && peers.getLocalNodeName().equals(shard.primaryNode());
-        });
     }
 
     private void runWarmup() {
@@ -108,7 +96,7 @@ public final class PrimaryWarmup implements AutoCloseable {
                         .sum(),
                 ManagementFactory.getCompilationMXBean().getTotalCompilationTime(),
                 steps.getSearchCount(),
-                hasPrimary());
+                indexing.hasHadPrimaryRole());
     }
 
     /** A step is followed by a pause of its own length, which leaves the processor to the compilers and to live writes. */

@@ -3,6 +3,7 @@ package io.seqstore.node.esql;
 import io.seqstore.search.aggregation.DistinctCounter;
 import java.util.Comparator;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -12,7 +13,9 @@ final class AggregateFunctions {
             "count", "count_distinct", "sum", "avg", "min", "max", "median", "percentile", "std_dev", "top", "values");
     private static final int MAX_TOP_COUNT = 10_000;
 
-    private record Signature(DataType type, Supplier<AggregateState> stateFactory) {}
+    private static final AggregateState.Kind SKETCH = AggregateState.Percentile::new;
+
+    private record Signature(DataType type, AggregateState.Kind kind, Function<AggregateState, @Nullable Object> finisher) {}
 
     private AggregateFunctions() {}
 
@@ -27,8 +30,7 @@ final class AggregateFunctions {
                 && (invocation.getCount() == 0
                         || Literal.findValue(invocation.arguments().getFirst()) != null);
         Expression input = !countsRows ? invocation.requireComparable(0) : condition == null ? null : Literal.TRUE;
-        return new Step.Aggregate(
-                input, condition, Variable.ofStepOutput(signature.type), signature.stateFactory, invocation.location());
+        return new Step.Aggregate(invocation.name(), input == null ? null : new Step.Accumulation(input, condition, signature.kind), signature.finisher, Variable.ofStepOutput(signature.type), invocation.location());
     }
 
     private static Signature resolveSignature(Invocation invocation, boolean hasKeys) {
@@ -36,31 +38,27 @@ final class AggregateFunctions {
         return switch (name) {
             case "count" -> {
                 invocation.requireCount(0, 1);
-                yield new Signature(DataType.LONG, AggregateState.Count::new);
+                yield new Signature(DataType.LONG, AggregateState.Count::new, state -> ((AggregateState.Count) state).getCount());
             }
             case "count_distinct" -> {
                 int threshold = invocation.requireCount(1, 2).getCount() == 1
                         ? DistinctCounter.DEFAULT_THRESHOLD
                         : (int) invocation.requireInteger(1, 0, Integer.MAX_VALUE);
-                yield new Signature(DataType.LONG, () -> new AggregateState.DistinctCount(threshold, !hasKeys));
+                yield new Signature(DataType.LONG, () -> new AggregateState.DistinctCount(threshold, !hasKeys), state -> ((AggregateState.DistinctCount) state).getCardinality());
             }
             case "sum", "avg" -> {
-                boolean isAverage = name.equals("avg");
                 DataType type = requireNumber(invocation.requireCount(1, 1));
-                yield type == DataType.INTEGER || type == DataType.LONG
-                        ? new Signature(
-                                isAverage ? DataType.DOUBLE : DataType.LONG,
-                                () -> new AggregateState.IntegerSum(isAverage))
-                        : new Signature(DataType.DOUBLE, () -> new AggregateState.DoubleSum(isAverage));
-            }
-            case "std_dev" -> {
+boolean isInteger = name.equals("sum") && (type == DataType.INTEGER || type == DataType.LONG);
+yield selectSummary(name, type, isInteger ? DataType.LONG : DataType.DOUBLE);
+}
+case "std_dev" -> {
                 requireNumber(invocation.requireCount(1, 1));
-                yield new Signature(DataType.DOUBLE, AggregateState.Deviation::new);
+                yield new Signature(DataType.DOUBLE, AggregateState.Deviation::new, state -> ((AggregateState.Deviation) state).computeDeviation());
             }
             case "min", "max" -> {
                 DataType type = invocation.requireCount(1, 1).getType(0).toResultType();
                 yield type.isEncoded()
-                        ? new Signature(type, () -> new AggregateState.ExtremeNumber(type, name.equals("max")))
+                        ? selectSummary(name, type, type)
                         : selectFirstValues(type, 1, name.equals("max"));
             }
             case "top" ->
@@ -70,7 +68,7 @@ final class AggregateFunctions {
                         invocation.getCount() == 3 && invocation.isDescending(2));
             case "values" -> {
                 DataType type = invocation.requireCount(1, 1).getType(0).toResultType();
-                yield new Signature(type, () -> new AggregateState.DistinctValues(type));
+                yield new Signature(type, () -> new AggregateState.DistinctValues(type), AggregateFunctions::sortValues);
             }
             case "median" -> selectPercentile(invocation.requireCount(1, 1), 50);
             default ->
@@ -87,7 +85,15 @@ final class AggregateFunctions {
         Comparator<Object> ascending = type::compareValues;
         return new Signature(
                 type,
-                () -> new AggregateState.FirstValues(type, isDescending ? ascending.reversed() : ascending, count));
+                () -> new AggregateState.FirstValues(type, isDescending ? ascending.reversed() : ascending, count), AggregateFunctions::sortValues);
+}
+
+private static Object sortValues(AggregateState state) {
+    return ((AggregateState.ValueList) state).sortValues();
+}
+
+private static Signature selectSummary(String name, DataType inputType, DataType resultType) {
+    return new Signature(resultType, new AggregateState.SummaryKind(inputType), state -> ((AggregateState.Summary) state).computeResult(name));
     }
 
     private static Signature selectPercentile(Invocation invocation, double percent) {
@@ -95,6 +101,6 @@ final class AggregateFunctions {
         if (percent < 0 || percent > 100) {
             throw invocation.location().createSyntaxError("the percentile must be from 0 to 100, but is " + percent);
         }
-        return new Signature(DataType.DOUBLE, () -> new AggregateState.Percentile(percent / 100));
+        return new Signature(DataType.DOUBLE, SKETCH, state -> ((AggregateState.Percentile) state).computeQuantile(percent / 100));
     }
 }

@@ -14,18 +14,35 @@ import java.util.Set;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** One aggregate of one group. The methods that add to it return the bytes by which it has grown. Not thread-safe. */
+/** What one group keeps of its values for some aggregates. The methods that add to it return the bytes by which it has grown. Not thread-safe. */
 interface AggregateState {
+    /** Creates states. Equal kinds create equal states. */
+    interface Kind {
+        AggregateState createState();
+    }
+
+    record SummaryKind(DataType type) implements Kind {
+        @Override
+        public AggregateState createState() {
+            return new Summary(type);
+        }
+    }
+
     /** Adds the values of {@code block} from index {@code start} to {@code end}, exclusive. */
     long addValues(Block block, int start, int end);
+
+    /** Adds each row to the state of its group. {@code states} have the class of this one. */
+    default long addRows(Block block, int[] groups, AggregateState[] states) {
+        long addedBytes = 0;
+        for (int row = 0; row < block.rowCount; row++) {
+            addedBytes += states[groups[row]].addValues(block, block.getStart(row), block.getEnd(row));
+        }
+        return addedBytes;
+    }
 
     void writeTo(WireWriter writer);
 
     long mergeFrom(WireReader reader);
-
-    /** Returns the cell. Throws {@link ArithmeticException} if its type cannot hold it. */
-    @Nullable
-    Object computeResult();
 
     /** Returns the heap of an empty state apart from its own fields. */
     default long estimateInitialBytes() {
@@ -52,35 +69,59 @@ interface AggregateState {
             return 0;
         }
 
-        @Override
-        public Object computeResult() {
-            return count;
-        }
+        Object getCount() { return count; }
     }
 
-    /** The sum has 128 bits, so the result does not depend on the order of the values. */
-    final class IntegerSum implements AggregateState {
-        private final boolean isAverage;
+    /** The count, extremes and sum of an encoded type. An integer sum has 128 bits, so it does not depend on the order of the values. */
+    final class Summary implements AggregateState {
+        private final DataType type;
+        private final @Nullable CompensatedSum doubleSum;
         private long count;
+        private long minimum = Long.MAX_VALUE;
+        private long maximum = Long.MIN_VALUE;
         private long lowBits;
 
-        /** The sum is {@code lowBits + overflowCount * 2^64}. */
+        /** The integer sum is {@code lowBits + overflowCount * 2^64}. */
         private long overflowCount;
 
-        IntegerSum(boolean isAverage) {
-            this.isAverage = isAverage;
+        Summary(DataType type) {
+            this.type = type;
+            doubleSum = type == DataType.DOUBLE || type == DataType.UNSIGNED_LONG ? new CompensatedSum() : null;
         }
 
         @Override
         public long addValues(Block block, int start, int end) {
+            long[] numbers = block.numbers;
+            long lowest = minimum;
+            long highest = maximum;
+            long wrappedSum = 0;
             for (int index = start; index < end; index++) {
-                addValue(block.numbers[index]);
+                lowest = Math.min(lowest, numbers[index]);
+                highest = Math.max(highest, numbers[index]);
+                wrappedSum += numbers[index];
             }
+            minimum = lowest;
+            maximum = highest;
             count += end - start;
+            if (doubleSum != null) {
+                for (int index = start; index < end; index++) {
+                    doubleSum.addValue(type.decodeDouble(numbers[index]));
+                }
+            } else if (isSumExact(lowest, highest, end - start)) {
+                addInteger(wrappedSum);
+            } else {
+                for (int index = start; index < end; index++) {
+                    addInteger(numbers[index]);
+                }
+            }
             return 0;
         }
 
-        private void addValue(long value) {
+        private static boolean isSumExact(long lowest, long highest, int valueCount) {
+            return Math.max((double) highest, -(double) lowest) * valueCount < 0x1p62;
+        }
+
+        private void addInteger(long value) {
             long sum = lowBits + value;
             if (((lowBits ^ sum) & (value ^ sum)) < 0) {
                 overflowCount += Long.signum(value);
@@ -89,66 +130,67 @@ interface AggregateState {
         }
 
         @Override
+        public long addRows(Block block, int[] groups, AggregateState[] states) {
+            if (!block.isDense() || doubleSum != null) {
+                return AggregateState.super.addRows(block, groups, states);
+            }
+            for (int row = 0; row < block.rowCount; row++) {
+                Summary state = (Summary) states[groups[row]];
+                long value = block.numbers[row];
+                state.count++;
+                state.minimum = Math.min(state.minimum, value);
+                state.maximum = Math.max(state.maximum, value);
+                state.addInteger(value);
+            }
+            return 0;
+        }
+
+        @Override
         public void writeTo(WireWriter writer) {
-            writer.writeVarLong(count).writeSignedVarLong(overflowCount).writeSignedVarLong(lowBits);
+            writer.writeVarLong(count).writeSignedVarLong(minimum).writeSignedVarLong(maximum);
+            if (doubleSum != null) {
+                doubleSum.writeTo(writer);
+            } else {
+                writer.writeSignedVarLong(overflowCount).writeSignedVarLong(lowBits);
+            }
         }
 
         @Override
         public long mergeFrom(WireReader reader) {
             count += reader.readVarLong();
-            overflowCount += reader.readSignedVarLong();
-            addValue(reader.readSignedVarLong());
+            minimum = Math.min(minimum, reader.readSignedVarLong());
+            maximum = Math.max(maximum, reader.readSignedVarLong());
+            if (doubleSum != null) {
+                doubleSum.mergeFrom(reader);
+            } else {
+                overflowCount += reader.readSignedVarLong();
+                addInteger(reader.readSignedVarLong());
+            }
             return 0;
         }
 
         @Override
-        public @Nullable Object computeResult() {
+        public long estimateInitialBytes() {
+            return doubleSum == null ? 0 : 32;
+        }
+
+        /** @param name {@code min}, {@code max}, {@code sum} or {@code avg} */
+        @Nullable
+        Object computeResult(String name) {
             if (count == 0) {
                 return null;
             }
-            if (isAverage) {
-                return (overflowCount * 0x1p64 + (double) lowBits) / count;
+            if (name.equals("min") || name.equals("max")) {
+                return type.decodeValue(name.equals("min") ? minimum : maximum);
+            }
+            if (name.equals("avg") || doubleSum != null) {
+                double sum = doubleSum != null ? doubleSum.getValue() : overflowCount * 0x1p64 + (double) lowBits;
+                return Casts.requireFinite(name.equals("avg") ? sum / count : sum);
             }
             if (overflowCount != 0) {
                 throw new ArithmeticException("long overflow");
             }
             return lowBits;
-        }
-    }
-
-    final class DoubleSum implements AggregateState {
-        private final boolean isAverage;
-        private final CompensatedSum sum = new CompensatedSum();
-        private long count;
-
-        DoubleSum(boolean isAverage) {
-            this.isAverage = isAverage;
-        }
-
-        @Override
-        public long addValues(Block block, int start, int end) {
-            for (int index = start; index < end; index++) {
-                sum.addValue(block.type.decodeDouble(block.numbers[index]));
-            }
-            count += end - start;
-            return 0;
-        }
-
-        @Override
-        public void writeTo(WireWriter writer) {
-            sum.writeTo(writer.writeVarLong(count));
-        }
-
-        @Override
-        public long mergeFrom(WireReader reader) {
-            count += reader.readVarLong();
-            sum.mergeFrom(reader);
-            return 0;
-        }
-
-        @Override
-        public @Nullable Object computeResult() {
-            return count == 0 ? null : (Object) Casts.requireFinite(sum.getValue() / (isAverage ? count : 1));
         }
     }
 
@@ -187,53 +229,7 @@ interface AggregateState {
             return 0;
         }
 
-        @Override
-        public @Nullable Object computeResult() {
-            return count == 0 ? null : (Object) Casts.requireFinite(Math.sqrt(squaredDistances / count));
-        }
-    }
-
-    /** The minimum or maximum of an encoded type. */
-    final class ExtremeNumber implements AggregateState {
-        private final DataType type;
-
-        /** Inverting the bits reverses the order, so a maximum is kept as the minimum of inverted values. */
-        private final long mask;
-
-        private long minimum = Long.MAX_VALUE;
-        private boolean hasValue;
-
-        ExtremeNumber(DataType type, boolean isMaximum) {
-            this.type = type;
-            mask = isMaximum ? -1 : 0;
-        }
-
-        @Override
-        public long addValues(Block block, int start, int end) {
-            long lowest = minimum;
-            for (int index = start; index < end; index++) {
-                lowest = Math.min(lowest, block.numbers[index] ^ mask);
-            }
-            minimum = lowest;
-            hasValue |= start < end;
-            return 0;
-        }
-
-        @Override
-        public void writeTo(WireWriter writer) {
-            writer.writeBoolean(hasValue).writeLong(minimum);
-        }
-
-        @Override
-        public long mergeFrom(WireReader reader) {
-            hasValue |= reader.readBoolean();
-            minimum = Math.min(minimum, reader.readLong());
-            return 0;
-        }
-
-        @Override
-        public @Nullable Object computeResult() {
-            return hasValue ? type.decodeValue(minimum ^ mask) : null;
+        @Nullable Object computeDeviation() { return count == 0 ? null : (Object) Casts.requireFinite(Math.sqrt(squaredDistances / count));
         }
     }
 
@@ -272,9 +268,7 @@ interface AggregateState {
                     .sum();
         }
 
-        @Override
-        public Object computeResult() {
-            return getValues().stream().sorted(order).toList();
+        Object sortValues() { return getValues().stream().sorted(order).toList();
         }
 
         @Override
@@ -334,11 +328,7 @@ interface AggregateState {
         private static final int BIN_COUNT = 2000;
 
         private final QuantileSketch sketch = new QuantileSketch(BIN_COUNT);
-        private final double fraction;
-
-        Percentile(double fraction) {
-            this.fraction = fraction;
-        }
+        
 
         @Override
         public long addValues(Block block, int start, int end) {
@@ -346,12 +336,18 @@ interface AggregateState {
             for (int index = start; index < end; index++) {
                 addedBytes += sketch.addValue(block.type.decodeDouble(block.numbers[index]));
             }
-            return addedBytes;
-        }
+            return addedBytes; }
 
-        @Override
-        public void writeTo(WireWriter writer) {
-            sketch.writeTo(writer);
+@Override public long addRows(Block block, int[] groups, AggregateState[] states) {
+    if (!block.isDense()) { return AggregateState.super.addRows(block, groups, states); }
+    long addedBytes = 0;
+    for (int row = 0; row < block.rowCount; row++) {
+        addedBytes += ((Percentile) states[groups[row]]).sketch.addValue(block.type.decodeDouble(block.numbers[row]));
+    }
+    return addedBytes;
+}
+
+@Override public void writeTo(WireWriter writer) { sketch.writeTo(writer);
         }
 
         @Override
@@ -361,9 +357,7 @@ interface AggregateState {
             return sketch.getHeapBytes() - previousBytes;
         }
 
-        @Override
-        public @Nullable Object computeResult() {
-            double value = sketch.getQuantile(fraction);
+        @Nullable Object computeQuantile(double fraction) { double value = sketch.getQuantile(fraction);
             return Double.isNaN(value) ? null : (Object) Casts.requireFinite(value);
         }
 
@@ -393,7 +387,7 @@ interface AggregateState {
             if (terms != null && isOnlyGroup) {
                 if (!terms.equals(dictionary)) {
                     dictionary = terms;
-                    ordinals = terms.createOrdinalSet(counter);
+                    ordinals = terms.getCountedOrdinals(counter);
                 }
                 for (int index = start; index < end; index++) {
                     ordinals.set((int) block.numbers[index]);
@@ -419,9 +413,7 @@ interface AggregateState {
             return counter.getHeapBytes() - previousBytes;
         }
 
-        @Override
-        public Object computeResult() {
-            return counter.getCardinality();
+        Object getCardinality() { return counter.getCardinality();
         }
 
         @Override

@@ -145,7 +145,7 @@ final class Block {
     long hashValue(int index) {
         return type.isEncoded()
                 ? TermDictionary.HASHER.hashLongToLong(numbers[index])
-                : TermDictionary.HASHER.hashCharsToLong((String) objects[index]);
+                : TermDictionary.hashTerm(type.encodeTerm((String) objects[index]));
     }
 
     long estimateBytes() {

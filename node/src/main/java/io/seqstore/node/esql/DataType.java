@@ -111,6 +111,10 @@ enum DataType {
                 : term.utf8ToString();
     }
 
+    BytesRef encodeTerm(String value) {
+        return this == IP ? new BytesRef(HexFormat.of().parseHex(value)) : new BytesRef(value);
+    }
+
     double decodeDouble(long number) {
         return switch (this) {
             case DOUBLE -> NumericUtils.sortableLongToDouble(number);
@@ -147,7 +151,7 @@ enum DataType {
         return switch (this) {
             case DATE -> DateFormat.DEFAULT.format(toInstant((Long) value), ZoneOffset.UTC);
             case DATE_NANOS -> DateFormat.DEFAULT_NANOS.format(toInstant((Long) value), ZoneOffset.UTC);
-            case IP -> IpAddresses.formatAddress(new BytesRef(HexFormat.of().parseHex((String) value)));
+            case IP -> IpAddresses.formatAddress(encodeTerm((String) value));
             default -> value;
         };
     }

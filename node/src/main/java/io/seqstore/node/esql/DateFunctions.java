@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 
 /** The functions on dates, in UTC. */
@@ -166,11 +167,37 @@ final class DateFunctions {
         Invocation truncation = grid.months == 0 && grid.originMillis == 0
                 ? invocation.derive("date_trunc", date, new Literal(DataType.LONG, grid.millis))
                 : invocation.derive("date_trunc", date);
-        return truncation.bind(
-                date.type(),
-                Kernel.ofNumbers((value, _) -> Math.multiplyExact(
-                        grid.getStart(grid.getNumber(Math.floorDiv(value, unitsPerMillisecond))),
-                        unitsPerMillisecond)));
+        return truncation.bind(date.type(), (call, page) -> {
+            Block dates = date.evaluate(page);
+            Truncation function = new Truncation(grid, unitsPerMillisecond);
+            return Kernel.applyToNumbers(call, page, dates, dates, function);
+        });
+    }
+
+    /** Log times are nearly sorted, so it remembers the last bucket. Not thread-safe. */
+    private static final class Truncation implements LongBinaryOperator {
+        private final Grid grid;
+        private final long unitsPerMillisecond;
+        private long start;
+
+        /** Exclusive. */
+        private long end;
+
+        Truncation(Grid grid, long unitsPerMillisecond) {
+            this.grid = grid;
+            this.unitsPerMillisecond = unitsPerMillisecond;
+        }
+
+        @Override
+        public long applyAsLong(long date, long ignored) {
+            if (date < start || date >= end) {
+                long number = grid.getNumber(Math.floorDiv(date, unitsPerMillisecond));
+                long newStart = Math.multiplyExact(grid.getStart(number), unitsPerMillisecond);
+                end = Math.multiplyExact(grid.getStart(number + 1), unitsPerMillisecond);
+                start = newStart;
+            }
+            return start;
+        }
     }
 
     /** Numbered buckets of {@code millis} or of {@code months}. */

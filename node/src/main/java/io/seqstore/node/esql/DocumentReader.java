@@ -45,7 +45,10 @@ final class DocumentReader {
 
     private interface BlockReader {
         Block readBlock(int[] documents, Page page) throws IOException;
-    }
+
+/** Returns null unless the blocks have ordinals. */
+default @Nullable TermDictionary getDictionary() { return null; }
+}
 
     private interface SegmentOpener {
         BlockReader openSegment(LeafReaderContext segment) throws IOException;
@@ -99,15 +102,25 @@ final class DocumentReader {
     }
 
     Block readBlock(Variable variable, int[] documents, Page page) {
-        VariableReader reader = requireNonNull(readers.get(variable));
         try {
-            if (reader.current == null) {
-                reader.current = reader.opener.openSegment(requireNonNull(segment));
-            }
-            return reader.current.readBlock(documents, page);
+            return getBlockReader(variable).readBlock(documents, page);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Returns null unless the variable's blocks in the open segment have ordinals. */
+    @Nullable
+    TermDictionary findDictionary(Variable variable) throws IOException {
+        return getBlockReader(variable).getDictionary();
+    }
+
+    private BlockReader getBlockReader(Variable variable) throws IOException {
+        VariableReader reader = requireNonNull(readers.get(variable));
+        if (reader.current == null) {
+            reader.current = reader.opener.openSegment(requireNonNull(segment));
+        }
+        return reader.current;
     }
 
     private SegmentOpener createQueryOpener(Variable variable) throws IOException {
@@ -183,13 +196,24 @@ final class DocumentReader {
         boolean scalesDates = type == DataType.DATE_NANOS && source.getType() == ValueType.DATE;
         return opened -> {
             column.openSegment(opened);
-            TermDictionary dictionary = type.isEncoded() ? null : new TermDictionary(column, type, evaluation);
+            if (!column.hasValues()) {
+    return (_, page) -> Block.ofConstant(type, null, page);
+}
+TermDictionary dictionary = type.isEncoded() ? null : new TermDictionary(column, type, evaluation);
             if (dictionary != null) {
                 dictionaries.add(dictionary);
             }
-            return (documents, _) -> {
-                Block block = readColumn(column, type, dictionary, documents);
-                return scalesDates ? block.mapNumbers(type, TimeUnit.MILLISECONDS::toNanos) : block;
+            return new BlockReader() {
+                @Override
+                public Block readBlock(int[] documents, Page page) throws IOException {
+                    Block block = readColumn(column, type, dictionary, documents);
+                    return scalesDates ? block.mapNumbers(type, TimeUnit.MILLISECONDS::toNanos) : block;
+                }
+
+                @Override
+                public @Nullable TermDictionary getDictionary() {
+                    return dictionary;
+                }
             };
         };
     }
@@ -198,7 +222,7 @@ final class DocumentReader {
             throws IOException {
         System.arraycopy(documents, 0, batch.documents, 0, documents.length);
         batch.count = documents.length;
-        int valueCount = column.hasValues() ? column.readValues(batch) : 0;
+        int valueCount = column.readValues(batch);
         int[] offsets = column.isDense() ? null : new int[documents.length + 1];
         if (offsets != null) {
             for (int index = 0; index < valueCount; index++) {

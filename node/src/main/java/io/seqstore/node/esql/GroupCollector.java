@@ -17,12 +17,14 @@ final class GroupCollector implements Collector {
 
     private final Step.Stats stats;
     private final Evaluation evaluation;
-    private final GroupTable table;
+    final GroupTable table;
 
-    /** The aggregates that need a state, and their states by group. */
-    private final List<Step.Aggregate> aggregates;
+    private final List<Step.Accumulation> accumulations;
 
-    private final AggregateState[][] states;
+/** By accumulation and group. */
+private final AggregateState[][] states;
+
+
     private final int[] groups = new int[Page.CAPACITY];
     private long[] rowCounts = new long[0];
     private int groupCount;
@@ -31,10 +33,8 @@ final class GroupCollector implements Collector {
         this.stats = stats;
         this.evaluation = evaluation;
         table = new GroupTable(stats.keys(), evaluation);
-        aggregates = stats.aggregates().stream()
-                .filter(aggregate -> !aggregate.isRowCount())
-                .toList();
-        states = new AggregateState[aggregates.size()][0];
+        accumulations = stats.listAccumulations();
+states = new AggregateState[accumulations.size()][0];
         createStates();
     }
 
@@ -53,7 +53,7 @@ final class GroupCollector implements Collector {
         for (int index = 0; index < states.length; index++) {
             states[index] = ArrayUtil.grow(states[index], newCount);
             for (int group = groupCount; group < newCount; group++) {
-                states[index][group] = aggregates.get(index).stateFactory().get();
+                states[index][group] = accumulations.get(index).kind().createState();
                 evaluation.reserveRetainedBytes(states[index][group].estimateInitialBytes());
             }
         }
@@ -79,42 +79,30 @@ final class GroupCollector implements Collector {
             }
         }
         for (int index = 0; index < states.length; index++) {
-            Step.Aggregate aggregate = aggregates.get(index);
-            if (aggregate.condition() == null) {
-                addValues(requireNonNull(aggregate.input()).evaluate(page), groups, states[index]);
+            Step.Accumulation accumulation = accumulations.get(index);
+            if (accumulation.condition() == null) {
+                addValues(accumulation.input().evaluate(page), groups, states[index]);
                 continue;
             }
-            int[] rows = aggregate.condition().evaluate(page).listTrueRows();
+            int[] rows = accumulation.condition().evaluate(page).listTrueRows();
             if (rows.length > 0) {
-                addValues(
-                        requireNonNull(aggregate.input()).evaluate(page.selectRows(rows)),
-                        Arrays.stream(rows).map(row -> groups[row]).toArray(),
-                        states[index]);
+                Block values = accumulation.input().evaluate(page.selectRows(rows));
+                addValues(values, Arrays.stream(rows).map(row -> groups[row]).toArray(), states[index]);
             }
         }
     }
 
     private void addValues(Block block, int[] rowGroups, AggregateState[] groupStates) {
-        long addedBytes = 0;
-        if (stats.keys().isEmpty()) {
-            addedBytes = groupStates[0].addValues(block, 0, block.getStart(block.rowCount));
-        } else {
-            for (int row = 0; row < block.rowCount; row++) {
-                addedBytes += groupStates[rowGroups[row]].addValues(block, block.getStart(row), block.getEnd(row));
-            }
-        }
-        evaluation.reserveRetainedBytes(addedBytes);
+        evaluation.reserveRetainedBytes(stats.keys().isEmpty()
+                ? groupStates[0].addValues(block, 0, block.getStart(block.rowCount))
+                : groupStates[0].addRows(block, rowGroups, groupStates));
     }
 
     @Override
     public void writeTo(WireWriter writer) {
-        @Nullable Object[] keys = new Object[stats.keys().size()];
         writer.writeVarInt(groupCount);
         for (int group = 0; group < groupCount; group++) {
-            table.copyKeys(group, keys);
-            for (int index = 0; index < keys.length; index++) {
-                stats.keys().get(index).type().writeCell(keys[index], writer);
-            }
+            table.writeGroup(group, writer);
             writer.writeVarLong(rowCounts[group]);
             for (AggregateState[] groupStates : states) {
                 groupStates[group].writeTo(writer);
@@ -125,7 +113,7 @@ final class GroupCollector implements Collector {
     @Override
     public void mergeFrom(WireReader reader) {
         for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
-            int group = table.addGroup(RowCollector.readCells(stats.keys(), reader));
+            int group = table.readGroup(reader);
             createStates();
             rowCounts[group] += reader.readVarLong();
             for (AggregateState[] groupStates : states) {
@@ -139,24 +127,20 @@ final class GroupCollector implements Collector {
         List<Variable> outputs = Stream.concat(
                         stats.keys().stream(), stats.aggregates().stream().map(Step.Aggregate::output))
                 .toList();
-        Page.forEachPage(outputs, groupCount, this::computeRow, evaluation, consumer);
+        int[] stateIndexes = stats.aggregates().stream().mapToInt(aggregate -> aggregate.accumulation() == null ? -1 : accumulations.indexOf(aggregate.accumulation())).toArray();
+Page.forEachPage(outputs, groupCount, group -> computeRow(group, stateIndexes), evaluation, consumer);
     }
 
-    private @Nullable Object[] computeRow(int group) {
+    private @Nullable Object[] computeRow(int group, int[] stateIndexes) {
         @Nullable
         Object[] cells = new Object[stats.keys().size() + stats.aggregates().size()];
-        table.copyKeys(group, cells);
-        int position = stats.keys().size();
-        int stateIndex = 0;
-        for (Step.Aggregate aggregate : stats.aggregates()) {
+        table.copyKeys(group, cells); for (int index = 0; index < stateIndexes.length; index++) {
+            Step.Aggregate aggregate = stats.aggregates().get(index);
             try {
-                cells[position] = aggregate.isRowCount()
-                        ? (Object) rowCounts[group]
-                        : states[stateIndex++][group].computeResult();
+                cells[stats.keys().size() + index] = stateIndexes[index] < 0 ? (Object) rowCounts[group] : aggregate.finisher().apply(states[stateIndexes[index]][group]);
             } catch (ArithmeticException e) {
                 evaluation.recordFailure(aggregate.location(), e.getMessage());
             }
-            position++;
         }
         return cells;
     }

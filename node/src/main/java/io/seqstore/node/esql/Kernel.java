@@ -87,11 +87,16 @@ interface Kernel {
     static Kernel ofNumbers(LongBinaryOperator function) {
         return (call, page) -> {
             Block[] blocks = call.evaluateArguments(page);
-            Block left = blocks[0];
-            Block right = blocks[blocks.length - 1];
+            return applyToNumbers(call, page, blocks[0], blocks[blocks.length - 1], function);
+    };
+}
+
+static Block applyToNumbers(Call call, Page page, Block left, Block right, LongBinaryOperator function) {
             long[] results = new long[page.rowCount];
-            int[] offsets = new int[page.rowCount + 1];
-            int resultCount = 0;
+            if (left.isDense() && right.isDense() && tryApplyToAll(function, left.numbers, right.numbers, results)) {
+    return Block.ofNumbers(call.type(), page.rowCount, null, results, null);
+}
+int[] offsets = new int[page.rowCount + 1]; int resultCount = 0;
             for (int row = 0; row < page.rowCount; row++) {
                 long combinationCount = (long) left.getValueCount(row) * right.getValueCount(row);
                 if (combinationCount == 1) {
@@ -108,7 +113,17 @@ interface Kernel {
                 offsets[row + 1] = resultCount;
             }
             return Block.ofNumbers(
-                    call.type(), page.rowCount, resultCount == page.rowCount ? null : offsets, results, null);
-        };
+                    call.type(), page.rowCount, resultCount == page.rowCount ? null : offsets, results, null); }
+
+ /** Returns false if a row fails. */
+    private static boolean tryApplyToAll(LongBinaryOperator function, long[] left, long[] right, long[] results) {
+        try {
+            for (int row = 0; row < results.length; row++) {
+                results[row] = function.applyAsLong(left[row], right[row]);
+            }
+            return true;
+        } catch (ArithmeticException | DateTimeException _) {
+            return false;
+        }
     }
 }

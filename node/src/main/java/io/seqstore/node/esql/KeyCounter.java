@@ -24,7 +24,11 @@ import org.jspecify.annotations.Nullable;
  * Counts the matches by one keyword or by fixed time buckets with the aggregations of a search, which can use the counts of
  * terms and blocks without reading values. It takes only segments in which every document has exactly one value. Not thread-safe.
  */
-final class KeyCounter {
+final class KeyCounter implements SegmentShortcut {
+/** More terms cost less in a scan, which does not copy them from one table to another. */
+static final int MAX_TERM_COUNT = 4096;
+
+
     private final DataType type;
     private final Column column;
     private final ShardAggregator aggregator;
@@ -81,10 +85,9 @@ final class KeyCounter {
         return field != null && hasAllTerms ? new KeyCounter(field, 0, context) : null;
     }
 
-    /** Returns false if the caller has to read the segment's rows. */
-    boolean tryCountSegment(SegmentMatches matches) throws IOException {
+    @Override public boolean tryCollectSegment(SegmentMatches matches, GroupCollector collector) throws IOException {
         column.openSegment(matches.getSegment());
-        if (!column.isDense() || (bucketMillis > 0 && !tryExtendRange(column.getSkipper()))) {
+        if (!column.isDense() || column.getOrdinalCount() > MAX_TERM_COUNT || (bucketMillis > 0 && !tryExtendRange(column.getSkipper()))) {
             return false;
         }
         aggregator.collectSegment(matches);
@@ -106,7 +109,7 @@ final class KeyCounter {
         return true;
     }
 
-    void addCountsTo(GroupCollector collector) throws IOException {
+    @Override public void finishCollection(GroupCollector collector) throws IOException {
         aggregator
                 .buildResults()
                 .forEachBucket((key, count) -> collector.addRowCount(

@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
 import java.util.Map;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 
 /** The terms of one column in one segment, decoded on first use. Valid while that segment is open. Not thread-safe. */
@@ -39,10 +40,14 @@ final class TermDictionary {
         return column.getOrdinalCount();
     }
 
-    /** As {@link #getTerm}, for a caller that needs each term once. */
-    String readTerm(int ordinal) {
+    static long hashTerm(BytesRef term) {
+        return HASHER.hashBytesToLong(term.bytes, term.offset, term.length);
+    }
+
+    /** The result is valid until the next call. Reading in the order of ordinals is much faster than at random. */
+    BytesRef readTerm(int ordinal) {
         try {
-            return type.decodeTerm(column.lookUpOrdinal(ordinal));
+            return column.lookUpOrdinal(ordinal);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -56,7 +61,7 @@ final class TermDictionary {
                 reserveBytes(-termBytes);
                 termBytes = 0;
             }
-            term = readTerm(ordinal);
+            term = type.decodeTerm(readTerm(ordinal));
             termBytes += 32 + Cells.estimateBytes(term);
             reserveBytes(32 + Cells.estimateBytes(term));
             termsByOrdinal.put(ordinal, term);
@@ -70,15 +75,19 @@ final class TermDictionary {
             hashesByOrdinal = new long[getOrdinalCount()];
         }
         if (hashesByOrdinal[ordinal] == 0) {
-            hashesByOrdinal[ordinal] = HASHER.hashCharsToLong(readTerm(ordinal));
+            hashesByOrdinal[ordinal] = hashTerm(readTerm(ordinal));
         }
         return hashesByOrdinal[ordinal];
     }
 
-    /** Returns an empty set of ordinals, whose terms {@link #close} adds to {@code counter}. */
-    FixedBitSet createOrdinalSet(DistinctCounter counter) {
+    FixedBitSet createOrdinalSet() {
         reserveBytes(getOrdinalCount() / Byte.SIZE);
-        return ordinalsByCounter.computeIfAbsent(counter, _ -> new FixedBitSet(getOrdinalCount()));
+        return new FixedBitSet(getOrdinalCount());
+    }
+
+    /** Returns the set of ordinals whose terms {@link #close} adds to {@code counter}. */
+    FixedBitSet getCountedOrdinals(DistinctCounter counter) {
+        return ordinalsByCounter.computeIfAbsent(counter, _ -> createOrdinalSet());
     }
 
     private void reserveBytes(long byteCount) {
@@ -95,7 +104,7 @@ final class TermDictionary {
                             0,
                             getOrdinalCount(),
                             0,
-                            ordinal -> counter.addHash(HASHER.hashCharsToLong(readTerm(ordinal))));
+                            ordinal -> counter.addHash(hashTerm(readTerm(ordinal))));
             evaluation.reserveRetainedBytes(counter.getHeapBytes() - previousBytes);
         }
         termsByOrdinal.release();

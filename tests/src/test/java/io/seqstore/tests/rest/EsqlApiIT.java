@@ -164,7 +164,16 @@ class EsqlApiIT extends SharedCluster {
     }
 
     @Test
-    void refusesAQueryThatExceedsTheMemoryLimit() {
+void groupsByManyTerms() {
+    createIndex("users", "{'settings':{'number_of_shards':1},'mappings':{'properties':{'user':{'type':'keyword'}}}}");
+    addDocuments("users", IntStream.range(0, 24_000).mapToObj(number -> "{'n':%d,'user':'u%d'}".formatted(number, number % 6000)).toArray(String[]::new));
+    first.client().post("/users/_flush").requireSuccess();
+    assertRows("FROM users | WHERE n % 2 == 0 | STATS c = COUNT(*) BY user | STATS COUNT(*) BY c", "[[3000,4]]");
+    assertRows("FROM users | WHERE n < 5000 | STATS c = COUNT(*) BY user | STATS COUNT(*) BY c", "[[5000,1]]");
+    assertRows("FROM users | STATS s = SUM(n) BY user, k = n < 0 | SORT s DESC | LIMIT 1", "[[59996,'u5999',false]]");
+}
+
+@Test void refusesAQueryThatExceedsTheMemoryLimit() {
         addDocuments("memory", "{'text':'x'}");
         assertError(
                 sendQuery(

@@ -206,16 +206,16 @@ class EsqlDifferentialIT {
             String field = selectOne(COLUMN_FIELDS);
             String key = selectOne(List.of(field, field, "note", "BUCKET(@timestamp, 10s)", "BUCKET(nanos, 1s)"));
             String order = selectOne(List.of("", " DESC")) + selectOne(List.of("", " NULLS FIRST", " NULLS LAST"));
-            String commands = "| WHERE " + createCondition(2, false).text
+            String commands = "| WHERE " + (RANDOM.nextInt(5) == 0 ? "true" : createCondition(2, false).text)
                     + selectOne(List.of(
-                            "| STATS COUNT(*)",
+                            "| STATS COUNT(*)", "| STATS MIN(" + field + "), MAX(small)",
                             "| SORT " + key + order + ", uid | LIMIT " + (1 + RANDOM.nextInt(40)),
                             "| MV_EXPAND " + field + " | SORT " + field + order + ", uid | LIMIT 30",
-                            "| STATS n = COUNT(*) BY k = " + key + " | SORT k",
+                            "| STATS n = COUNT(*) BY k = " + key + " | SORT k | LIMIT 2000",
                             "| STATS COUNT_DISTINCT(tag), COUNT_DISTINCT(trace) WHERE uid < 2000, MAX(message), MIN("
                                     + field + "), COUNT(note)",
                             "| STATS SUM(ratio), AVG(small), MEDIAN(small), VALUES(note), COUNT_DISTINCT(address), TOP(trace, 2) BY k = "
-                                    + key + ", tag | SORT k, tag"));
+                                    + key + ", tag | SORT k, tag | LIMIT 2000"));
             String source =
                     "FROM " + selectOne(List.of("multi", "single-1", "multi, single-2")) + " METADATA _id, _index ";
             JsonNode actual = queryRows(source + commands);

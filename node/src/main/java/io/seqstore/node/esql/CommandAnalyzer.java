@@ -51,7 +51,7 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
 
     private boolean hasDocuments;
 
-    CommandAnalyzer(ParsedQuery query, Plan.Definition definition, Evaluation evaluation) {
+    CommandAnalyzer(ParsedQuery query, PlanDefinition definition, Evaluation evaluation) {
         this.evaluation = evaluation;
         expressions = new ExpressionAnalyzer(
                 new Invocation.Environment(

@@ -72,7 +72,7 @@ public final class EsqlQuery {
         if (parsedQuery.tree().from() == null) {
             Evaluation evaluation = new Evaluation(task);
             return runSteps(
-                    createPlan(List.of(), false, evaluation),
+                    createPlan(List.of(), false, task, evaluation),
                     0,
                     consumer -> consumer.accept(new Page(evaluation, 1)),
                     evaluation);
@@ -109,7 +109,7 @@ public final class EsqlQuery {
                 .createError("Unknown index [" + Location.abbreviateText(requireNonNull(getIndexExpression())) + "]");
     }
 
-    private Plan createPlan(List<IndexFields> indices, boolean requiresAllFields, Evaluation evaluation) {
+    private Plan createPlan(List<IndexFields> indices, boolean requiresAllFields, SearchTask task, Evaluation evaluation) {
         List<Field> fields = List.copyOf(Schema.resolveFields(
                         parsedQuery.fieldPatterns(),
                         indices.stream().map(IndexFields::catalog).toList())
@@ -118,18 +118,17 @@ public final class EsqlQuery {
                 .mapToInt(entry -> entry.index.settings().get(IndexSettings.MAX_RESULT_WINDOW))
                 .min()
                 .orElse(0);
-        return new Plan(
-                new Plan.Definition(
-                        text, parameters, locale.toLanguageTag(), nowMillis, fields, maxHitCount, requiresAllFields),
-                evaluation);
-    }
+        PlanDefinition definition = new PlanDefinition(text, parameters, locale.toLanguageTag(), parsedQuery.usesTime() ? nowMillis : 0, fields, maxHitCount, requiresAllFields);
+Plan plan = Plan.resolve(definition.encode(), task);
+plan.warnings.forEach(evaluation::addWarning);
+return plan;
+}
 
-    private ResultTable searchIndices(
+private ResultTable searchIndices(
             List<IndexFields> indices, boolean requiresAllFields, Target target, SearchTask task)
             throws IOException, InterruptedException {
         Evaluation evaluation = new Evaluation(task);
-        Plan plan = createPlan(indices, requiresAllFields, evaluation);
-        for (Variable variable : plan.listRequiredVariables(0)) {
+        Plan plan = createPlan(indices, requiresAllFields, task, evaluation); for (Variable variable : plan.listRequiredVariables(0)) {
             if (variable.field != null
                     && variable.type() != DataType.UNSUPPORTED
                     && !variable.field.problem().isEmpty()) {

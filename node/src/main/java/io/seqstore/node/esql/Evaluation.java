@@ -55,7 +55,9 @@ final class Evaluation {
         }
     }
 
-    void runPage(Runnable action) {
+    long getReservedBytes() { return reservedBytes; }
+
+void runPage(Runnable action) {
         checkActive(32L * Page.CAPACITY);
         long previousBytes = temporaryBytes;
         action.run();

@@ -1,5 +1,7 @@
 package io.seqstore.node.esql;
 
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
@@ -147,7 +149,15 @@ record Field(String name, DataType type, String problem, String indexedName, int
                 isIndexed ? Math.min(maxIndexedLength, other.maxIndexedLength) : 0);
     }
 
-    /** Returns whether the index has every value of the column under the column's name. */
+    static Field readFrom(WireReader reader) {
+    return new Field(reader.readString(), DataType.valueOf(reader.readString()), reader.readString(), reader.readString(), reader.readVarInt());
+}
+
+void writeTo(WireWriter writer) {
+    writer.writeString(name).writeString(type.name()).writeString(problem).writeString(indexedName).writeVarInt(maxIndexedLength);
+}
+
+/** Returns whether the index has every value of the column under the column's name. */
     boolean hasExactIndex() {
         return indexedName.equals(name);
     }

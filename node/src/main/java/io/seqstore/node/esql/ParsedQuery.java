@@ -20,8 +20,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param fieldPatterns match every field that the query can use or return
  * @param unnamedParameters the tokens {@code ?}, in order
+ * @param usesTime false only if the query does not call {@code NOW}
  */
-record ParsedQuery(EsqlParser.QueryContext tree, Set<String> fieldPatterns, List<Token> unnamedParameters) {
+record ParsedQuery(EsqlParser.QueryContext tree, Set<String> fieldPatterns, List<Token> unnamedParameters, boolean usesTime) {
     private static final int MAX_LENGTH = 262_144;
     private static final int MAX_TOKEN_COUNT = 32_768;
     private static final int MAX_COMMAND_COUNT = 200;
@@ -82,8 +83,7 @@ record ParsedQuery(EsqlParser.QueryContext tree, Set<String> fieldPatterns, List
                 collectFieldPatterns(tokens.getTokens()),
                 tokens.getTokens().stream()
                         .filter(token -> token.getType() == EsqlLexer.PARAMETER
-                                && token.getText().equals("?"))
-                        .toList());
+                                && token.getText().equals("?")).toList(), tokens.getTokens().stream().anyMatch(token -> token.getType() == EsqlLexer.NAME && token.getText().equalsIgnoreCase("now")));
     }
 
     private static void checkTokens(CommonTokenStream tokens) {

@@ -6,7 +6,10 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.Json;
+import io.seqstore.search.query.SearchTask;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -15,25 +18,19 @@ import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** How a query runs. The coordinator and every data node derive the same plan from one {@link Definition}. Immutable. */
+/** How a query runs. The coordinator and every data node derive the same plan from one {@link PlanDefinition}. Immutable. */
 final class Plan {
     /** The key of the definition in the body of a search. */
     static final String BODY_KEY = "_esql";
 
     private static final int MAX_HIT_SORT_KEY_COUNT = 16;
 
-    /**
-     * @param maxHitCount the result window of the indices
-     * @param requiresAllFields whether a shard refuses the plan if it has a matching field that {@code fields} lacks
-     */
-    record Definition(
-            String query,
-            JsonNode parameters,
-            String locale,
-            long nowMillis,
-            List<Field> fields,
-            int maxHitCount,
-            boolean requiresAllFields) {}
+    /** Dashboards repeat their queries. Analyzing one on every node costs a third of a small search. */
+    private static final Cache<String, Plan> CACHE = Caffeine.newBuilder()
+            .maximumWeight(Runtime.getRuntime().maxMemory() / 128)
+            .weigher((String _, Plan plan) -> (int) Math.min(Integer.MAX_VALUE, plan.heapBytes))
+            .executor(Runnable::run)
+            .build();
 
     /** What the search computes, apart from its query. */
     enum Strategy {
@@ -55,13 +52,31 @@ final class Plan {
     final int mergedStepIndex;
 
     final Strategy strategy;
-    private final Definition definition;
-    private final ArrayNode indexQueries;
+    final PlanDefinition definition;
+final List<String> warnings;
+private final String encodedDefinition;
+private final ArrayNode indexQueries;
+private final long heapBytes;
 
-    Plan(Definition definition, Evaluation evaluation) {
-        this.definition = definition;
-        parsedQuery = ParsedQuery.parse(definition.query);
-        evaluation.reserveRetainedBytes(parsedQuery.estimateBytes() + 256L * definition.fields.size());
+/** @param encodedDefinition the result of {@link PlanDefinition#encode} */
+static Plan resolve(String encodedDefinition, SearchTask task) {
+    Plan plan = CACHE.getIfPresent(encodedDefinition);
+    if (plan != null) {
+        task.reserveBytes(plan.heapBytes);
+        return plan;
+    }
+    plan = new Plan(encodedDefinition, new Evaluation(task));
+    if (!plan.parsedQuery.usesTime()) {
+        CACHE.put(encodedDefinition, plan);
+    }
+    return plan;
+}
+
+private Plan(String encodedDefinition, Evaluation evaluation) {
+this.encodedDefinition = encodedDefinition;
+definition = PlanDefinition.decode(encodedDefinition);
+parsedQuery = ParsedQuery.parse(definition.query());
+evaluation.reserveRetainedBytes(parsedQuery.estimateBytes() + 256L * definition.fields().size() + (long) Json.TREE_BYTES_PER_JSON_BYTE * encodedDefinition.length());
         CommandAnalyzer analyzer = new CommandAnalyzer(parsedQuery, definition, evaluation);
         columns = analyzer.columns;
         IndexFilter filter = new IndexFilter();
@@ -77,15 +92,14 @@ final class Plan {
         strategy = switch (steps.getFirst()) {
             case Step.Stats stats when stats.countsOnlyRows() -> Strategy.COUNT;
             case Step.Limit limit
-            when limit.count() <= definition.maxHitCount && hasIndexedKeys(limit) -> Strategy.HITS;
-            default -> Strategy.SCAN;
-        };
+            when limit.count() <= definition.maxHitCount() && hasIndexedKeys(limit) -> Strategy.HITS;
+            default -> Strategy.SCAN; };
+warnings = List.copyOf(evaluation.getWarnings());
+heapBytes = evaluation.getReservedBytes();
     }
 
     @JsonValue
-    Definition getDefinition() {
-        return definition;
-    }
+    String getEncodedDefinition() { return encodedDefinition; }
 
     private static boolean hasIndexedKeys(Step.Limit limit) {
         return limit.keys().size() <= MAX_HIT_SORT_KEY_COUNT

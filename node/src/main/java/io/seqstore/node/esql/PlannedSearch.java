@@ -49,12 +49,12 @@ public final class PlannedSearch implements QueryDefinition {
     }
 
     /** As {@link SearchSource#parse}, for the body that a coordinator has sent. */
-    public static SearchSource parseRemoteBody(JsonNode body, long nowMillis, SearchTask task) throws IOException {
+    public static SearchSource parseRemoteBody(JsonNode body, long nowMillis, SearchTask task) {
         JsonNode definition = body.get(Plan.BODY_KEY);
         return definition == null
                 ? SearchSource.parse(body, nowMillis)
                 : createSource(
-                        new Plan(Json.MAPPER.treeToValue(definition, Plan.Definition.class), new Evaluation(task)),
+                        Plan.resolve(definition.asText(), task),
                         (ObjectNode) body,
                         nowMillis);
     }
@@ -84,13 +84,13 @@ public final class PlannedSearch implements QueryDefinition {
             });
         }
         Map<String, Field> shardFields = Schema.resolveFields(patterns, List.of(view.catalog()));
-        for (Field planned : plan.getDefinition().fields()) {
+        for (Field planned : plan.definition.fields()) {
             Field actual = shardFields.remove(planned.name());
             if (actual != null && !planned.merge(actual).equals(planned)) {
                 throw createStaleFieldError(planned.name());
             }
         }
-        if (plan.getDefinition().requiresAllFields() && !shardFields.isEmpty()) {
+        if (plan.definition.requiresAllFields() && !shardFields.isEmpty()) {
             throw createStaleFieldError(shardFields.keySet().iterator().next());
         }
     }

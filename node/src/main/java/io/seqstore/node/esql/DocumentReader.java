@@ -160,24 +160,25 @@ default @Nullable TermDictionary getDictionary() { return null; }
         SearchField keyword = findCompleteKeyword(stored);
         SegmentOpener columnOpener = keyword == null ? null : createColumnOpener(keyword.getName(), type);
         return opened -> {
-            if (keyword != null
-                    && columnOpener != null
-                    && (!isSparse
-                            || keyword.getMapping().getConstantValue() != null
-                            || hasStoredTerms(keyword, opened.reader()))) {
-                return columnOpener.openSegment(opened);
-            }
-            return (_, page) -> SourceReader.selectCells(name, type, page);
-        };
+    if (keyword != null && columnOpener != null && (!isSparse || hasStoredTerms(keyword, opened.reader()) || !equalsSource(keyword))) {
+        return columnOpener.openSegment(opened);
     }
+    return isSparse ? (_, page) -> SourceReader.selectCells(name, type, page) : (documents, page) -> sources.readField(field, opened, documents, page);
+};
+}
 
-    /** Returns the field or multi-field whose doc values have all values of the string {@code field}, or null. */
+/** Returns whether the values of {@code keyword} follow from each source and the current mapping. */
+private boolean equalsSource(SearchField keyword) {
+    return keyword.getMapping().getConstantValue() == null && context.getView().getCatalog().hasOriginalDefinition(keyword.getName());
+}
+
+/** Returns the field or multi-field whose doc values have all values of the string {@code field}, or null. */
     private @Nullable SearchField findCompleteKeyword(SearchField field) {
         if (field.getMapping().isAggregatable()) {
             return field;
         }
         FieldMapping keyword =
-                field.getKind() == FieldKind.TEXT && !field.isUntyped() ? Field.findKeyword(field.getMapping()) : null;
+                field.getKind() == FieldKind.TEXT && !field.isUntyped() ? Field.findKeyword(field.getMapping(), context.getView().getCatalog()) : null;
         return keyword == null || context.getView().getFields().hasIgnoredValues(keyword.name())
                 ? null
                 : context.getView().getField(keyword.name());

@@ -66,34 +66,23 @@ record Field(String name, DataType type, String problem, String indexedName, int
                     "",
                     0);
         }
-        FieldMapping indexed = type == DataType.TEXT ? findKeyword(first) : first;
-        if (indexed == null || !hasExactQueries(indexed)) {
-            return new Field(name, type, "", "", 0);
-        }
-        return new Field(
-                        name,
-                        type,
-                        "",
-                        name + indexed.name().substring(first.name().length()),
-                        indexed.getIgnoreAbove())
-                .requireResolvable(catalog);
-    }
+        // _ignored has full paths, so it cannot be queried for the multi-field of an alias.
+FieldMapping keyword = type == DataType.TEXT && name.equals(first.name()) ? findKeyword(first, catalog) : null;
+return keyword != null
+        ? new Field(name, type, "", keyword.name(), keyword.getIgnoreAbove())
+        : new Field(name, type, "", hasExactQueries(first) ? name : "", 0);
+}
 
-    /** The multi-field of an alias has no name below that alias. */
-    private Field requireResolvable(FieldCatalog catalog) {
-        return catalog.getVariants(indexedName).size() == 1 ? this : new Field(name, type, problem, "", 0);
-    }
+/** Returns a multi-field of {@code text} that has its values unchanged, in every document, or null. */
+static @Nullable FieldMapping findKeyword(FieldMapping text, FieldCatalog catalog) {
+    return text.multiFields().stream()
+            .filter(field -> field.kind() == FieldKind.KEYWORD && hasExactQueries(field) && field.getNullValue() == null)
+            .findFirst()
+            .filter(_ -> catalog.hasOriginalDefinition(text.name()))
+            .orElse(null);
+}
 
-    /** Returns a multi-field of {@code text} that has its values unchanged, or null. */
-    static @Nullable FieldMapping findKeyword(FieldMapping text) {
-        return text.multiFields().stream()
-                .filter(field ->
-                        field.kind() == FieldKind.KEYWORD && hasExactQueries(field) && field.getNullValue() == null)
-                .findFirst()
-                .orElse(null);
-    }
-
-    /** A query normalizes or rounds its operand for some fields, and a comparison does not. */
+/** A query normalizes or rounds its operand for some fields, and a comparison does not. */
     private static boolean hasExactQueries(FieldMapping field) {
         return field.isAggregatable()
                 && !field.hasNormalizer()

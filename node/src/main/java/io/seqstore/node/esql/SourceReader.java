@@ -1,11 +1,14 @@
 package io.seqstore.node.esql;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.seqstore.common.Json;
 import io.seqstore.search.fetch.SourceValues;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.segment.SourceTexts;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
@@ -19,8 +22,11 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.index.IndexWriter;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.util.UnicodeUtil;
@@ -35,11 +41,14 @@ final class SourceReader {
     private static final int TARGET_CHUNK_BYTES = 256 * 1024;
 
     /** @param isSet whether the field's doc values can stand in for the source, so that both must give sorted, distinct values */
-    private record Target(String name, FieldMapping mapping, boolean isSet) {}
+    private record Target(String name, FieldMapping mapping, boolean isSet, List<String> paths) {
+List<String> arrangeTexts(List<String> texts) {
+return isSet && texts.size() > 1 ? texts.stream().distinct().sorted(DataType.KEYWORD::compareValues).toList() : texts; } }
 
     private final QueryContext context;
     private final Function<long[], List<StoredDocument>> documentLoader;
-    private final List<Target> targets = new ArrayList<>();
+    private final Map<String, Target> targets = new HashMap<>();
+private final Map<String, @Nullable SourceTexts> pathReaders = new HashMap<>();
     private final Map<String, List<Target>> targetsByPath = new HashMap<>();
     private final Set<String> objectPaths = new HashSet<>();
     private int chunkSize = 1;
@@ -53,9 +62,9 @@ final class SourceReader {
     void addField(String name, SearchField field) {
         FieldMapping mapping = field.getMapping();
         Target target =
-                new Target(name, mapping, mapping.kind() == FieldKind.KEYWORD || Field.findKeyword(mapping) != null);
-        targets.add(target);
-        for (String path : new SourceValues(field, context.getView().getFields()).getSourcePaths()) {
+                new Target(name, mapping, mapping.kind() == FieldKind.KEYWORD || Field.findKeyword(mapping, context.getView().getCatalog()) != null, new SourceValues(field, context.getView().getFields()).getSourcePaths());
+        targets.put(name, target);
+        for (String path : target.paths) {
             targetsByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(target);
             for (String parent = Mapping.getParentPath(path);
                     !parent.isEmpty();
@@ -71,10 +80,35 @@ final class SourceReader {
                 type, page.rowCount, page.evaluation, row -> ((Map<?, ?>) documents.getValue(row)).get(name));
     }
 
-    Block readDocuments(LeafReaderContext segment, int[] documents, Page page) throws IOException {
-        long[] seqNos = new long[documents.length];
-        context.getView().getSeqNos(segment.reader()).longValues(documents.length, documents, seqNos, -1);
-        ArrayDeque<StoredDocument> chunk = new ArrayDeque<>();
+    /** Reads one field of many documents, from its own column of the sources if it has one path. */
+Block readField(Field field, LeafReaderContext segment, int[] documents, Page page) throws IOException {
+    Target target = requireNonNull(targets.get(field.name()));
+    SourceTexts reader = target.paths.size() > 1 || target.mapping.getNullValue() != null ? null : pathReaders.computeIfAbsent(target.paths.getFirst(), SourceTexts::open);
+    if (reader == null) {
+        return selectCells(field.name(), field.type(), page);
+    }
+    List<List<String>> texts = Stream.<List<String>>generate(() -> new ArrayList<>(1)).limit(documents.length).toList();
+    reader.forEachText(readSeqNos(segment, documents), (text, row) -> {
+        page.evaluation.reserveTemporaryBytes(Cells.estimateBytes(text));
+        Optional.ofNullable(toIndexedText(target.mapping, text)).ifPresent(texts.get(row)::add);
+    });
+    // Only loading a document tells whether it lacks the field, or the history lacks the document.
+    int[] emptyRows = IntStream.range(0, documents.length).filter(row -> texts.get(row).isEmpty()).toArray();
+    if (emptyRows.length > 0) {
+        var _ = page.selectRows(emptyRows).getBlock(DOCUMENT);
+    }
+    return Block.ofCells(field.type(), documents.length, page.evaluation, row -> target.arrangeTexts(texts.get(row)));
+}
+
+private long[] readSeqNos(LeafReaderContext segment, int[] documents) throws IOException {
+    long[] seqNos = new long[documents.length];
+    context.getView().getSeqNos(segment.reader()).longValues(documents.length, documents, seqNos, -1);
+    return seqNos;
+}
+
+Block readDocuments(LeafReaderContext segment, int[] documents, Page page) throws IOException {
+long[] seqNos = readSeqNos(segment, documents);
+ArrayDeque<StoredDocument> chunk = new ArrayDeque<>();
         return Block.ofCells(DataType.INTERNAL, documents.length, page.evaluation, row -> {
             if (chunk.isEmpty()) {
                 context.getTask().checkActive();
@@ -103,19 +137,9 @@ final class SourceReader {
                 throw new UncheckedIOException(e);
             }
         }
-        Map<String, Object> cells = new HashMap<>(textsByName);
-        for (Target target : targets) {
-            List<String> texts = textsByName.getOrDefault(target.name, List.of());
-            if (target.isSet && texts.size() > 1) {
-                cells.put(
-                        target.name,
-                        texts.stream()
-                                .distinct()
-                                .sorted(DataType.KEYWORD::compareValues)
-                                .toList());
-            }
-        }
-        cells.put(Field.ID, document.operation().getId());
+        Map<String, Object> cells = new HashMap<>();
+textsByName.forEach((name, texts) -> cells.put(name, requireNonNull(targets.get(name)).arrangeTexts(texts)));
+cells.put(Field.ID, document.operation().getId());
         cells.put(Field.VERSION, document.operation().version());
         return cells;
     }

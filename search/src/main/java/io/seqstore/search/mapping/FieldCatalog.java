@@ -8,6 +8,7 @@ import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -51,7 +52,7 @@ public final class FieldCatalog {
     }
 
     /**
-     * @param versions returns every version of {@code explicitMapping}, from 0; only searches past the field limit need them
+     * @param versions returns every version of {@code explicitMapping}, from 0; few searches need them
      * @param fieldLimit the number of dynamic paths at which no further one gets a type
      */
     public FieldCatalog(
@@ -103,7 +104,15 @@ public final class FieldCatalog {
         return ranges;
     }
 
-    public DynamicFields getDynamicFields() {
+    /** Returns whether no mapping update has added or changed the field or multi-field {@code path}. Earlier documents would lack its new form. */
+public boolean hasOriginalDefinition(String path) {
+    String parentPath = Mapping.getParentPath(path);
+    FieldMapping parent = explicitMapping.getField(parentPath);
+    String definedPath = parent != null && !parent.isObject() ? parentPath : path;
+    return versions.get().stream().allMatch(version -> Objects.equals(version.getField(definedPath), explicitMapping.getField(definedPath)));
+}
+
+public DynamicFields getDynamicFields() {
         return dynamicFields;
     }
 

@@ -69,7 +69,9 @@ interface AggregateState {
             return 0;
         }
 
-        Object getCount() { return count; }
+        Object getCount() {
+            return count;
+        }
     }
 
     /** The count, extremes and sum of an encoded type. An integer sum has 128 bits, so it does not depend on the order of the values. */
@@ -229,7 +231,9 @@ interface AggregateState {
             return 0;
         }
 
-        @Nullable Object computeDeviation() { return count == 0 ? null : (Object) Casts.requireFinite(Math.sqrt(squaredDistances / count));
+        @Nullable
+        Object computeDeviation() {
+            return count == 0 ? null : (Object) Casts.requireFinite(Math.sqrt(squaredDistances / count));
         }
     }
 
@@ -268,7 +272,8 @@ interface AggregateState {
                     .sum();
         }
 
-        Object sortValues() { return getValues().stream().sorted(order).toList();
+        Object sortValues() {
+            return getValues().stream().sorted(order).toList();
         }
 
         @Override
@@ -328,7 +333,6 @@ interface AggregateState {
         private static final int BIN_COUNT = 2000;
 
         private final QuantileSketch sketch = new QuantileSketch(BIN_COUNT);
-        
 
         @Override
         public long addValues(Block block, int start, int end) {
@@ -336,18 +340,25 @@ interface AggregateState {
             for (int index = start; index < end; index++) {
                 addedBytes += sketch.addValue(block.type.decodeDouble(block.numbers[index]));
             }
-            return addedBytes; }
+            return addedBytes;
+        }
 
-@Override public long addRows(Block block, int[] groups, AggregateState[] states) {
-    if (!block.isDense()) { return AggregateState.super.addRows(block, groups, states); }
-    long addedBytes = 0;
-    for (int row = 0; row < block.rowCount; row++) {
-        addedBytes += ((Percentile) states[groups[row]]).sketch.addValue(block.type.decodeDouble(block.numbers[row]));
-    }
-    return addedBytes;
-}
+        @Override
+        public long addRows(Block block, int[] groups, AggregateState[] states) {
+            if (!block.isDense()) {
+                return AggregateState.super.addRows(block, groups, states);
+            }
+            long addedBytes = 0;
+            for (int row = 0; row < block.rowCount; row++) {
+                addedBytes +=
+                        ((Percentile) states[groups[row]]).sketch.addValue(block.type.decodeDouble(block.numbers[row]));
+            }
+            return addedBytes;
+        }
 
-@Override public void writeTo(WireWriter writer) { sketch.writeTo(writer);
+        @Override
+        public void writeTo(WireWriter writer) {
+            sketch.writeTo(writer);
         }
 
         @Override
@@ -357,7 +368,9 @@ interface AggregateState {
             return sketch.getHeapBytes() - previousBytes;
         }
 
-        @Nullable Object computeQuantile(double fraction) { double value = sketch.getQuantile(fraction);
+        @Nullable
+        Object computeQuantile(double fraction) {
+            double value = sketch.getQuantile(fraction);
             return Double.isNaN(value) ? null : (Object) Casts.requireFinite(value);
         }
 
@@ -413,7 +426,8 @@ interface AggregateState {
             return counter.getHeapBytes() - previousBytes;
         }
 
-        Object getCardinality() { return counter.getCardinality();
+        Object getCardinality() {
+            return counter.getCardinality();
         }
 
         @Override

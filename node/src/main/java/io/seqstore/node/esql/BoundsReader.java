@@ -30,8 +30,13 @@ final class BoundsReader implements SegmentShortcut {
         Map<Variable, Column> columns = new HashMap<>();
         for (Step.Aggregate aggregate : stats.aggregates()) {
             Step.Accumulation accumulation = aggregate.accumulation();
-            if (accumulation == null || accumulation.condition() != null || !Set.of("min", "max").contains(aggregate.name())
-                    || !(accumulation.input() instanceof Variable input && input.field != null && input.field.hasExactIndex() && input.type().isEncoded())) {
+            if (accumulation == null
+                    || accumulation.condition() != null
+                    || !Set.of("min", "max").contains(aggregate.name())
+                    || !(accumulation.input() instanceof Variable input
+                            && input.field != null
+                            && input.field.hasExactIndex()
+                            && input.type().isEncoded())) {
                 return null;
             }
             String name = input.field.name();
@@ -52,7 +57,10 @@ final class BoundsReader implements SegmentShortcut {
             if (bounds == null) {
                 return false;
             }
-            extremes.setBlock(entry.getKey(), Block.ofNumbers(entry.getKey().type(), 2, null, new long[] {bounds.minValue(), bounds.maxValue()}, null));
+            extremes.setBlock(
+                    entry.getKey(),
+                    Block.ofNumbers(
+                            entry.getKey().type(), 2, null, new long[] {bounds.minValue(), bounds.maxValue()}, null));
         }
         collector.addPage(extremes);
         return true;

@@ -46,9 +46,11 @@ final class DocumentReader {
     private interface BlockReader {
         Block readBlock(int[] documents, Page page) throws IOException;
 
-/** Returns null unless the blocks have ordinals. */
-default @Nullable TermDictionary getDictionary() { return null; }
-}
+        /** Returns null unless the blocks have ordinals. */
+        default @Nullable TermDictionary getDictionary() {
+            return null;
+        }
+    }
 
     private interface SegmentOpener {
         BlockReader openSegment(LeafReaderContext segment) throws IOException;
@@ -160,25 +162,31 @@ default @Nullable TermDictionary getDictionary() { return null; }
         SearchField keyword = findCompleteKeyword(stored);
         SegmentOpener columnOpener = keyword == null ? null : createColumnOpener(keyword.getName(), type);
         return opened -> {
-    if (keyword != null && columnOpener != null && (!isSparse || hasStoredTerms(keyword, opened.reader()) || !equalsSource(keyword))) {
-        return columnOpener.openSegment(opened);
+            if (keyword != null
+                    && columnOpener != null
+                    && (!isSparse || hasStoredTerms(keyword, opened.reader()) || !equalsSource(keyword))) {
+                return columnOpener.openSegment(opened);
+            }
+            return isSparse
+                    ? (_, page) -> SourceReader.selectCells(name, type, page)
+                    : (documents, page) -> sources.readField(field, opened, documents, page);
+        };
     }
-    return isSparse ? (_, page) -> SourceReader.selectCells(name, type, page) : (documents, page) -> sources.readField(field, opened, documents, page);
-};
-}
 
-/** Returns whether the values of {@code keyword} follow from each source and the current mapping. */
-private boolean equalsSource(SearchField keyword) {
-    return keyword.getMapping().getConstantValue() == null && context.getView().getCatalog().hasOriginalDefinition(keyword.getName());
-}
+    /** Returns whether the values of {@code keyword} follow from each source and the current mapping. */
+    private boolean equalsSource(SearchField keyword) {
+        return keyword.getMapping().getConstantValue() == null
+                && context.getView().getCatalog().hasOriginalDefinition(keyword.getName());
+    }
 
-/** Returns the field or multi-field whose doc values have all values of the string {@code field}, or null. */
+    /** Returns the field or multi-field whose doc values have all values of the string {@code field}, or null. */
     private @Nullable SearchField findCompleteKeyword(SearchField field) {
         if (field.getMapping().isAggregatable()) {
             return field;
         }
-        FieldMapping keyword =
-                field.getKind() == FieldKind.TEXT && !field.isUntyped() ? Field.findKeyword(field.getMapping(), context.getView().getCatalog()) : null;
+        FieldMapping keyword = field.getKind() == FieldKind.TEXT && !field.isUntyped()
+                ? Field.findKeyword(field.getMapping(), context.getView().getCatalog())
+                : null;
         return keyword == null || context.getView().getFields().hasIgnoredValues(keyword.name())
                 ? null
                 : context.getView().getField(keyword.name());
@@ -198,9 +206,9 @@ private boolean equalsSource(SearchField keyword) {
         return opened -> {
             column.openSegment(opened);
             if (!column.hasValues()) {
-    return (_, page) -> Block.ofConstant(type, null, page);
-}
-TermDictionary dictionary = type.isEncoded() ? null : new TermDictionary(column, type, evaluation);
+                return (_, page) -> Block.ofConstant(type, null, page);
+            }
+            TermDictionary dictionary = type.isEncoded() ? null : new TermDictionary(column, type, evaluation);
             if (dictionary != null) {
                 dictionaries.add(dictionary);
             }

@@ -109,7 +109,8 @@ public final class EsqlQuery {
                 .createError("Unknown index [" + Location.abbreviateText(requireNonNull(getIndexExpression())) + "]");
     }
 
-    private Plan createPlan(List<IndexFields> indices, boolean requiresAllFields, SearchTask task, Evaluation evaluation) {
+    private Plan createPlan(
+            List<IndexFields> indices, boolean requiresAllFields, SearchTask task, Evaluation evaluation) {
         List<Field> fields = List.copyOf(Schema.resolveFields(
                         parsedQuery.fieldPatterns(),
                         indices.stream().map(IndexFields::catalog).toList())
@@ -118,17 +119,25 @@ public final class EsqlQuery {
                 .mapToInt(entry -> entry.index.settings().get(IndexSettings.MAX_RESULT_WINDOW))
                 .min()
                 .orElse(0);
-        PlanDefinition definition = new PlanDefinition(text, parameters, locale.toLanguageTag(), parsedQuery.usesTime() ? nowMillis : 0, fields, maxHitCount, requiresAllFields);
-Plan plan = Plan.resolve(definition.encode(), task);
-plan.warnings.forEach(evaluation::addWarning);
-return plan;
-}
+        PlanDefinition definition = new PlanDefinition(
+                text,
+                parameters,
+                locale.toLanguageTag(),
+                parsedQuery.usesTime() ? nowMillis : 0,
+                fields,
+                maxHitCount,
+                requiresAllFields);
+        Plan plan = Plan.resolve(definition.encode(), task);
+        plan.warnings.forEach(evaluation::addWarning);
+        return plan;
+    }
 
-private ResultTable searchIndices(
+    private ResultTable searchIndices(
             List<IndexFields> indices, boolean requiresAllFields, Target target, SearchTask task)
             throws IOException, InterruptedException {
         Evaluation evaluation = new Evaluation(task);
-        Plan plan = createPlan(indices, requiresAllFields, task, evaluation); for (Variable variable : plan.listRequiredVariables(0)) {
+        Plan plan = createPlan(indices, requiresAllFields, task, evaluation);
+        for (Variable variable : plan.listRequiredVariables(0)) {
             if (variable.field != null
                     && variable.type() != DataType.UNSUPPORTED
                     && !variable.field.problem().isEmpty()) {

@@ -55,9 +55,11 @@ final class Evaluation {
         }
     }
 
-    long getReservedBytes() { return reservedBytes; }
+    long getReservedBytes() {
+        return reservedBytes;
+    }
 
-void runPage(Runnable action) {
+    void runPage(Runnable action) {
         checkActive(32L * Page.CAPACITY);
         long previousBytes = temporaryBytes;
         action.run();

@@ -67,22 +67,23 @@ record Field(String name, DataType type, String problem, String indexedName, int
                     0);
         }
         // _ignored has full paths, so it cannot be queried for the multi-field of an alias.
-FieldMapping keyword = type == DataType.TEXT && name.equals(first.name()) ? findKeyword(first, catalog) : null;
-return keyword != null
-        ? new Field(name, type, "", keyword.name(), keyword.getIgnoreAbove())
-        : new Field(name, type, "", hasExactQueries(first) ? name : "", 0);
-}
+        FieldMapping keyword = type == DataType.TEXT && name.equals(first.name()) ? findKeyword(first, catalog) : null;
+        return keyword != null
+                ? new Field(name, type, "", keyword.name(), keyword.getIgnoreAbove())
+                : new Field(name, type, "", hasExactQueries(first) ? name : "", 0);
+    }
 
-/** Returns a multi-field of {@code text} that has its values unchanged, in every document, or null. */
-static @Nullable FieldMapping findKeyword(FieldMapping text, FieldCatalog catalog) {
-    return text.multiFields().stream()
-            .filter(field -> field.kind() == FieldKind.KEYWORD && hasExactQueries(field) && field.getNullValue() == null)
-            .findFirst()
-            .filter(_ -> catalog.hasOriginalDefinition(text.name()))
-            .orElse(null);
-}
+    /** Returns a multi-field of {@code text} that has its values unchanged, in every document, or null. */
+    static @Nullable FieldMapping findKeyword(FieldMapping text, FieldCatalog catalog) {
+        return text.multiFields().stream()
+                .filter(field ->
+                        field.kind() == FieldKind.KEYWORD && hasExactQueries(field) && field.getNullValue() == null)
+                .findFirst()
+                .filter(_ -> catalog.hasOriginalDefinition(text.name()))
+                .orElse(null);
+    }
 
-/** A query normalizes or rounds its operand for some fields, and a comparison does not. */
+    /** A query normalizes or rounds its operand for some fields, and a comparison does not. */
     private static boolean hasExactQueries(FieldMapping field) {
         return field.isAggregatable()
                 && !field.hasNormalizer()
@@ -139,14 +140,23 @@ static @Nullable FieldMapping findKeyword(FieldMapping text, FieldCatalog catalo
     }
 
     static Field readFrom(WireReader reader) {
-    return new Field(reader.readString(), DataType.valueOf(reader.readString()), reader.readString(), reader.readString(), reader.readVarInt());
-}
+        return new Field(
+                reader.readString(),
+                DataType.valueOf(reader.readString()),
+                reader.readString(),
+                reader.readString(),
+                reader.readVarInt());
+    }
 
-void writeTo(WireWriter writer) {
-    writer.writeString(name).writeString(type.name()).writeString(problem).writeString(indexedName).writeVarInt(maxIndexedLength);
-}
+    void writeTo(WireWriter writer) {
+        writer.writeString(name)
+                .writeString(type.name())
+                .writeString(problem)
+                .writeString(indexedName)
+                .writeVarInt(maxIndexedLength);
+    }
 
-/** Returns whether the index has every value of the column under the column's name. */
+    /** Returns whether the index has every value of the column under the column's name. */
     boolean hasExactIndex() {
         return indexedName.equals(name);
     }

@@ -1,7 +1,5 @@
 package io.seqstore.node.esql;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Arrays;
@@ -21,9 +19,8 @@ final class GroupCollector implements Collector {
 
     private final List<Step.Accumulation> accumulations;
 
-/** By accumulation and group. */
-private final AggregateState[][] states;
-
+    /** By accumulation and group. */
+    private final AggregateState[][] states;
 
     private final int[] groups = new int[Page.CAPACITY];
     private long[] rowCounts = new long[0];
@@ -34,7 +31,7 @@ private final AggregateState[][] states;
         this.evaluation = evaluation;
         table = new GroupTable(stats.keys(), evaluation);
         accumulations = stats.listAccumulations();
-states = new AggregateState[accumulations.size()][0];
+        states = new AggregateState[accumulations.size()][0];
         createStates();
     }
 
@@ -93,9 +90,10 @@ states = new AggregateState[accumulations.size()][0];
     }
 
     private void addValues(Block block, int[] rowGroups, AggregateState[] groupStates) {
-        evaluation.reserveRetainedBytes(stats.keys().isEmpty()
-                ? groupStates[0].addValues(block, 0, block.getStart(block.rowCount))
-                : groupStates[0].addRows(block, rowGroups, groupStates));
+        evaluation.reserveRetainedBytes(
+                stats.keys().isEmpty()
+                        ? groupStates[0].addValues(block, 0, block.getStart(block.rowCount))
+                        : groupStates[0].addRows(block, rowGroups, groupStates));
     }
 
     @Override
@@ -127,17 +125,23 @@ states = new AggregateState[accumulations.size()][0];
         List<Variable> outputs = Stream.concat(
                         stats.keys().stream(), stats.aggregates().stream().map(Step.Aggregate::output))
                 .toList();
-        int[] stateIndexes = stats.aggregates().stream().mapToInt(aggregate -> aggregate.accumulation() == null ? -1 : accumulations.indexOf(aggregate.accumulation())).toArray();
-Page.forEachPage(outputs, groupCount, group -> computeRow(group, stateIndexes), evaluation, consumer);
+        int[] stateIndexes = stats.aggregates().stream()
+                .mapToInt(aggregate ->
+                        aggregate.accumulation() == null ? -1 : accumulations.indexOf(aggregate.accumulation()))
+                .toArray();
+        Page.forEachPage(outputs, groupCount, group -> computeRow(group, stateIndexes), evaluation, consumer);
     }
 
     private @Nullable Object[] computeRow(int group, int[] stateIndexes) {
         @Nullable
         Object[] cells = new Object[stats.keys().size() + stats.aggregates().size()];
-        table.copyKeys(group, cells); for (int index = 0; index < stateIndexes.length; index++) {
+        table.copyKeys(group, cells);
+        for (int index = 0; index < stateIndexes.length; index++) {
             Step.Aggregate aggregate = stats.aggregates().get(index);
             try {
-                cells[stats.keys().size() + index] = stateIndexes[index] < 0 ? (Object) rowCounts[group] : aggregate.finisher().apply(states[stateIndexes[index]][group]);
+                cells[stats.keys().size() + index] = stateIndexes[index] < 0
+                        ? (Object) rowCounts[group]
+                        : aggregate.finisher().apply(states[stateIndexes[index]][group]);
             } catch (ArithmeticException e) {
                 evaluation.recordFailure(aggregate.location(), e.getMessage());
             }

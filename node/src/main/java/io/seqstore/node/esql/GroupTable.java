@@ -4,10 +4,7 @@ import com.carrotsearch.hppc.LongArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Numbers the distinct combinations of keys densely from 0. Without keys there is always the one group 0. Not thread-safe. */
@@ -24,9 +21,11 @@ final class GroupTable {
 
     GroupTable(List<Variable> keys, Evaluation evaluation) {
         this.evaluation = evaluation;
-        keyTables = keys.stream().map(key -> KeyTable.create(key.type(), evaluation)).toList();
+        keyTables = keys.stream()
+                .map(key -> KeyTable.create(key.type(), evaluation))
+                .toList();
         keyIds = new int[keys.size() > 1 ? Page.CAPACITY : 0];
-pairTables = keys.stream().skip(1).map(_ -> new PairTable()).toList();
+        pairTables = keys.stream().skip(1).map(_ -> new PairTable()).toList();
     }
 
     int getGroupCount() {
@@ -86,7 +85,9 @@ pairTables = keys.stream().skip(1).map(_ -> new PairTable()).toList();
         for (int index = keyTables.size() - 1; index > keyIndex; index--) {
             prefix = (int) (pairTables.get(index - 1).numbers.get(prefix) >>> Integer.SIZE);
         }
-        return keyIndex == 0 ? prefix : (int) pairTables.get(keyIndex - 1).numbers.get(prefix);
+        return keyIndex == 0
+                ? prefix
+                : (int) pairTables.get(keyIndex - 1).numbers.get(prefix);
     }
 
     private final class PairTable {
@@ -105,5 +106,4 @@ pairTables = keys.stream().skip(1).map(_ -> new PairTable()).toList();
             return pairId;
         }
     }
-
-    }
+}

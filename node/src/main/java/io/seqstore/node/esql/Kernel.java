@@ -88,34 +88,36 @@ interface Kernel {
         return (call, page) -> {
             Block[] blocks = call.evaluateArguments(page);
             return applyToNumbers(call, page, blocks[0], blocks[blocks.length - 1], function);
-    };
-}
+        };
+    }
 
-static Block applyToNumbers(Call call, Page page, Block left, Block right, LongBinaryOperator function) {
-            long[] results = new long[page.rowCount];
-            if (left.isDense() && right.isDense() && tryApplyToAll(function, left.numbers, right.numbers, results)) {
-    return Block.ofNumbers(call.type(), page.rowCount, null, results, null);
-}
-int[] offsets = new int[page.rowCount + 1]; int resultCount = 0;
-            for (int row = 0; row < page.rowCount; row++) {
-                long combinationCount = (long) left.getValueCount(row) * right.getValueCount(row);
-                if (combinationCount == 1) {
-                    try {
-                        results[resultCount] = function.applyAsLong(
-                                left.numbers[left.getStart(row)], right.numbers[right.getStart(row)]);
-                        resultCount++;
-                    } catch (ArithmeticException | DateTimeException e) {
-                        page.evaluation.recordFailure(call.location(), e.getMessage());
-                    }
-                } else if (combinationCount > 1) {
-                    page.evaluation.recordFailure(call.location(), MULTIPLE_VALUES_REASON);
+    static Block applyToNumbers(Call call, Page page, Block left, Block right, LongBinaryOperator function) {
+        long[] results = new long[page.rowCount];
+        if (left.isDense() && right.isDense() && tryApplyToAll(function, left.numbers, right.numbers, results)) {
+            return Block.ofNumbers(call.type(), page.rowCount, null, results, null);
+        }
+        int[] offsets = new int[page.rowCount + 1];
+        int resultCount = 0;
+        for (int row = 0; row < page.rowCount; row++) {
+            long combinationCount = (long) left.getValueCount(row) * right.getValueCount(row);
+            if (combinationCount == 1) {
+                try {
+                    results[resultCount] =
+                            function.applyAsLong(left.numbers[left.getStart(row)], right.numbers[right.getStart(row)]);
+                    resultCount++;
+                } catch (ArithmeticException | DateTimeException e) {
+                    page.evaluation.recordFailure(call.location(), e.getMessage());
                 }
-                offsets[row + 1] = resultCount;
+            } else if (combinationCount > 1) {
+                page.evaluation.recordFailure(call.location(), MULTIPLE_VALUES_REASON);
             }
-            return Block.ofNumbers(
-                    call.type(), page.rowCount, resultCount == page.rowCount ? null : offsets, results, null); }
+            offsets[row + 1] = resultCount;
+        }
+        return Block.ofNumbers(
+                call.type(), page.rowCount, resultCount == page.rowCount ? null : offsets, results, null);
+    }
 
- /** Returns false if a row fails. */
+    /** Returns false if a row fails. */
     private static boolean tryApplyToAll(LongBinaryOperator function, long[] left, long[] right, long[] results) {
         try {
             for (int row = 0; row < results.length; row++) {

@@ -25,9 +25,8 @@ import org.jspecify.annotations.Nullable;
  * terms and blocks without reading values. It takes only segments in which every document has exactly one value. Not thread-safe.
  */
 final class KeyCounter implements SegmentShortcut {
-/** More terms cost less in a scan, which does not copy them from one table to another. */
-static final int MAX_TERM_COUNT = 4096;
-
+    /** More terms cost less in a scan, which does not copy them from one table to another. */
+    static final int MAX_TERM_COUNT = 4096;
 
     private final DataType type;
     private final Column column;
@@ -85,9 +84,12 @@ static final int MAX_TERM_COUNT = 4096;
         return field != null && hasAllTerms ? new KeyCounter(field, 0, context) : null;
     }
 
-    @Override public boolean tryCollectSegment(SegmentMatches matches, GroupCollector collector) throws IOException {
+    @Override
+    public boolean tryCollectSegment(SegmentMatches matches, GroupCollector collector) throws IOException {
         column.openSegment(matches.getSegment());
-        if (!column.isDense() || column.getOrdinalCount() > MAX_TERM_COUNT || (bucketMillis > 0 && !tryExtendRange(column.getSkipper()))) {
+        if (!column.isDense()
+                || column.getOrdinalCount() > MAX_TERM_COUNT
+                || (bucketMillis > 0 && !tryExtendRange(column.getSkipper()))) {
             return false;
         }
         aggregator.collectSegment(matches);
@@ -109,7 +111,8 @@ static final int MAX_TERM_COUNT = 4096;
         return true;
     }
 
-    @Override public void finishCollection(GroupCollector collector) throws IOException {
+    @Override
+    public void finishCollection(GroupCollector collector) throws IOException {
         aggregator
                 .buildResults()
                 .forEachBucket((key, count) -> collector.addRowCount(

@@ -150,7 +150,8 @@ sealed interface KeyTable {
         /** Each of {@code ordinals} must occur in a later block. */
         void addTerms(TermDictionary source, FixedBitSet ordinals) throws IOException {
             selectDictionary(source);
-            ordinals.forEach(0, ordinals.length(), 0, ordinal -> idsByOrdinal[ordinal] = addTerm(source.readTerm(ordinal)) + 1);
+            ordinals.forEach(
+                    0, ordinals.length(), 0, ordinal -> idsByOrdinal[ordinal] = addTerm(source.readTerm(ordinal)) + 1);
         }
 
         @Override
@@ -192,11 +193,16 @@ sealed interface KeyTable {
         private int appendLongTerm(BytesRef term) {
             evaluation.reserveRetainedBytes(term.length);
             longTermsById.put(getSize(), term);
-            return addTerm(new BytesRef(ByteBuffer.allocate(1 + Integer.BYTES).put(NULL_TERM.bytes).putInt(getSize()).array()));
+            return addTerm(new BytesRef(ByteBuffer.allocate(1 + Integer.BYTES)
+                    .put(NULL_TERM.bytes)
+                    .putInt(getSize())
+                    .array()));
         }
 
         private BytesRef getTerm(int id) {
-            return longTermsById.isEmpty() ? terms.get(id, scratch) : longTermsById.getOrDefault(id, terms.get(id, scratch));
+            return longTermsById.isEmpty()
+                    ? terms.get(id, scratch)
+                    : longTermsById.getOrDefault(id, terms.get(id, scratch));
         }
 
         @Override

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param unnamedParameters the tokens {@code ?}, in order
  * @param usesTime false only if the query does not call {@code NOW}
  */
-record ParsedQuery(EsqlParser.QueryContext tree, Set<String> fieldPatterns, List<Token> unnamedParameters, boolean usesTime) {
+record ParsedQuery(
+        EsqlParser.QueryContext tree, Set<String> fieldPatterns, List<Token> unnamedParameters, boolean usesTime) {
     private static final int MAX_LENGTH = 262_144;
     private static final int MAX_TOKEN_COUNT = 32_768;
     private static final int MAX_COMMAND_COUNT = 200;
@@ -83,7 +84,11 @@ record ParsedQuery(EsqlParser.QueryContext tree, Set<String> fieldPatterns, List
                 collectFieldPatterns(tokens.getTokens()),
                 tokens.getTokens().stream()
                         .filter(token -> token.getType() == EsqlLexer.PARAMETER
-                                && token.getText().equals("?")).toList(), tokens.getTokens().stream().anyMatch(token -> token.getType() == EsqlLexer.NAME && token.getText().equalsIgnoreCase("now")));
+                                && token.getText().equals("?"))
+                        .toList(),
+                tokens.getTokens().stream()
+                        .anyMatch(token -> token.getType() == EsqlLexer.NAME
+                                && token.getText().equalsIgnoreCase("now")));
     }
 
     private static void checkTokens(CommonTokenStream tokens) {

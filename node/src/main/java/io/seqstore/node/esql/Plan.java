@@ -53,30 +53,32 @@ final class Plan {
 
     final Strategy strategy;
     final PlanDefinition definition;
-final List<String> warnings;
-private final String encodedDefinition;
-private final ArrayNode indexQueries;
-private final long heapBytes;
+    final List<String> warnings;
+    private final String encodedDefinition;
+    private final ArrayNode indexQueries;
+    private final long heapBytes;
 
-/** @param encodedDefinition the result of {@link PlanDefinition#encode} */
-static Plan resolve(String encodedDefinition, SearchTask task) {
-    Plan plan = CACHE.getIfPresent(encodedDefinition);
-    if (plan != null) {
-        task.reserveBytes(plan.heapBytes);
+    /** @param encodedDefinition the result of {@link PlanDefinition#encode} */
+    static Plan resolve(String encodedDefinition, SearchTask task) {
+        Plan plan = CACHE.getIfPresent(encodedDefinition);
+        if (plan != null) {
+            task.reserveBytes(plan.heapBytes);
+            return plan;
+        }
+        plan = new Plan(encodedDefinition, new Evaluation(task));
+        if (!plan.parsedQuery.usesTime()) {
+            CACHE.put(encodedDefinition, plan);
+        }
         return plan;
     }
-    plan = new Plan(encodedDefinition, new Evaluation(task));
-    if (!plan.parsedQuery.usesTime()) {
-        CACHE.put(encodedDefinition, plan);
-    }
-    return plan;
-}
 
-private Plan(String encodedDefinition, Evaluation evaluation) {
-this.encodedDefinition = encodedDefinition;
-definition = PlanDefinition.decode(encodedDefinition);
-parsedQuery = ParsedQuery.parse(definition.query());
-evaluation.reserveRetainedBytes(parsedQuery.estimateBytes() + 256L * definition.fields().size() + (long) Json.TREE_BYTES_PER_JSON_BYTE * encodedDefinition.length());
+    private Plan(String encodedDefinition, Evaluation evaluation) {
+        this.encodedDefinition = encodedDefinition;
+        definition = PlanDefinition.decode(encodedDefinition);
+        parsedQuery = ParsedQuery.parse(definition.query());
+        evaluation.reserveRetainedBytes(parsedQuery.estimateBytes()
+                + 256L * definition.fields().size()
+                + (long) Json.TREE_BYTES_PER_JSON_BYTE * encodedDefinition.length());
         CommandAnalyzer analyzer = new CommandAnalyzer(parsedQuery, definition, evaluation);
         columns = analyzer.columns;
         IndexFilter filter = new IndexFilter();
@@ -93,13 +95,16 @@ evaluation.reserveRetainedBytes(parsedQuery.estimateBytes() + 256L * definition.
             case Step.Stats stats when stats.countsOnlyRows() -> Strategy.COUNT;
             case Step.Limit limit
             when limit.count() <= definition.maxHitCount() && hasIndexedKeys(limit) -> Strategy.HITS;
-            default -> Strategy.SCAN; };
-warnings = List.copyOf(evaluation.getWarnings());
-heapBytes = evaluation.getReservedBytes();
+            default -> Strategy.SCAN;
+        };
+        warnings = List.copyOf(evaluation.getWarnings());
+        heapBytes = evaluation.getReservedBytes();
     }
 
     @JsonValue
-    String getEncodedDefinition() { return encodedDefinition; }
+    String getEncodedDefinition() {
+        return encodedDefinition;
+    }
 
     private static boolean hasIndexedKeys(Step.Limit limit) {
         return limit.keys().size() <= MAX_HIT_SORT_KEY_COUNT

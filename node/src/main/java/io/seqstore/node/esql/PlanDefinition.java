@@ -16,24 +16,39 @@ import java.util.List;
  * @param maxHitCount the result window of the indices
  * @param requiresAllFields whether a shard refuses the plan if it has a matching field that {@code fields} lacks
  */
-record PlanDefinition(String query, JsonNode parameters, String locale, long nowMillis, List<Field> fields, int maxHitCount, boolean requiresAllFields) {
+record PlanDefinition(
+        String query,
+        JsonNode parameters,
+        String locale,
+        long nowMillis,
+        List<Field> fields,
+        int maxHitCount,
+        boolean requiresAllFields) {
     /** Returns a string for the JSON body of a search. */
     String encode() {
-        return Base64.getEncoder().encodeToString(new WireWriter()
-                .writeString(query)
-                .writeString(parameters.toString())
-                .writeString(locale)
-                .writeLong(nowMillis)
-                .writeCollection(fields, Field::writeTo)
-                .writeVarInt(maxHitCount)
-                .writeBoolean(requiresAllFields)
-                .toByteArray());
+        return Base64.getEncoder()
+                .encodeToString(new WireWriter()
+                        .writeString(query)
+                        .writeString(parameters.toString())
+                        .writeString(locale)
+                        .writeLong(nowMillis)
+                        .writeCollection(fields, Field::writeTo)
+                        .writeVarInt(maxHitCount)
+                        .writeBoolean(requiresAllFields)
+                        .toByteArray());
     }
 
     static PlanDefinition decode(String text) {
         WireReader reader = new WireReader(Base64.getDecoder().decode(text));
         try {
-            return new PlanDefinition(reader.readString(), Json.MAPPER.readTree(reader.readString()), reader.readString(), reader.readLong(), reader.readList(Field::readFrom), reader.readVarInt(), reader.readBoolean());
+            return new PlanDefinition(
+                    reader.readString(),
+                    Json.MAPPER.readTree(reader.readString()),
+                    reader.readString(),
+                    reader.readLong(),
+                    reader.readList(Field::readFrom),
+                    reader.readVarInt(),
+                    reader.readBoolean());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -3,7 +3,6 @@ package io.seqstore.node.esql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
-import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.wire.WireWriter;
@@ -53,10 +52,7 @@ public final class PlannedSearch implements QueryDefinition {
         JsonNode definition = body.get(Plan.BODY_KEY);
         return definition == null
                 ? SearchSource.parse(body, nowMillis)
-                : createSource(
-                        Plan.resolve(definition.asText(), task),
-                        (ObjectNode) body,
-                        nowMillis);
+                : createSource(Plan.resolve(definition.asText(), task), (ObjectNode) body, nowMillis);
     }
 
     private static SearchSource createSource(Plan plan, ObjectNode body, long nowMillis) {

@@ -11,7 +11,6 @@ import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.sort.SortKey;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,7 +55,9 @@ record ScanAggregation(Plan plan) implements Aggregation {
             collector = plan.createCollector(plan.mergedStepIndex, evaluation);
             steps = plan.connectSteps(0, collector);
             reader = new DocumentReader(plan.listRequiredVariables(0), shard, context.getDocumentLoader(), evaluation);
-            shortcut = plan.mergedStepIndex == 0 ? BoundsReader.createIfApplicable(plan, shard, evaluation) : KeyCounter.createIfApplicable(plan, context);
+            shortcut = plan.mergedStepIndex == 0
+                    ? BoundsReader.createIfApplicable(plan, shard, evaluation)
+                    : KeyCounter.createIfApplicable(plan, context);
             fieldKey = plan.steps.get(plan.mergedStepIndex) instanceof Step.Limit limit
                             && !limit.keys().isEmpty()
                             && Variable.findField(limit.listInputs().getFirst()) != null
@@ -90,10 +91,11 @@ record ScanAggregation(Plan plan) implements Aggregation {
                     && fieldKey.expression().type().isEncoded();
             reader.openSegment(
                     matches.getSegment(), readsFewRows || matches.getKnownCount() < documentCount / SPARSE_MATCH_RATIO);
-            if (collector instanceof GroupCollector groups && plan.steps.subList(0, plan.mergedStepIndex).stream().noneMatch(Step.Filter.class::isInstance)) {
-    addKeysInOrder(matches, groups);
-}
-if (isReversed) {
+            if (collector instanceof GroupCollector groups
+                    && plan.steps.subList(0, plan.mergedStepIndex).stream().noneMatch(Step.Filter.class::isInstance)) {
+                addKeysInOrder(matches, groups);
+            }
+            if (isReversed) {
                 matches.forEachBatchInReverse(0, documentCount, this::collectBatch);
             } else {
                 matches.forEachBatch(this::collectBatch);
@@ -102,29 +104,38 @@ if (isReversed) {
         }
 
         /** Adds the terms of each key with many, which would otherwise be read in the order of their documents. */
-private void addKeysInOrder(SegmentMatches matches, GroupCollector groups) throws IOException {
-    List<Variable> keys = ((Step.Stats) plan.steps.get(plan.mergedStepIndex)).keys();
-    for (Step step : plan.steps.subList(0, plan.mergedStepIndex)) {
-        if (step instanceof Step.Expansion key && keys.contains(key.output()) && key.input() instanceof Variable input && input.field != null && !input.type().isEncoded() && matches.getKnownCount() > KeyCounter.MAX_TERM_COUNT) {
-            TermDictionary terms = reader.findDictionary(input);
-            if (terms != null && terms.getOrdinalCount() > KeyCounter.MAX_TERM_COUNT) {
-                FixedBitSet ordinals = terms.createOrdinalSet();
-                matches.forEachBatch(batch -> evaluation.runPage(() -> {
-                    for (long ordinal : createPage(batch).getBlock(input).numbers) {
-                        ordinals.set((int) ordinal);
+        private void addKeysInOrder(SegmentMatches matches, GroupCollector groups) throws IOException {
+            List<Variable> keys = ((Step.Stats) plan.steps.get(plan.mergedStepIndex)).keys();
+            for (Step step : plan.steps.subList(0, plan.mergedStepIndex)) {
+                if (step instanceof Step.Expansion key
+                        && keys.contains(key.output())
+                        && key.input() instanceof Variable input
+                        && input.field != null
+                        && !input.type().isEncoded()
+                        && matches.getKnownCount() > KeyCounter.MAX_TERM_COUNT) {
+                    TermDictionary terms = reader.findDictionary(input);
+                    if (terms != null && terms.getOrdinalCount() > KeyCounter.MAX_TERM_COUNT) {
+                        FixedBitSet ordinals = terms.createOrdinalSet();
+                        matches.forEachBatch(batch -> evaluation.runPage(() -> {
+                            for (long ordinal : createPage(batch).getBlock(input).numbers) {
+                                ordinals.set((int) ordinal);
+                            }
+                        }));
+                        ((KeyTable.Strings) groups.table.keyTables.get(keys.indexOf(key.output())))
+                                .addTerms(terms, ordinals);
                     }
-                }));
-                ((KeyTable.Strings) groups.table.keyTables.get(keys.indexOf(key.output()))).addTerms(terms, ordinals);
+                }
             }
         }
-    }
-}
 
-private Page createPage(DocumentBatch batch) {
-    return new Page(evaluation, new Page.Documents(reader, Arrays.copyOf(batch.documents, batch.count)));
-}
+        private Page createPage(DocumentBatch batch) {
+            return new Page(evaluation, new Page.Documents(reader, Arrays.copyOf(batch.documents, batch.count)));
+        }
 
-@Override public void collectBatch(DocumentBatch batch) { evaluation.runPage(() -> { Page page = createPage(batch);
+        @Override
+        public void collectBatch(DocumentBatch batch) {
+            evaluation.runPage(() -> {
+                Page page = createPage(batch);
                 steps.accept(
                         fieldKey != null && collector instanceof RowCollector rows ? rows.removeLateRows(page) : page);
             });
@@ -135,7 +146,8 @@ private Page createPage(DocumentBatch batch) {
             for (SegmentMatches matches : deferredSegments.reversed()) {
                 scanSegment(matches, true);
             }
-            if (shortcut != null) { shortcut.finishCollection((GroupCollector) collector);
+            if (shortcut != null) {
+                shortcut.finishCollection((GroupCollector) collector);
             }
             Result result = new Result();
             result.state = new State(evaluation, collector);

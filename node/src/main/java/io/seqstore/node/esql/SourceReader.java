@@ -42,13 +42,20 @@ final class SourceReader {
 
     /** @param isSet whether the field's doc values can stand in for the source, so that both must give sorted, distinct values */
     private record Target(String name, FieldMapping mapping, boolean isSet, List<String> paths) {
-List<String> arrangeTexts(List<String> texts) {
-return isSet && texts.size() > 1 ? texts.stream().distinct().sorted(DataType.KEYWORD::compareValues).toList() : texts; } }
+        List<String> arrangeTexts(List<String> texts) {
+            return isSet && texts.size() > 1
+                    ? texts.stream()
+                            .distinct()
+                            .sorted(DataType.KEYWORD::compareValues)
+                            .toList()
+                    : texts;
+        }
+    }
 
     private final QueryContext context;
     private final Function<long[], List<StoredDocument>> documentLoader;
     private final Map<String, Target> targets = new HashMap<>();
-private final Map<String, @Nullable SourceTexts> pathReaders = new HashMap<>();
+    private final Map<String, @Nullable SourceTexts> pathReaders = new HashMap<>();
     private final Map<String, List<Target>> targetsByPath = new HashMap<>();
     private final Set<String> objectPaths = new HashSet<>();
     private int chunkSize = 1;
@@ -61,8 +68,12 @@ private final Map<String, @Nullable SourceTexts> pathReaders = new HashMap<>();
     /** Call before reading any document. */
     void addField(String name, SearchField field) {
         FieldMapping mapping = field.getMapping();
-        Target target =
-                new Target(name, mapping, mapping.kind() == FieldKind.KEYWORD || Field.findKeyword(mapping, context.getView().getCatalog()) != null, new SourceValues(field, context.getView().getFields()).getSourcePaths());
+        Target target = new Target(
+                name,
+                mapping,
+                mapping.kind() == FieldKind.KEYWORD
+                        || Field.findKeyword(mapping, context.getView().getCatalog()) != null,
+                new SourceValues(field, context.getView().getFields()).getSourcePaths());
         targets.put(name, target);
         for (String path : target.paths) {
             targetsByPath.computeIfAbsent(path, _ -> new ArrayList<>()).add(target);
@@ -81,34 +92,41 @@ private final Map<String, @Nullable SourceTexts> pathReaders = new HashMap<>();
     }
 
     /** Reads one field of many documents, from its own column of the sources if it has one path. */
-Block readField(Field field, LeafReaderContext segment, int[] documents, Page page) throws IOException {
-    Target target = requireNonNull(targets.get(field.name()));
-    SourceTexts reader = target.paths.size() > 1 || target.mapping.getNullValue() != null ? null : pathReaders.computeIfAbsent(target.paths.getFirst(), SourceTexts::open);
-    if (reader == null) {
-        return selectCells(field.name(), field.type(), page);
+    Block readField(Field field, LeafReaderContext segment, int[] documents, Page page) throws IOException {
+        Target target = requireNonNull(targets.get(field.name()));
+        SourceTexts reader = target.paths.size() > 1 || target.mapping.getNullValue() != null
+                ? null
+                : pathReaders.computeIfAbsent(target.paths.getFirst(), SourceTexts::open);
+        if (reader == null) {
+            return selectCells(field.name(), field.type(), page);
+        }
+        List<List<String>> texts = Stream.<List<String>>generate(() -> new ArrayList<>(1))
+                .limit(documents.length)
+                .toList();
+        reader.forEachText(readSeqNos(segment, documents), (text, row) -> {
+            page.evaluation.reserveTemporaryBytes(Cells.estimateBytes(text));
+            Optional.ofNullable(toIndexedText(target.mapping, text)).ifPresent(texts.get(row)::add);
+        });
+        // Only loading a document tells whether it lacks the field, or the history lacks the document.
+        int[] emptyRows = IntStream.range(0, documents.length)
+                .filter(row -> texts.get(row).isEmpty())
+                .toArray();
+        if (emptyRows.length > 0) {
+            var _ = page.selectRows(emptyRows).getBlock(DOCUMENT);
+        }
+        return Block.ofCells(
+                field.type(), documents.length, page.evaluation, row -> target.arrangeTexts(texts.get(row)));
     }
-    List<List<String>> texts = Stream.<List<String>>generate(() -> new ArrayList<>(1)).limit(documents.length).toList();
-    reader.forEachText(readSeqNos(segment, documents), (text, row) -> {
-        page.evaluation.reserveTemporaryBytes(Cells.estimateBytes(text));
-        Optional.ofNullable(toIndexedText(target.mapping, text)).ifPresent(texts.get(row)::add);
-    });
-    // Only loading a document tells whether it lacks the field, or the history lacks the document.
-    int[] emptyRows = IntStream.range(0, documents.length).filter(row -> texts.get(row).isEmpty()).toArray();
-    if (emptyRows.length > 0) {
-        var _ = page.selectRows(emptyRows).getBlock(DOCUMENT);
+
+    private long[] readSeqNos(LeafReaderContext segment, int[] documents) throws IOException {
+        long[] seqNos = new long[documents.length];
+        context.getView().getSeqNos(segment.reader()).longValues(documents.length, documents, seqNos, -1);
+        return seqNos;
     }
-    return Block.ofCells(field.type(), documents.length, page.evaluation, row -> target.arrangeTexts(texts.get(row)));
-}
 
-private long[] readSeqNos(LeafReaderContext segment, int[] documents) throws IOException {
-    long[] seqNos = new long[documents.length];
-    context.getView().getSeqNos(segment.reader()).longValues(documents.length, documents, seqNos, -1);
-    return seqNos;
-}
-
-Block readDocuments(LeafReaderContext segment, int[] documents, Page page) throws IOException {
-long[] seqNos = readSeqNos(segment, documents);
-ArrayDeque<StoredDocument> chunk = new ArrayDeque<>();
+    Block readDocuments(LeafReaderContext segment, int[] documents, Page page) throws IOException {
+        long[] seqNos = readSeqNos(segment, documents);
+        ArrayDeque<StoredDocument> chunk = new ArrayDeque<>();
         return Block.ofCells(DataType.INTERNAL, documents.length, page.evaluation, row -> {
             if (chunk.isEmpty()) {
                 context.getTask().checkActive();
@@ -138,8 +156,9 @@ ArrayDeque<StoredDocument> chunk = new ArrayDeque<>();
             }
         }
         Map<String, Object> cells = new HashMap<>();
-textsByName.forEach((name, texts) -> cells.put(name, requireNonNull(targets.get(name)).arrangeTexts(texts)));
-cells.put(Field.ID, document.operation().getId());
+        textsByName.forEach((name, texts) ->
+                cells.put(name, requireNonNull(targets.get(name)).arrangeTexts(texts)));
+        cells.put(Field.ID, document.operation().getId());
         cells.put(Field.VERSION, document.operation().version());
         return cells;
     }

@@ -3,7 +3,6 @@ package io.seqstore.node.esql;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,17 +43,31 @@ sealed interface Step {
      * @param accumulation null counts the rows of a group
      * @param finisher returns the cell, or throws {@link ArithmeticException} if the type cannot hold it
      */
-    record Aggregate(String name, @Nullable Accumulation accumulation, Function<AggregateState, @Nullable Object> finisher, Variable output, Location location) {}
+    record Aggregate(
+            String name,
+            @Nullable Accumulation accumulation,
+            Function<AggregateState, @Nullable Object> finisher,
+            Variable output,
+            Location location) {}
 
     /** Each of {@code keys} has at most one value per row. Afterwards they hold the keys of the groups. */
     record Stats(List<Variable> keys, List<Aggregate> aggregates) implements Step {
         @Override
         public List<Expression> listInputs() {
-            return Stream.concat(keys.stream(), listAccumulations().stream().flatMap(accumulation -> Stream.of(accumulation.input, accumulation.condition)).filter(Objects::nonNull)).toList();
+            return Stream.concat(
+                            keys.stream(),
+                            listAccumulations().stream()
+                                    .flatMap(accumulation -> Stream.of(accumulation.input, accumulation.condition))
+                                    .filter(Objects::nonNull))
+                    .toList();
         }
 
         List<Accumulation> listAccumulations() {
-            return aggregates.stream().map(Aggregate::accumulation).filter(Objects::nonNull).distinct().toList();
+            return aggregates.stream()
+                    .map(Aggregate::accumulation)
+                    .filter(Objects::nonNull)
+                    .distinct()
+                    .toList();
         }
 
         boolean countsOnlyRows() {

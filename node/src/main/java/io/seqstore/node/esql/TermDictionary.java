@@ -99,12 +99,7 @@ final class TermDictionary {
         for (Map.Entry<DistinctCounter, FixedBitSet> entry : ordinalsByCounter.entrySet()) {
             DistinctCounter counter = entry.getKey();
             long previousBytes = counter.getHeapBytes();
-            entry.getValue()
-                    .forEach(
-                            0,
-                            getOrdinalCount(),
-                            0,
-                            ordinal -> counter.addHash(hashTerm(readTerm(ordinal))));
+            entry.getValue().forEach(0, getOrdinalCount(), 0, ordinal -> counter.addHash(hashTerm(readTerm(ordinal))));
             evaluation.reserveRetainedBytes(counter.getHeapBytes() - previousBytes);
         }
         termsByOrdinal.release();

@@ -105,14 +105,16 @@ public final class FieldCatalog {
     }
 
     /** Returns whether no mapping update has added or changed the field or multi-field {@code path}. Earlier documents would lack its new form. */
-public boolean hasOriginalDefinition(String path) {
-    String parentPath = Mapping.getParentPath(path);
-    FieldMapping parent = explicitMapping.getField(parentPath);
-    String definedPath = parent != null && !parent.isObject() ? parentPath : path;
-    return versions.get().stream().allMatch(version -> Objects.equals(version.getField(definedPath), explicitMapping.getField(definedPath)));
-}
+    public boolean hasOriginalDefinition(String path) {
+        String parentPath = Mapping.getParentPath(path);
+        FieldMapping parent = explicitMapping.getField(parentPath);
+        String definedPath = parent != null && !parent.isObject() ? parentPath : path;
+        return versions.get().stream()
+                .allMatch(version ->
+                        Objects.equals(version.getField(definedPath), explicitMapping.getField(definedPath)));
+    }
 
-public DynamicFields getDynamicFields() {
+    public DynamicFields getDynamicFields() {
         return dynamicFields;
     }
 

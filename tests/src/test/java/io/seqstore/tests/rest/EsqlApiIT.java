@@ -164,26 +164,35 @@ class EsqlApiIT extends SharedCluster {
     }
 
     @Test
-void readsTextThatIsOlderThanItsKeyword() {
-    createIndex("updated", "{'settings':{'number_of_shards':1},'mappings':{'properties':{'text':{'type':'text'}}}}");
-    addDocuments("updated", "{'text':'old'}", "{'text':[true,1.50,null,'z',{'a':1}]}");
-    first.client().post("/updated/_flush").requireSuccess();
-    createIndex("updated/_mapping", "{'properties':{'text':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}");
-    addDocuments("updated", "{'text':'new'}");
-    assertRows("FROM updated | WHERE text == 'old' | KEEP text, text.raw", "[['old',null]]");
-    assertRows("FROM updated | STATS BY k = MV_CONCAT(text, ' ') | SORT k", "[['new'],['old'],['true 1.50 z']]");
-}
+    void readsTextThatIsOlderThanItsKeyword() {
+        createIndex(
+                "updated", "{'settings':{'number_of_shards':1},'mappings':{'properties':{'text':{'type':'text'}}}}");
+        addDocuments("updated", "{'text':'old'}", "{'text':[true,1.50,null,'z',{'a':1}]}");
+        first.client().post("/updated/_flush").requireSuccess();
+        createIndex("updated/_mapping", "{'properties':{'text':{'type':'text','fields':{'raw':{'type':'keyword'}}}}}");
+        addDocuments("updated", "{'text':'new'}");
+        assertRows("FROM updated | WHERE text == 'old' | KEEP text, text.raw", "[['old',null]]");
+        assertRows("FROM updated | STATS BY k = MV_CONCAT(text, ' ') | SORT k", "[['new'],['old'],['true 1.50 z']]");
+    }
 
-@Test void groupsByManyTerms() {
-    createIndex("users", "{'settings':{'number_of_shards':1},'mappings':{'properties':{'user':{'type':'keyword'}}}}");
-    addDocuments("users", IntStream.range(0, 24_000).mapToObj(number -> "{'n':%d,'user':'u%d'}".formatted(number, number % 6000)).toArray(String[]::new));
-    first.client().post("/users/_flush").requireSuccess();
-    assertRows("FROM users | WHERE n % 2 == 0 | STATS c = COUNT(*) BY user | STATS COUNT(*) BY c", "[[3000,4]]");
-    assertRows("FROM users | WHERE n < 5000 | STATS c = COUNT(*) BY user | STATS COUNT(*) BY c", "[[5000,1]]");
-    assertRows("FROM users | STATS s = SUM(n) BY user, k = n < 0 | SORT s DESC | LIMIT 1", "[[59996,'u5999',false]]");
-}
+    @Test
+    void groupsByManyTerms() {
+        createIndex(
+                "users", "{'settings':{'number_of_shards':1},'mappings':{'properties':{'user':{'type':'keyword'}}}}");
+        addDocuments(
+                "users",
+                IntStream.range(0, 24_000)
+                        .mapToObj(number -> "{'n':%d,'user':'u%d'}".formatted(number, number % 6000))
+                        .toArray(String[]::new));
+        first.client().post("/users/_flush").requireSuccess();
+        assertRows("FROM users | WHERE n % 2 == 0 | STATS c = COUNT(*) BY user | STATS COUNT(*) BY c", "[[3000,4]]");
+        assertRows("FROM users | WHERE n < 5000 | STATS c = COUNT(*) BY user | STATS COUNT(*) BY c", "[[5000,1]]");
+        assertRows(
+                "FROM users | STATS s = SUM(n) BY user, k = n < 0 | SORT s DESC | LIMIT 1", "[[59996,'u5999',false]]");
+    }
 
-@Test void refusesAQueryThatExceedsTheMemoryLimit() {
+    @Test
+    void refusesAQueryThatExceedsTheMemoryLimit() {
         addDocuments("memory", "{'text':'x'}");
         assertError(
                 sendQuery(

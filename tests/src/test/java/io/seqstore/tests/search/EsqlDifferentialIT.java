@@ -208,7 +208,8 @@ class EsqlDifferentialIT {
             String order = selectOne(List.of("", " DESC")) + selectOne(List.of("", " NULLS FIRST", " NULLS LAST"));
             String commands = "| WHERE " + (RANDOM.nextInt(5) == 0 ? "true" : createCondition(2, false).text)
                     + selectOne(List.of(
-                            "| STATS COUNT(*)", "| STATS MIN(" + field + "), MAX(small)",
+                            "| STATS COUNT(*)",
+                            "| STATS MIN(" + field + "), MAX(small)",
                             "| SORT " + key + order + ", uid | LIMIT " + (1 + RANDOM.nextInt(40)),
                             "| MV_EXPAND " + field + " | SORT " + field + order + ", uid | LIMIT 30",
                             "| STATS n = COUNT(*) BY k = " + key + " | SORT k | LIMIT 2000",

@@ -16,7 +16,9 @@ public final class SourceTexts {
 
     /** Call within {@code SearchView.runGuarded}. Returns null if the view has only whole documents. */
     public static @Nullable SourceTexts open(String path) {
-        return SourceStore.OF_CURRENT_VIEW.isBound() ? new SourceTexts(new SourcePathReader(SourceStore.OF_CURRENT_VIEW.get(), path)) : null;
+        return SourceStore.OF_CURRENT_VIEW.isBound()
+                ? new SourceTexts(new SourcePathReader(SourceStore.OF_CURRENT_VIEW.get(), path))
+                : null;
     }
 
     /** Passes each text with its index in the ascending {@code seqNos}. A null has none, nor has an operation that the history lacks. */

@@ -16,12 +16,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * The parsed body of a search. Immutable.
  *
+ * @param postFilter restricts the hits and their total, but not the aggregations
  * @param searchAfter empty, or one value per sort key
  * @param totalHitsLimit hits are counted exactly up to this number; -1 omits the total
  * @param terminateAfter the most matches that a shard collects; 0 is unlimited
  */
 public record SearchSource(
         QueryDefinition query,
+        @Nullable QueryDefinition postFilter,
         QueryDefinition highlightQuery,
         int from,
         int size,
@@ -51,9 +53,16 @@ public record SearchSource(
             fetchOptions = fetchOptions.withDocValueField(field);
         }
         QueryDefinition query = queryParser.parseQuery(fields.getNode("query"));
+        JsonNode postFilterJson = fields.getNode("post_filter");
+        QueryDefinition postFilter = postFilterJson == null ? null : queryParser.parseQuery(postFilterJson);
+        if (postFilter != null) {
+            fields.rejectKeys(List.of("terminate_after"));
+        }
+        fetchOptions = fetchOptions.withNamedQueries(queryParser.copyNamedQueries());
         JsonNode highlightQuery = body.path("highlight").get("highlight_query");
         SearchSource source = new SearchSource(
                 query,
+                postFilter,
                 highlightQuery == null || highlightQuery.isNull() ? query : queryParser.parseQuery(highlightQuery),
                 fields.getInt("from", 0, 0),
                 fields.getInt("size", 10, 0),
@@ -94,6 +103,7 @@ public record SearchSource(
     public SearchSource withQueryAndAggregations(QueryDefinition newQuery, Aggregations newAggregations) {
         return new SearchSource(
                 newQuery,
+                postFilter,
                 highlightQuery,
                 from,
                 size,

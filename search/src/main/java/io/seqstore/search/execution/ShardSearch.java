@@ -10,7 +10,10 @@ import io.seqstore.search.query.sort.ScoredHitCollector;
 import io.seqstore.search.query.sort.TopHits;
 import java.io.IOException;
 import java.util.List;
+import java.util.Objects;
 import org.apache.lucene.index.LeafReaderContext;
+import org.apache.lucene.search.BooleanClause;
+import org.apache.lucene.search.BooleanQuery;
 import org.apache.lucene.search.MatchNoDocsQuery;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Weight;
@@ -26,6 +29,9 @@ final class ShardSearch {
     private final Weight weight;
     private final Weight scoringWeight;
 
+    /** Null unless the aggregations have more documents than the hits. */
+    private final @Nullable Weight aggregationWeight;
+
     ShardSearch(
             SearchSource source,
             QueryDefinition query,
@@ -40,18 +46,28 @@ final class ShardSearch {
         this.fieldCollector = topHits != null && !source.needsScores() ? new FieldHitCollector(topHits, counter) : null;
         this.scoredCollector =
                 topHits != null && source.needsScores() ? new ScoredHitCollector(topHits, counter) : null;
+        QueryDefinition postFilter = source.postFilter();
+        QueryDefinition hitQuery = postFilter == null
+                ? query
+                : shard -> new BooleanQuery.Builder()
+                        .add(query.toQuery(shard), BooleanClause.Occur.MUST)
+                        .add(postFilter.toQuery(shard), BooleanClause.Occur.FILTER)
+                        .build();
+        this.aggregationWeight = postFilter == null || this.aggregator == null
+                ? null
+                : context.createWeight(query, ScoreMode.COMPLETE_NO_SCORES);
         this.scoringWeight = context.createWeight(
-                query, scoredCollector != null ? ScoreMode.TOP_SCORES : ScoreMode.COMPLETE_NO_SCORES);
+                hitQuery, scoredCollector != null ? ScoreMode.TOP_SCORES : ScoreMode.COMPLETE_NO_SCORES);
         // Visiting all matches without scores, then scoring only the competitive ones, is cheaper than scoring all.
         boolean visitsAllMatches = this.aggregator != null || source.totalHitsLimit() == Long.MAX_VALUE;
         this.weight = scoredCollector != null && visitsAllMatches
-                ? context.createWeight(query, ScoreMode.COMPLETE_NO_SCORES)
+                ? context.createWeight(hitQuery, ScoreMode.COMPLETE_NO_SCORES)
                 : scoringWeight;
     }
 
     /** Returns whether the query cannot match, for example because its time range lies outside the shard's. */
     boolean isSkipped() {
-        return weight.getQuery() instanceof MatchNoDocsQuery;
+        return Objects.requireNonNullElse(aggregationWeight, weight).getQuery() instanceof MatchNoDocsQuery;
     }
 
     float getMaxScore() {
@@ -68,6 +84,13 @@ final class ShardSearch {
     /** Call in the order of {@link #listSegments}, possibly for only some of them. */
     void collectSegment(LeafReaderContext segment) throws IOException {
         context.getTask().checkActive();
+        if (aggregator != null && aggregationWeight != null) {
+            SegmentMatches unfiltered = new SegmentMatches(context, segment, aggregationWeight);
+            if (unfiltered.getKnownCount() != 0) {
+                unfiltered.materialize();
+                aggregator.collectSegment(unfiltered);
+            }
+        }
         SegmentMatches matches = new SegmentMatches(context, segment, weight);
         if (matches.getKnownCount() != 0) {
             collectMatches(matches);
@@ -76,7 +99,7 @@ final class ShardSearch {
 
     private void collectMatches(SegmentMatches matches) throws IOException {
         boolean scoresSeparately = !weight.equals(scoringWeight);
-        if (aggregator != null) {
+        if (aggregator != null && aggregationWeight == null) {
             matches.materialize();
             aggregator.collectSegment(matches);
         } else if (fieldCollector == null

@@ -3,7 +3,9 @@ package io.seqstore.search.fetch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.QueryDefinition;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +23,8 @@ public record FetchOptions(
         boolean showsSeqNo,
         List<FieldRequest> fields,
         List<FieldRequest> docValueFields,
-        List<HighlightOptions> highlights) {
+        List<HighlightOptions> highlights,
+        Map<String, QueryDefinition> namedQueries) {
     private static final int MAX_FIELD_PATTERN_COUNT = 1024;
 
     /** A field name or pattern, with an optional date or number format. */
@@ -60,7 +63,13 @@ public record FetchOptions(
                 body.getBoolean("seq_no_primary_term", false),
                 parseFieldRequests(body, "fields"),
                 parseFieldRequests(body, "docvalue_fields"),
-                HighlightOptions.parse(body.getNode("highlight")));
+                HighlightOptions.parse(body.getNode("highlight")),
+                Map.of());
+    }
+
+    public FetchOptions withNamedQueries(Map<String, QueryDefinition> queries) {
+        return new FetchOptions(
+                sourceFilter, showsMetadata, showsVersion, showsSeqNo, fields, docValueFields, highlights, queries);
     }
 
     public FetchOptions withDocValueField(String name) {
@@ -72,7 +81,8 @@ public record FetchOptions(
                 fields,
                 Stream.concat(Stream.of(new FieldRequest(name, null, false)), docValueFields.stream())
                         .toList(),
-                highlights);
+                highlights,
+                namedQueries);
     }
 
     private static List<FieldRequest> parseFieldRequests(JsonFields body, String key) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.StreamReadCapability;
 import com.fasterxml.jackson.core.util.JacksonFeatureSet;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -16,6 +17,7 @@ import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.query.HighlightTerms;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
+import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.sort.Hit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,6 +31,9 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.ReaderUtil;
+import org.apache.lucene.search.ScoreMode;
+import org.apache.lucene.search.Weight;
+import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.BytesRef;
 
 /** The fetch phase on one shard: reads the documents of hits and renders each as a JSON object, without its sort values. Not thread-safe. */
@@ -44,6 +49,11 @@ public final class HitRenderer {
     private final HighlightTerms queryTerms;
 
     private final Map<String, HighlightedField> highlightedFields = new LinkedHashMap<>();
+
+    private final Map<String, Weight> namedWeights = new LinkedHashMap<>();
+
+    /** The matches of each named query in the current segment. */
+    private final Map<String, Bits> namedMatches = new LinkedHashMap<>();
 
     public HitRenderer(FetchOptions options, QueryDefinition query, QueryContext context) {
         this.options = options;
@@ -97,6 +107,7 @@ public final class HitRenderer {
             for (Map.Entry<Integer, List<Hit>> entry : hitsBySegment.entrySet()) {
                 LeafReaderContext segment = segments.get(entry.getKey());
                 hitFields.openSegment(segment);
+                openNamedQueries(segment);
                 long[] seqNos = readSeqNos(segment, entry.getValue());
                 int chunkSize = 1;
                 int next = 0;
@@ -125,6 +136,18 @@ public final class HitRenderer {
         return hits.stream()
                 .sorted(Comparator.comparingInt(Hit::document))
                 .collect(Collectors.groupingBy(hit -> ReaderUtil.subIndex(hit.document(), segments)));
+    }
+
+    private void openNamedQueries(LeafReaderContext segment) throws IOException {
+        for (Map.Entry<String, QueryDefinition> query : options.namedQueries().entrySet()) {
+            Weight weight = namedWeights.get(query.getKey());
+            if (weight == null) {
+                weight = context.createWeight(query.getValue(), ScoreMode.COMPLETE_NO_SCORES);
+                namedWeights.put(query.getKey(), weight);
+            }
+            context.getTask().checkActive();
+            namedMatches.put(query.getKey(), new SegmentMatches(context, segment, weight).toSequentialBits());
+        }
     }
 
     private long[] readSeqNos(LeafReaderContext segment, List<Hit> hits) throws IOException {
@@ -162,7 +185,15 @@ public final class HitRenderer {
                         .forEach(fragment -> highlights.withArrayProperty(name).add(fragment)));
         writeUnlessEmpty("highlight", highlights, generator);
         context.getTask().releaseBytes(treeBytes);
-
+        if (!namedMatches.isEmpty()) {
+            ArrayNode names = Json.MAPPER.createArrayNode();
+            namedMatches.forEach((name, matches) -> {
+                if (matches.get(segmentDocument)) {
+                    names.add(name);
+                }
+            });
+            writeUnlessEmpty("matched_queries", names, generator);
+        }
         generator.writeEndObject();
     }
 

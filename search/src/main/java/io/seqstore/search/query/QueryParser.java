@@ -24,6 +24,7 @@ public final class QueryParser {
     private final long nowMillis;
     private int clauseCount;
     private int depth;
+    private final Map<String, QueryDefinition> namedQueries = new TreeMap<>();
 
     /** @param nowMillis the coordinator's time, which {@code now} means on every shard */
     public QueryParser(long nowMillis) {
@@ -32,6 +33,11 @@ public final class QueryParser {
 
     public long getNowMillis() {
         return nowMillis;
+    }
+
+    /** Returns the queries with a {@code _name} that have been parsed so far, in name order. Of several with one name, the last counts. */
+    public Map<String, QueryDefinition> copyNamedQueries() {
+        return new TreeMap<>(namedQueries);
     }
 
     public QueryDefinition parseQuery(@Nullable JsonNode definition) {
@@ -85,17 +91,21 @@ public final class QueryParser {
         };
     }
 
-    private static QueryDefinition parseOptions(
-            String type, JsonNode body, Function<JsonFields, QueryDefinition> parser) {
+    private QueryDefinition parseOptions(String type, JsonNode body, Function<JsonFields, QueryDefinition> parser) {
         JsonFields fields = new JsonFields(type, body);
         float boost = (float) fields.getDouble("boost", 1);
+        // A [terms] query can be on a field of that name.
+        String name = body.path("_name").isArray() ? null : fields.getString("_name");
         QueryDefinition query = parser.apply(fields);
         fields.rejectUnreadKeys();
+        if (name != null) {
+            namedQueries.put(name, query);
+        }
         return boost == 1 ? query : context -> Queries.applyBoost(query.toQuery(context), boost);
     }
 
     /** Parses {@code {field: {options}}} or its short form {@code {field: value}}. */
-    private static QueryDefinition parseFieldQuery(
+    private QueryDefinition parseFieldQuery(
             String type, JsonNode body, String valueKey, BiFunction<String, JsonFields, QueryDefinition> parser) {
         Map.Entry<String, JsonNode> entry = JsonFields.getOnlyEntry(type, body);
         JsonNode options = entry.getValue().isObject()

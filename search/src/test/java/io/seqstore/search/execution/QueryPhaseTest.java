@@ -290,7 +290,7 @@ class QueryPhaseTest extends LocalSearchTestBase {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'collapse':{'field':'a','inner_hits':{}}} | [inner_hits]
             {'query':{'function_score':{}}} | [function_score]
-            {'query':{'term':{'count':{'value':1,'_name':'x'}}}} | [_name]
+            {'query':{'term':{'count':{'value':1,'slop':1}}}} | [slop]
             {'query':{'term':{'count':'many'}}} | cannot parse [many]
             {'query':{'range':{'count':{'gte':'1e999999999'}}}} | cannot parse
             {'query':{'prefix':{'count':'1'}}} | Can only use prefix

@@ -1,0 +1,75 @@
+package io.seqstore.tests.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+
+/** The search options that Kibana, Grafana and alert rules send. */
+class DashboardRequestsIT extends SharedCluster {
+    private static final int DOCUMENT_COUNT = 6000;
+    private static final List<String> MESSAGES = List.of(
+            "2027-01-05 Accepted password for user%1$s from 10.0.0.%2$d port 22 over ssh",
+            "Connection closed by peer %2$d after timeout\\n  at Socket.read",
+            "Connection closed by peer %2$d after timeout");
+
+    /** Document n has host n % 3, and a latency of n * 1000 unless n is a multiple of 6. */
+    @BeforeAll
+    void indexDocuments() {
+        first.sendRequest("""
+                PUT /events {'settings':{'number_of_shards':3},'mappings':{'properties':{'message':{'type':'text'},
+                 'host':{'type':'keyword'},'code':{'type':'keyword'},'unused.name':{'type':'keyword'}}}}""");
+        for (int start = 0; start < DOCUMENT_COUNT; start += 2000) {
+            first.sendRequest(IntStream.range(start, start + 2000)
+                    .mapToObj(n -> "{'index':{'_id':'%d'}}\n{'n':%d,'host':'h%d','code':'c%d',%s'message':'%s'}\n"
+                            .formatted(
+                                    n,
+                                    n,
+                                    n % 3,
+                                    n < 3 ? n / 2 : 9,
+                                    n % 6 == 0 ? "" : "'latency':" + n * 1000 + ",",
+                                    MESSAGES.get(n % 3).formatted((char) ('a' + n % 26), n % 256)))
+                    .collect(Collectors.joining("", "POST /events/_bulk?refresh=true ", "")));
+        }
+    }
+
+    private JsonNode checkSearch(String body, String expectedJson) {
+        return second.checkResponse("POST /events/_search " + body, 200, expectedJson);
+    }
+
+    private JsonNode checkAggregation(String aggregation, String expectedJson) {
+        return checkSearch("{'size':0,'aggs':{'a':" + aggregation + "}}", "{'aggregations':{'a':" + expectedJson + "}}")
+                .at("/aggregations/a");
+    }
+
+    @Test
+    void filtersHitsButNotAggregations() {
+        String aggregations = "'aggs':{'a':{'terms':{'field':'host'}}}";
+        String buckets = "'aggregations':{'a':{'buckets':[{'doc_count':3},{'doc_count':3},{'doc_count':3}]}}";
+        String query = "'query':{'range':{'n':{'lt':9}}}";
+        checkSearch(
+                "{" + query + ",'post_filter':{'term':{'host':'h1'}},'sort':'n'," + aggregations + "}",
+                "{'hits':{'total':{'value':3},'hits':[{'_id':'1'},{'_id':'4'},{'_id':'7'}]}," + buckets + "}");
+        checkSearch(
+                "{" + query + ",'post_filter':{'term':{'n':4}}," + aggregations + "}",
+                "{'hits':{'total':{'value':1},'hits':[{'_id':'4','_score':1.0}]}," + buckets + "}");
+        checkSearch(
+                "{" + query + ",'post_filter':{'match_none':{}}," + aggregations + "}",
+                "{'hits':{'total':{'value':0},'hits':[]}," + buckets + "}");
+        checkSearch("{'size':0,'post_filter':{'term':{'host':'h1'}}}", "{'hits':{'total':{'value':2000}}}");
+    }
+
+    @Test
+    void listsTheNamedQueriesOfEachHit() {
+        JsonNode response = checkSearch(
+                """
+                {'sort':'n','post_filter':{'range':{'n':{'lt':3}}},'query':{'bool':{'filter':{'match_all':{}},'should':[
+                 {'terms':{'host':['h0','h1'],'_name':'hosts'}},{'match_phrase':{'message':{'query':'password for','_name':'login'}}}]}}}""",
+                "{'hits':{'hits':[{'matched_queries':['hosts','login']},{'matched_queries':['hosts']},{'_id':'2'}]}}");
+        assertThat(response.at("/hits/hits/2").has("matched_queries")).isFalse();
+    }
+}

@@ -114,6 +114,11 @@ public final class Aggregations {
         JsonFields fields = new JsonFields(type, body);
         Aggregation aggregation = switch (type) {
             case "terms" -> new TermsAggregation(fields, children);
+            case "rare_terms" -> TermsAggregation.parseRareTerms(fields, children);
+            case "sampler" -> SamplerAggregation.parseSampler(fields, children);
+            case "random_sampler" ->
+                SamplerAggregation.parseRandomSampler(fields, children, nowMillis % Integer.MAX_VALUE);
+            case CategorizeTextAggregation.TYPE -> new CategorizeTextAggregation(fields, children);
             case "histogram" ->
                 new HistogramAggregation(type, HistogramScale.parseNumeric(fields), fields, children, nowMillis);
             case "date_histogram" ->
@@ -124,8 +129,9 @@ public final class Aggregations {
             case "filters" -> FiltersAggregation.parse(fields, children, queryParser);
             case "missing" -> FiltersAggregation.ofMissingField(fields.requireString("field"), children);
             default -> {
+                Aggregation metric = parseMetric(type, fields, parent);
                 requireNoChildren(type, children);
-                yield parseMetric(type, fields, parent);
+                yield metric;
             }
         };
         fields.rejectUnreadKeys();

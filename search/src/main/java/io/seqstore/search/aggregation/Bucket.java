@@ -30,7 +30,7 @@ final class Bucket {
     }
 
     void renderFields(RenderContext context) throws IOException {
-        context.generator.writeNumberField("doc_count", documentCount);
+        context.generator.writeNumberField("doc_count", context.scaleCount(documentCount));
         children.renderFields(context);
     }
 

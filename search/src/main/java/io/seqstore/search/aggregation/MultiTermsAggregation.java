@@ -96,10 +96,10 @@ record MultiTermsAggregation(CompositeAggregation combinations, BucketOrder orde
             context.generator.writeNumberField("doc_count_error_upper_bound", 0);
             context.generator.writeNumberField(
                     "sum_other_doc_count",
-                    sorted.stream()
+                    context.scaleCount(sorted.stream()
                             .skip(size)
                             .mapToLong(entry -> entry.getValue().documentCount)
-                            .sum());
+                            .sum()));
             List<ValueFormat> formats = combinations.sources().stream()
                     .map(source -> source.options().resolveFormat(context.fieldTypes))
                     .toList();

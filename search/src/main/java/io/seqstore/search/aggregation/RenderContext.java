@@ -28,6 +28,9 @@ public final class RenderContext {
     /** As in Elasticsearch, {@code terms} lists no keys within a bucket that fills a gap of a histogram. */
     boolean isInGapBucket;
 
+    /** The product over the enclosing random samples. */
+    double samplingProbability = 1;
+
     private int bucketCount;
 
     public RenderContext(
@@ -50,6 +53,11 @@ public final class RenderContext {
                     "too_many_buckets_exception",
                     "the aggregations would return more than the limit of [" + MAX_BUCKET_COUNT + "] buckets");
         }
+    }
+
+    /** Estimates a count of all documents from that of the enclosing random samples. */
+    long scaleCount(long count) {
+        return samplingProbability == 1 ? count : Math.round(count / samplingProbability);
     }
 
     void startBuckets(boolean keyed) throws IOException {

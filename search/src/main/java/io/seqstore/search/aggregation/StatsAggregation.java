@@ -177,6 +177,10 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
             };
         }
 
+        private double estimateMetric(String name, RenderContext context) {
+            return getMetric(name) / (name.equals("sum") ? context.samplingProbability : 1);
+        }
+
         @Override
         public double getOrderValue(List<String> path) {
             if (type.endsWith("stats") && path.size() == 1) {
@@ -192,26 +196,26 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
             if (!Double.isNaN(rateFactor)) {
                 context.writeMetric(
                         "value",
-                        rateFactor * getMetric(type),
+                        rateFactor * getMetric(type) / context.samplingProbability,
                         options.createFormat(FieldFormat.ofType(ValueType.DOUBLE)));
                 return;
             }
             if (type.equals("value_count")) {
-                context.generator.writeNumberField("value", count);
+                context.generator.writeNumberField("value", context.scaleCount(count));
                 return;
             }
             ValueFormat format =
                     count == 0 ? ValueFormat.RAW : options.resolveFormat(context.fieldTypes, ValueType.DOUBLE);
             if (type.endsWith("stats")) {
-                context.generator.writeNumberField("count", count);
+                context.generator.writeNumberField("count", context.scaleCount(count));
                 for (String name : List.of("min", "max", "avg", "sum")) {
-                    context.writeMetric(name, getMetric(name), format);
+                    context.writeMetric(name, estimateMetric(name, context), format);
                 }
                 if (type.equals(EXTENDED_TYPE)) {
                     computeVariance().renderFields(context.generator, format);
                 }
             } else {
-                context.writeMetric("value", getMetric(type), format);
+                context.writeMetric("value", estimateMetric(type, context), format);
             }
         }
     }

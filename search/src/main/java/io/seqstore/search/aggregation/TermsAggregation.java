@@ -1,5 +1,6 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.common.Json;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.query.FieldTypes;
@@ -15,7 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The {@code terms} aggregation. Each shard, and then each node, passes on its first {@code shard_size} buckets. */
+/** The aggregations {@code terms} and {@code rare_terms}. Each shard, and then each node, passes on its first {@code shard_size} buckets. */
 final class TermsAggregation implements Aggregation {
     final FieldOptions options;
     final Aggregations children;
@@ -26,6 +27,9 @@ final class TermsAggregation implements Aggregation {
     final @Nullable KeyFilter exclude;
     private final int size;
 
+    /** 0, unless this is {@code rare_terms}. */
+    private final int maxDocumentCount;
+
     TermsAggregation(JsonFields fields, Aggregations children) {
         this.options = FieldOptions.parse("terms", fields);
         this.children = children;
@@ -35,6 +39,7 @@ final class TermsAggregation implements Aggregation {
         int defaultShardSize = Math.max(children.isEmpty() ? 256 : 64, (int) (size * 1.5 + 10));
         this.shardSize = Math.max(size, fields.getInt("shard_size", defaultShardSize, 1));
         this.minDocumentCount = parseMinDocumentCount(fields, 0);
+        this.maxDocumentCount = 0;
         this.include = KeyFilter.parse(fields, "include");
         this.exclude = KeyFilter.parse(fields, "exclude");
         fields.getChoice("show_term_doc_count_error", "false");
@@ -48,8 +53,27 @@ final class TermsAggregation implements Aggregation {
         this.size = owner.size;
         this.shardSize = owner.shardSize;
         this.minDocumentCount = 0;
+        this.maxDocumentCount = 0;
         this.include = owner.include;
         this.exclude = owner.exclude;
+    }
+
+    private TermsAggregation(JsonFields fields, Aggregations children, int maxDocumentCount) {
+        this.options = FieldOptions.parse("rare_terms", fields);
+        this.children = children;
+        this.order = new BucketOrder(Json.MAPPER.createObjectNode().put("_count", "asc"), children);
+        // A term is rare only if no shard has it often, so every shard returns all its terms.
+        this.size = Integer.MAX_VALUE;
+        this.shardSize = Integer.MAX_VALUE;
+        this.minDocumentCount = 1;
+        this.maxDocumentCount = maxDocumentCount;
+        this.include = KeyFilter.parse(fields, "include");
+        this.exclude = KeyFilter.parse(fields, "exclude");
+    }
+
+    static TermsAggregation parseRareTerms(JsonFields fields, Aggregations children) {
+        fields.ignoreKeys("precision");
+        return new TermsAggregation(fields, children, fields.getInt("max_doc_count", 1, 1));
     }
 
     /** Up to {@code min_doc_count}, {@code shard_min_doc_count} only permits an approximation of the same result. */
@@ -144,6 +168,9 @@ final class TermsAggregation implements Aggregation {
         @Override
         public String getTypeName(FieldTypes types) {
             ValueType type = options.resolveFormat(types).getType();
+            if (maxDocumentCount > 0) {
+                return type.isBinary() ? "srareterms" : "lrareterms";
+            }
             return type.isBinary() ? "sterms" : type.isFloatingPoint() ? "dterms" : "lterms";
         }
 
@@ -155,6 +182,9 @@ final class TermsAggregation implements Aggregation {
                         .getOrDefault(TermsAggregation.this, Set.of())
                         .forEach(key -> buckets.putIfAbsent(key, emptyBucket));
             }
+            if (maxDocumentCount > 0) {
+                buckets.values().removeIf(bucket -> bucket.documentCount > maxDocumentCount);
+            }
             List<Map.Entry<TypedValue, Bucket>> selected = selectBuckets(size, minDocumentCount).stream()
                     .map(entry -> Map.entry(entry.getKey(), entry.getValue()))
                     .toList();
@@ -163,8 +193,11 @@ final class TermsAggregation implements Aggregation {
             // Otherwise each parent bucket would keep all listed keys.
             buckets.values().removeIf(bucket -> bucket.documentCount == 0);
             ValueFormat format = options.resolveFormat(context.fieldTypes);
-            context.generator.writeNumberField("doc_count_error_upper_bound", countError);
-            context.generator.writeNumberField("sum_other_doc_count", otherDocumentCount + omittedCount);
+            if (maxDocumentCount == 0) {
+                context.generator.writeNumberField("doc_count_error_upper_bound", countError);
+                context.generator.writeNumberField(
+                        "sum_other_doc_count", context.scaleCount(otherDocumentCount + omittedCount));
+            }
             context.startBuckets(false);
             for (Map.Entry<TypedValue, Bucket> entry : selected) {
                 context.startBucket("");

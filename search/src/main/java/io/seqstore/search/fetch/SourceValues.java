@@ -3,11 +3,14 @@ package io.seqstore.search.fetch;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Cancellation;
+import io.seqstore.common.Json;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.Mapping;
+import io.seqstore.search.query.QueryContext;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -15,6 +18,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the values that a mapped field indexed in a document's source. */
 public final class SourceValues {
@@ -37,6 +41,15 @@ public final class SourceValues {
     /** Returns the paths whose scalars the field indexes. */
     public List<String> getSourcePaths() {
         return sourcePaths;
+    }
+
+    /** Returns the first value in a stored source. The tree is charged to {@code context} while it exists. */
+    public @Nullable String findFirstText(byte[] source, QueryContext context) throws IOException {
+        long treeBytes = (long) Json.TREE_BYTES_PER_JSON_BYTE * source.length;
+        context.reserveBytes(treeBytes);
+        List<JsonNode> values = extractValues(Json.MAPPER.readTree(source));
+        context.reserveBytes(-treeBytes);
+        return values.isEmpty() ? null : values.getFirst().asText();
     }
 
     List<JsonNode> extractValues(JsonNode source) {

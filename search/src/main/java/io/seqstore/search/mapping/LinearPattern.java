@@ -9,7 +9,7 @@ import io.seqstore.search.query.JsonFields;
  * A regular expression for analysis. RE2 finds one match in linear time, and a scan for all matches stops after a fixed
  * number of reads per character. A timeout would give different terms on different copies.
  */
-final class LinearPattern {
+public final class LinearPattern {
     private static final int MAX_LENGTH = 1000;
     private static final int MAX_PROGRAM_SIZE = 1000;
     private static final long MAX_EXPANDED_LENGTH = 1_000_000;
@@ -27,7 +27,7 @@ final class LinearPattern {
         this.pattern = pattern;
     }
 
-    static LinearPattern parse(String expression, JsonFields parameters) {
+    public static LinearPattern parse(String expression, JsonFields parameters) {
         int flags = 0;
         for (String flag : parameters.getString("flags", "").split("\\|", -1)) {
             flags |= switch (flag) {
@@ -104,6 +104,10 @@ final class LinearPattern {
             }
         }
         return output.append(text, copiedOffset, text.length()).toString();
+    }
+
+    public String removeMatches(String text) {
+        return replaceMatches(text, "", /* replacesAll= */ true, (_, _) -> {});
     }
 
     Scan startScan(String text) {

@@ -72,4 +72,56 @@ class DashboardRequestsIT extends SharedCluster {
                 "{'hits':{'hits':[{'matched_queries':['hosts','login']},{'matched_queries':['hosts']},{'_id':'2'}]}}");
         assertThat(response.at("/hits/hits/2").has("matched_queries")).isFalse();
     }
+
+    @Test
+    void samplesTheBestDocumentsOfEachShard() {
+        String sampler = "{'sampler':{'shard_size':5},'aggs':{'h':{'terms':{'field':'host'}}}}";
+        checkSearch(
+                "{'size':0,'query':{'bool':{'must':{'match_all':{}},'should':{'term':{'host':'h2'}}}},'aggs':{'a':" + sampler + "}}",
+                "{'aggregations':{'a':{'doc_count':15,'h':{'buckets':[{'key':'h2','doc_count':15}]}}}}");
+        checkAggregation(
+                "{'terms':{'field':'host','size':1},'aggs':{'s':" + sampler + "}}",
+                "{'buckets':[{'doc_count':2000,'s':{'doc_count':15,'h':{'buckets':[{'key':'h0','doc_count':15}]}}}]}");
+        // Most of these buckets are deferred to a second pass.
+        checkAggregation(
+                "{'terms':{'field':'n','size':1,'order':{'_key':'desc'}},'aggs':{'s':" + sampler + "}}",
+                "{'buckets':[{'key':5999,'s':{'doc_count':1,'h':{'buckets':[{'key':'h2','doc_count':1}]}}}]}");
+    }
+
+    @Test
+    void scalesTheCountsOfARandomSample() {
+        String sampler = "{'random_sampler':{'probability':%s,'seed':1},'aggs':{'f':{'filter':{'match_all':{}}},'s':{'stats':{'field':'n'}}}}";
+        checkAggregation(sampler.formatted("1"), "{'doc_count':6000,'f':{'doc_count':6000},'s':{'sum':17997000.0}}");
+        JsonNode sample = checkAggregation(sampler.formatted("0.25"), "{'seed':1,'probability':0.25}");
+        // The standard deviation is 34.
+        assertThat(sample.path("doc_count").asInt()).isBetween(1300, 1700);
+        assertThat(sample.at("/f/doc_count").asInt()).isEqualTo(4 * sample.path("doc_count").asInt());
+        assertThat(sample.at("/s/count")).isEqualTo(sample.at("/f/doc_count"));
+        assertThat(sample.at("/s/sum").asDouble()).isBetween(14e6, 22e6);
+        assertThat(sample.at("/s/avg").asDouble()).isBetween(2700.0, 3300.0);
+    }
+
+    @Test
+    void findsRareTermsAcrossShards() {
+        checkAggregation("{'rare_terms':{'field':'code'}}", "{'buckets':[{'key':'c1','doc_count':1}]}");
+        checkAggregation(
+                "{'rare_terms':{'field':'code','max_doc_count':2},'aggs':{'m':{'max':{'field':'n'}}}}",
+                "{'buckets':[{'key':'c1','m':{'value':2.0}},{'key':'c0','doc_count':2,'m':{'value':1.0}}]}");
+        first.checkError("POST /events/_search {'aggs':{'a':{'geohash_grid':{},'aggs':{'b':{'max':{'field':'n'}}}}}}", 400, "is not supported");
+    }
+
+    @Test
+    void categorizesMessages() {
+        checkAggregation(
+                "{'categorize_text':{'field':'message'},'aggs':{'h':{'terms':{'field':'host'}}}}",
+                """
+                {'buckets':[{'key':'Connection closed by peer after timeout','doc_count':4000,'h':{'buckets':[{'key':'h1'},{'key':'h2'}]}},
+                 {'key':'Accepted password for from port over ssh','doc_count':2000,'regex':'.*?Accepted.*?password.*?for.*?from.*?port.*?over.*?ssh.*?'}]}""");
+        checkAggregation(
+                """
+                {'filter':{'term':{'host':'h0'}},'aggs':{'c':{'categorize_text':{'field':'message','size':1,'similarity_threshold':100,
+                 'categorization_filters':['user[a-z]'],'categorization_analyzer':{'tokenizer':'standard','filter':[{'type':'limit','max_token_count':'4'}]}}}}}""",
+                "{'c':{'buckets':[{'key':'Accepted password for from','doc_count':2000}]}}");
+        first.checkError("POST /events/_search {'aggs':{'a':{'categorize_text':{'field':'n'}}}}", 400, "text or keyword");
+    }
 }

@@ -31,12 +31,14 @@ public record PathScope(Kind kind, Map<String, PathScope> children) {
     }
 
     private static Kind getKind(JsonNode definition) {
-        if (definition.has("filter") || definition.has("missing")) {
+        if (Stream.of("filter", "missing", "sampler", "random_sampler").anyMatch(definition::has)) {
             return Kind.SINGLE_BUCKET;
         }
         return Stream.of(
                                 "terms",
                                 "multi_terms",
+                                "rare_terms",
+                                "categorize_text",
                                 "composite",
                                 "filters",
                                 "histogram",

@@ -1,0 +1,228 @@
+package io.seqstore.search.aggregation;
+
+import static java.util.Objects.requireNonNull;
+
+import com.carrotsearch.hppc.IntIntHashMap;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.search.fetch.SourceValues;
+import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.search.index.SearchField;
+import io.seqstore.search.index.SearchView;
+import io.seqstore.search.mapping.FieldKind;
+import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.apache.lucene.analysis.standard.StandardTokenizer;
+import org.apache.lucene.index.LeafReaderContext;
+import org.jspecify.annotations.Nullable;
+
+/** {@code categorize_text}: groups the messages in the sources of the documents. Shards categorize apart, and their categories are merged by the same rule. */
+final class CategorizeTextAggregation implements Aggregation {
+    static final String TYPE = "categorize_text";
+
+    /** Bounds the sources that are in memory before their size is known. */
+    private static final int TARGET_CHUNK_BYTES = 256 * 1024;
+
+    private static final Comparator<Entry> ORDER = Comparator.<Entry>comparingLong(entry -> -entry.bucket.documentCount)
+            .thenComparing(entry -> String.join(" ", entry.category.commonTokens));
+
+    private final String field;
+    private final int threshold;
+    private final int size;
+    private final int shardSize;
+    private final int minDocumentCount;
+    private final CategoryTokenizer tokenizer;
+    private final Aggregations children;
+
+    CategorizeTextAggregation(JsonFields fields, Aggregations children) {
+        this.children = children;
+        field = fields.requireString("field");
+        threshold = fields.getInt("similarity_threshold", 70, 1);
+        if (threshold > 100) {
+            throw StoreException.ofIllegalArgument(
+                    "[similarity_threshold] must be at most 100, but is [" + threshold + "]");
+        }
+        size = fields.getInt("size", 10, 1);
+        shardSize = Math.max(size, fields.getInt("shard_size", (int) Math.max(256, size * 1.5 + 10), 1));
+        minDocumentCount = TermsAggregation.parseMinDocumentCount(fields, 0);
+        tokenizer = new CategoryTokenizer(fields);
+        fields.ignoreKeys("max_unique_tokens", "max_matched_tokens");
+    }
+
+    @Override
+    public Aggregator createAggregator(AggregationContext context, boolean topLevel) throws IOException {
+        // Each slice would form its own categories.
+        context.sliceConditions.add(() -> false);
+        return new CategoryAggregator(context, topLevel);
+    }
+
+    /** All parent buckets share the categories. A later pass finds the category that the first gave each document. */
+    private final class CategoryAggregator extends BucketAggregator {
+        private final SearchView view;
+        private final @Nullable SourceValues values;
+        private final StandardTokenizer standardTokenizer = new StandardTokenizer();
+        private final Categories categories = new Categories(threshold);
+        private final IntIntHashMap maxLengths = new IntIntHashMap();
+
+        /** By document of the shard. Null if no document can come twice in different batches. */
+        private final @Nullable IntIntHashMap assignedKeys;
+
+        private @Nullable LeafReaderContext segment;
+        private int chunkSize = 1;
+
+        CategoryAggregator(AggregationContext context, boolean topLevel) throws IOException {
+            super(CategorizeTextAggregation.this.children, context, topLevel);
+            view = context.getShard().getView();
+            SearchField mapped = view.getFieldVariants(field).stream()
+                    .filter(variant -> variant.getKind() == FieldKind.TEXT || variant.getKind() == FieldKind.KEYWORD)
+                    .findFirst()
+                    .orElse(null);
+            if (mapped == null && view.getField(field) != null) {
+                throw StoreException.ofIllegalArgument(
+                        "[" + TYPE + "] requires a text or keyword field, but [" + field + "] is none");
+            }
+            values = mapped == null ? null : new SourceValues(mapped, view.getFields());
+            assignedKeys = isCountOnly() ? null : new IntIntHashMap();
+        }
+
+        @Override
+        void openSegment(LeafReaderContext newSegment) {
+            segment = newSegment;
+        }
+
+        @Override
+        void assignKeys(DocumentBatch batch) throws IOException {
+            if (values == null) {
+                return;
+            }
+            LeafReaderContext leaf = requireNonNull(segment);
+            IntIntHashMap keys = assignedKeys != null ? assignedKeys : new IntIntHashMap(batch.count);
+            int[] documents = Arrays.stream(batch.documents, 0, batch.count)
+                    .filter(document -> keys.putIfAbsent(leaf.docBase + document, NO_KEY))
+                    .toArray();
+            context.reserveBytes(assignedKeys == null ? 0 : 24L * documents.length);
+            long[] seqNos = new long[documents.length];
+            view.getSeqNos(leaf.reader()).longValues(documents.length, documents, seqNos, -1);
+            for (int next = 0; next < documents.length; ) {
+                int largestBytes = 1;
+                for (StoredDocument stored : context.documentLoader.apply(
+                        Arrays.copyOfRange(seqNos, next, Math.min(seqNos.length, next + chunkSize)))) {
+                    keys.put(leaf.docBase + documents[next++], categorizeSource(values, stored.source()));
+                    largestBytes = Math.max(largestBytes, stored.source().length);
+                }
+                chunkSize = Math.clamp(TARGET_CHUNK_BYTES / largestBytes, 1, DocumentBatch.CAPACITY);
+            }
+            for (int position = 0; position < batch.count; position++) {
+                int key = keys.get(leaf.docBase + batch.documents[position]);
+                if (key != NO_KEY) {
+                    addDocument(batch, position, key);
+                }
+            }
+        }
+
+        /** Of several values, the first counts. */
+        private int categorizeSource(SourceValues reader, byte[] source) throws IOException {
+            context.getShard().getTask().checkActive();
+            String message = reader.findFirstText(source, context.getShard());
+            List<String> tokens = message == null ? List.of() : tokenizer.listTokens(message, standardTokenizer);
+            if (message == null || tokens.isEmpty()) {
+                return NO_KEY;
+            }
+            int key = categories.addSequence(tokens, tokens.size(), context::reserveBytes);
+            maxLengths.put(key, Math.max(maxLengths.get(key), message.length()));
+            return key;
+        }
+
+        @Override
+        public AggregationResult buildResult(int parentBucket) throws IOException {
+            int[] keys = Arrays.stream(getKeys(parentBucket))
+                    .boxed()
+                    .sorted(Comparator.comparingLong(key -> -getDocumentCount(parentBucket, key)))
+                    .limit(shardSize)
+                    .mapToInt(Integer::intValue)
+                    .toArray();
+            Result result = new Result();
+            for (int key : keys) {
+                result.entries.add(
+                        new Entry(categories.getCategory(key), buildBucket(parentBucket, key), maxLengths.get(key)));
+            }
+            return result;
+        }
+    }
+
+    @Override
+    public AggregationResult createResult() {
+        return new Result();
+    }
+
+    private record Entry(Categories.Category category, Bucket bucket, int maxLength) {}
+
+    /** A result is either built by a shard or merged from others. In a merged one, an entry has the number of its category. */
+    private final class Result implements AggregationResult {
+        private final Categories categories = new Categories(threshold);
+        private final List<Entry> entries = new ArrayList<>();
+
+        @Override
+        public void writeTo(WireWriter writer) {
+            writer.writeCollection(
+                    entries.stream().sorted(ORDER).limit(shardSize).toList(),
+                    (entry, output) -> entry.bucket.writeTo(output.writeCollection(
+                                    entry.category.commonTokens, (token, tokens) -> tokens.writeString(token))
+                            .writeVarInt(entry.category.maxTokenCount)
+                            .writeVarInt(entry.maxLength)));
+        }
+
+        @Override
+        public void mergeFrom(WireReader reader, SearchTask task) {
+            for (int remainingCount = reader.readVarInt(); remainingCount > 0; remainingCount--) {
+                task.checkActive();
+                int number = categories.addSequence(
+                        reader.readList(WireReader::readString), reader.readVarInt(), task::reserveBytes);
+                if (number == entries.size()) {
+                    task.reserveBytes(children.estimateBucketBytes());
+                    entries.add(new Entry(categories.getCategory(number), Bucket.createEmpty(children), 0));
+                }
+                Entry entry = entries.get(number);
+                entries.set(
+                        number,
+                        new Entry(entry.category, entry.bucket, Math.max(entry.maxLength, reader.readVarInt())));
+                entry.bucket.mergeFrom(reader, task);
+            }
+        }
+
+        @Override
+        public String getTypeName() {
+            return TYPE;
+        }
+
+        @Override
+        public void renderFields(RenderContext context) throws IOException {
+            context.startBuckets(false);
+            for (Entry entry : entries.stream()
+                    .filter(candidate -> candidate.bucket.documentCount >= minDocumentCount)
+                    .sorted(ORDER)
+                    .limit(size)
+                    .toList()) {
+                List<String> tokens = entry.category.commonTokens;
+                context.startBucket("");
+                context.generator.writeStringField("key", String.join(" ", tokens));
+                context.generator.writeStringField(
+                        "regex",
+                        tokens.stream()
+                                .map(token -> token.replace(".", "\\.").replace("*", "\\*"))
+                                .collect(Collectors.joining(".*?", ".*?", ".*?")));
+                context.generator.writeNumberField("max_matching_length", entry.maxLength + entry.maxLength / 10);
+                context.endBucket(entry.bucket);
+            }
+            context.endBuckets();
+        }
+    }
+}

@@ -2,6 +2,7 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
+import io.seqstore.search.aggregation.pipeline.ArithmeticScript;
 import io.seqstore.search.mapping.DateFormat.Leniency;
 import io.seqstore.search.query.FieldFormat;
 import io.seqstore.search.query.FieldTypes;
@@ -13,7 +14,9 @@ import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.time.ZoneId;
+import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The keys that all aggregations over a field share. */
@@ -22,10 +25,16 @@ record FieldOptions(
         String field,
         @Nullable JsonNode missing,
         @Nullable String pattern,
-        ZoneId zone) {
+        ZoneId zone,
+        @Nullable ArithmeticScript script) {
+    private static final Set<String> SCRIPTED_TYPES =
+            Set.of("min", "max", "sum", "avg", "stats", "extended_stats", "percentiles", "percentile_ranks");
+
     static FieldOptions parse(String aggregationType, JsonFields fields) {
-        if (fields.getNode("script") != null) {
-            throw JsonFields.createError("[" + aggregationType + "] does not support [script]");
+        JsonNode script = fields.getNode("script");
+        if (script != null && (!SCRIPTED_TYPES.contains(aggregationType) || fields.getNode("field") == null)) {
+            throw JsonFields.createError("[" + aggregationType + "] does not support [script]"
+                    + (SCRIPTED_TYPES.contains(aggregationType) ? " without [field]" : ""));
         }
         if (fields.getString("missing", "").length() > TermPatterns.MAX_PATTERN_LENGTH) {
             throw JsonFields.createError(
@@ -36,7 +45,8 @@ record FieldOptions(
                 fields.requireString("field"),
                 fields.getScalar("missing"),
                 fields.getString("format"),
-                fields.getTimeZone());
+                fields.getTimeZone(),
+                script == null ? null : ArithmeticScript.parse(script, List.of("_value")));
     }
 
     /** Without a {@code format}, the result reads the spellings of dates that a range query on the field reads. */

@@ -67,10 +67,12 @@ final class PercentilesAggregation implements Aggregation {
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
         ValueSource source = options.resolveNumbers(context, ValueType.DOUBLE);
         return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
+            private final ValueType valueType = applyScript(options, source, context);
+
             @Override
             void addValues(Result result, int start, int end) {
                 for (int index = start; index < end; index++) {
-                    long addedBytes = result.sketch.addValue(source.getType().toDouble(column.values[index]));
+                    long addedBytes = result.sketch.addValue(valueType.toDouble(column.values[index]));
                     if (addedBytes != 0) {
                         context.reserveBytes(addedBytes);
                     }

@@ -56,7 +56,7 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
                 (double) fields.getParsed("unit", intervalMillis, DateRounding::parseUnitMillis) / intervalMillis;
         return fields.getNode("field") == null
                 ? new StatsAggregation(
-                        "value_count", new FieldOptions("rate", "_seq_no", null, null, ZoneOffset.UTC), 0, factor)
+                        "value_count", new FieldOptions("rate", "_seq_no", null, null, ZoneOffset.UTC, null), 0, factor)
                 : new StatsAggregation(
                         fields.getChoice("mode", "sum", "value_count"), FieldOptions.parse("rate", fields), 0, factor);
     }
@@ -66,14 +66,18 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
         ValueSource source = type.equals("value_count")
                 ? options.resolveValues(context)
                 : options.resolveNumbers(context, ValueType.DOUBLE);
-        ValueType valueType = source.getType();
-        boolean isInteger = valueType == ValueType.LONG || valueType == ValueType.DATE;
         boolean isExtended = type.equals(EXTENDED_TYPE);
         return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
+            private final ValueType valueType = applyScript(options, source, context);
+            private final boolean isInteger = valueType == ValueType.LONG || valueType == ValueType.DATE;
+
             @Override
             public void collectSegment(SegmentMatches matches) throws IOException {
                 DocValuesSkipper bounds = column.getSkipper();
-                if ((type.equals("min") || type.equals("max")) && bounds != null && options.missing() == null) {
+                if ((type.equals("min") || type.equals("max"))
+                        && bounds != null
+                        && options.missing() == null
+                        && options.script() == null) {
                     Result result = results.getOrCreate(0);
                     double minimum = valueType.toDouble(bounds.minValue());
                     double maximum = valueType.toDouble(bounds.maxValue());

@@ -124,4 +124,20 @@ class DashboardRequestsIT extends SharedCluster {
                 "{'c':{'buckets':[{'key':'Accepted password for from','doc_count':2000}]}}");
         first.checkError("POST /events/_search {'aggs':{'a':{'categorize_text':{'field':'n'}}}}", 400, "text or keyword");
     }
+
+    @Test
+    void appliesScriptsToValuesAndBuckets() {
+        checkSearch(
+                """
+                {'size':0,'query':{'range':{'n':{'lt':6}}},'aggs':{
+                 'stats':{'stats':{'field':'latency','script':'_value/2000','missing':100}},
+                 'min':{'min':{'field':'latency','script':{'source':'params.sign * _value','params':{'sign':-1}}}},
+                 'median':{'percentiles':{'field':'latency','percents':[50],'script':'_value / 1000L'}},
+                 'hosts':{'terms':{'field':'host'},'aggs':{'max':{'max':{'field':'latency'}},
+                  'having':{'bucket_selector':{'buckets_path':{'value':'max'},'script':'params.value > 4000L && params.value < 1e4 / 1d'}}}}}}""",
+                """
+                {'aggregations':{'stats':{'count':6,'min':0.5,'max':100.0,'sum':107.5},'min':{'value':-5000.0},
+                 'median':{'values':{'50.0':3.0}},'hosts':{'buckets':[{'key':'h2'}]}}}""");
+        checkAggregation("{'max':{'field':'n','script':'-_value + 1'}}", "{'value':1.0}");
+    }
 }

@@ -1,69 +1,27 @@
 package io.seqstore.search.aggregation.pipeline;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
-import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.query.JsonFields;
 import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueType;
 import io.seqstore.search.query.sort.HitOrder;
 import io.seqstore.search.query.sort.SortKey;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.lang.invoke.MethodHandle;
-import java.lang.invoke.MethodHandles;
-import java.lang.reflect.Method;
-import java.text.ParseException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.DoubleStream;
-import java.util.stream.Stream;
-import org.apache.lucene.expressions.Expression;
-import org.apache.lucene.expressions.js.JavascriptCompiler;
-import org.apache.lucene.search.DoubleValues;
+import java.util.stream.Collectors;
 import org.apache.lucene.util.BytesRef;
 
-/** {@code bucket_script}, {@code bucket_selector} and {@code bucket_sort}. A script is one arithmetic expression. */
+/** {@code bucket_script}, {@code bucket_selector} and {@code bucket_sort}. */
 final class BucketOperations {
-    /** The compiler recurses, at worst for each character. */
-    private static final int MAX_SCRIPT_LENGTH = 512;
-
-    private static final Cache<String, Expression> EXPRESSIONS =
-            Caffeine.newBuilder().maximumSize(256).executor(Runnable::run).build();
-
-    private static final Map<String, MethodHandle> FUNCTIONS = listFunctions();
-
     private BucketOperations() {}
-
-    /** Those of the compiler, and those of {@link Math} over doubles. */
-    private static Map<String, MethodHandle> listFunctions() {
-        Map<String, MethodHandle> functions = new HashMap<>(JavascriptCompiler.DEFAULT_FUNCTIONS);
-        try {
-            for (Method method : Math.class.getMethods()) {
-                if (Set.copyOf(List.of(method.getParameterTypes())).equals(Set.of(double.class))
-                        && (method.getReturnType() == double.class
-                                || method.getName().equals("round"))) {
-                    MethodHandle handle = MethodHandles.publicLookup().unreflect(method);
-                    functions.putIfAbsent(
-                            method.getName(), handle.asType(handle.type().changeReturnType(double.class)));
-                }
-            }
-        } catch (IllegalAccessException e) {
-            throw new LinkageError("cannot access a public method of Math", e);
-        }
-        return Map.copyOf(functions);
-    }
 
     static Pipeline.Operation parse(String type, JsonFields fields, Function<String, BucketPath> paths) {
         if (type.equals("bucket_sort")) {
@@ -90,99 +48,17 @@ final class BucketOperations {
     }
 
     private static ToDoubleFunction<JsonNode> parseScript(JsonNode definition, Map<String, BucketPath> variables) {
-        JsonFields fields = new JsonFields(
-                "script",
-                definition.isObject()
-                        ? definition
-                        : Json.MAPPER.createObjectNode().set("source", definition));
-        boolean isPainless = fields.getChoice("lang", "painless", "expression").equals("painless");
-        JsonNode constants = Objects.requireNonNullElse(fields.getNode("params"), MissingNode.getInstance());
-        String source = fields.requireString("source");
-        fields.rejectUnreadKeys();
-        if (source.length() > MAX_SCRIPT_LENGTH) {
-            throw StoreException.ofIllegalArgument(
-                    "[script] exceeds the limit of [" + MAX_SCRIPT_LENGTH + "] characters");
-        }
-        Expression expression = EXPRESSIONS.get(source, BucketOperations::compileScript);
-        if (isPainless
-                && !IntegerDivisions.findAll(
-                                source.strip().replaceFirst("^return\\b", ""),
-                                variable -> !variables.containsKey(getParameterName(variable))
-                                        && constants
-                                                .path(getParameterName(variable))
-                                                .isIntegralNumber())
-                        .stream()
-                        .allMatch(division -> isConstantInteger(division, variables, constants))) {
-            throw StoreException.ofIllegalArgument(
-                    "[script] divides two integers in [" + source
-                            + "] with a possible remainder, which is not supported; write one of them as a decimal, such as 1.0");
-        }
-        List<ToDoubleFunction<JsonNode>> arguments = Stream.of(expression.variables)
-                .<ToDoubleFunction<JsonNode>>map(variable -> {
-                    String name = getParameterName(variable);
-                    BucketPath path = variables.get(name);
-                    if (path == null && !constants.path(name).isNumber()) {
-                        throw StoreException.ofIllegalArgument("[script] uses [" + variable
-                                + "], which is neither in [buckets_path] nor a number in [params]");
-                    }
-                    return path != null
-                            ? path::readValueOrNaN
-                            : _ -> constants.path(name).asDouble();
-                })
-                .toList();
-        return bucket -> evaluateExpression(
-                expression, arguments.stream().mapToDouble(argument -> argument.applyAsDouble(bucket)));
-    }
-
-    private static boolean isConstantInteger(String source, Map<String, BucketPath> variables, JsonNode constants) {
-        Expression expression = EXPRESSIONS.get(source, BucketOperations::compileScript);
-        List<String> names = Stream.of(expression.variables)
-                .map(BucketOperations::getParameterName)
-                .toList();
-        return names.stream().noneMatch(variables::containsKey)
-                && evaluateExpression(
-                                        expression,
-                                        names.stream()
-                                                .mapToDouble(name ->
-                                                        constants.path(name).asDouble()))
-                                % 1
-                        == 0;
-    }
-
-    private static String getParameterName(String variable) {
-        return variable.replaceFirst("^params(?:\\.(.+)|\\['(.+)'])$", "$1$2");
-    }
-
-    private static Expression compileScript(String source) {
-        try {
-            return JavascriptCompiler.compile(
-                    source.strip()
-                            .replaceAll("^return\\b|;$", "")
-                            .replaceAll("\\bMath\\.PI\\b", Double.toString(Math.PI))
-                            .replaceAll("\\bMath\\.E\\b", Double.toString(Math.E))
-                            .replace("Math.", ""),
-                    FUNCTIONS);
-        } catch (ParseException | IllegalArgumentException | IllegalStateException e) {
-            throw new StoreException(
-                    400,
-                    "script_exception",
-                    "[script] must be one arithmetic expression, but is [" + source + "]: " + e.getMessage(),
-                    e);
-        }
-    }
-
-    private static double evaluateExpression(Expression expression, DoubleStream arguments) {
-        try {
-            DoubleValues[] values = arguments
-                    .mapToObj(argument -> DoubleValues.withDefault(DoubleValues.EMPTY, argument))
-                    .toArray(DoubleValues[]::new);
-            for (DoubleValues value : values) {
-                value.advanceExact(0);
-            }
-            return expression.evaluate(values);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        List<Map.Entry<String, BucketPath>> inputs = List.copyOf(variables.entrySet());
+        ArithmeticScript script = ArithmeticScript.parse(
+                definition, inputs.stream().map(Map.Entry::getKey).toList());
+        Set<String> usedNames =
+                variables.keySet().stream().filter(script::usesInput).collect(Collectors.toSet());
+        return bucket -> script.createEvaluator(inputs.stream()
+                        .mapToDouble(input -> usedNames.contains(input.getKey())
+                                ? input.getValue().readValueOrNaN(bucket)
+                                : 0)
+                        .toArray())
+                .getAsDouble();
     }
 
     private static Pipeline.Operation parseSort(JsonFields fields, Function<String, BucketPath> paths) {

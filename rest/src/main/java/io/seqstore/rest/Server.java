@@ -165,7 +165,7 @@ public final class Server implements AutoCloseable {
                 .register(router);
         new IndexEndpoints(catalog, node.getSearchService()::collectFieldCatalogs).register(router);
         new BlockEndpoint(metadataAccess, new WriteBlocks(metadataAccess, node.getAdminService())).register(router);
-        SearchEndpoints.register(router, catalog, node.getSearchService(), node.getWriteService());
+        SearchEndpoints.register(router, catalog, node);
         new SecurityEndpoints(metadataAccess, revocations).register(router);
         new SnapshotEndpoints(snapshots).register(router);
         new AliasEndpoints(catalog).register(router);
@@ -175,7 +175,7 @@ public final class Server implements AutoCloseable {
         new InfoEndpoints(node.getSettings(), metadataAccess).register(router);
         StatisticsEndpoints statistics = new StatisticsEndpoints(node, catalog, nodeStatistics);
         statistics.register(router);
-        new TaskEndpoints(node, statistics, router.getRunningTasks()).register(router);
+        new TaskEndpoints(node, statistics, router.getRunningTasks(), router.getBackgroundTasks()).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
         MonitoringHandlers.register(router, node, metadataAccess, services.statistics(), certificates);
     }

@@ -8,7 +8,7 @@ import java.util.Map;
  * A limit that several owners share. An owner never holds more than remains free, so the first gets half, the next a quarter, and an
  * owner who holds little is served while others ask for everything. Thread-safe.
  */
-final class SharedQuota {
+public final class SharedQuota {
     private final long limit;
     private final String unit;
     private final String settingKey;
@@ -16,7 +16,7 @@ final class SharedQuota {
     private long totalAmount;
 
     /** @param unit names what is counted in error messages, such as "open scrolls" */
-    SharedQuota(long limit, String unit, String settingKey) {
+    public SharedQuota(long limit, String unit, String settingKey) {
         this.limit = limit;
         this.unit = unit;
         this.settingKey = settingKey;
@@ -39,7 +39,7 @@ final class SharedQuota {
     }
 
     /** As {@link #acquireShare} for an owner other than {@link SearchRequest#NO_OWNER}, but returns whether there was room. */
-    synchronized boolean tryAcquireShare(String owner, long amount) {
+    public synchronized boolean tryAcquireShare(String owner, long amount) {
         boolean hasRoom = amountsByOwner.getOrDefault(owner, 0L) + amount <= limit - totalAmount;
         if (hasRoom) {
             addAmount(owner, amount);
@@ -47,7 +47,7 @@ final class SharedQuota {
         return hasRoom;
     }
 
-    synchronized void releaseShare(String owner, long amount) {
+    public synchronized void releaseShare(String owner, long amount) {
         addAmount(owner, -amount);
     }
 

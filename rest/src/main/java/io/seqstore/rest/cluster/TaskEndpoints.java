@@ -1,10 +1,12 @@
 package io.seqstore.rest.cluster;
 
 import static io.seqstore.common.Json.TREE_BYTES_PER_JSON_BYTE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.Release;
@@ -16,12 +18,14 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.Node;
 import io.seqstore.node.shard.MessageTypes;
+import io.seqstore.rest.http.BackgroundTasks;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.http.RunningTasks;
+import io.seqstore.rest.http.TaskAction;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
 import java.io.IOException;
@@ -40,6 +44,10 @@ import java.util.regex.Pattern;
 public final class TaskEndpoints {
     private static final Pattern TASK_ID = Pattern.compile("(.+):(\\d{1,18})");
     private static final String OPAQUE_ID_HEADER = "X-Opaque-Id";
+
+    /** Between nodes, the member of a task that has the response of a finished background task. */
+    private static final String RESULT_KEY = "result";
+
     private static final long ANY_TASK = -1;
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration DEFAULT_COMPLETION_TIMEOUT = Duration.ofSeconds(30);
@@ -84,8 +92,11 @@ public final class TaskEndpoints {
     private final Node node;
     private final StatisticsEndpoints nodes;
     private final RunningTasks runningTasks;
+    private final BackgroundTasks backgroundTasks;
 
-    public TaskEndpoints(Node node, StatisticsEndpoints nodes, RunningTasks runningTasks) {
+    public TaskEndpoints(
+            Node node, StatisticsEndpoints nodes, RunningTasks runningTasks, BackgroundTasks backgroundTasks) {
+        this.backgroundTasks = backgroundTasks;
         this.node = node;
         this.nodes = nodes;
         this.runningTasks = runningTasks;
@@ -159,9 +170,14 @@ public final class TaskEndpoints {
         }
         JsonNode task = tasks.elements().next();
         ObjectNode body = Json.MAPPER.createObjectNode();
+        JsonNode result = ((ObjectNode) task).remove(RESULT_KEY);
         if (!cancels) {
-            return RestResponse.ofJson(
-                    body.put("completed", awaitsCompletion(request)).set("task", task));
+            body.put("completed", result != null || awaitsCompletion(request)).set("task", task);
+            if (result != null) {
+                body.set(
+                        result.has("error") ? "error" : "response", result.has("error") ? result.get("error") : result);
+            }
+            return RestResponse.ofJson(body);
         }
         if (!task.path("cancellable").asBoolean()) {
             throw StoreException.ofIllegalArgument("task [" + taskId + "] does not support cancellation");
@@ -199,10 +215,16 @@ public final class TaskEndpoints {
 
     private void handleQuery(InboundMessage message) {
         TaskQuery query = TaskQuery.readFrom(message.getPayload());
-        List<RunningTasks.Task> tasks = runningTasks.listTasks().stream()
-                .filter(query::selectsTask)
-                .sorted(Comparator.comparingLong(RunningTasks.Task::id))
-                .toList();
+        BackgroundTasks.Entry background = backgroundTasks.findTask(query.taskId);
+        boolean hasResult =
+                background != null && !query.cancels && background.task.action() == TaskAction.DELETE_BY_QUERY;
+        List<RunningTasks.Task> tasks = (background != null && hasResult
+                        ? List.of(background.task)
+                        : runningTasks.listTasks())
+                .stream()
+                        .filter(query::selectsTask)
+                        .sorted(Comparator.comparingLong(RunningTasks.Task::id))
+                        .toList();
         if (query.cancels) {
             tasks.stream()
                     .filter(task -> task.action().isCancellable())
@@ -218,6 +240,12 @@ public final class TaskEndpoints {
                             ObjectNode tasksById = Json.MAPPER.createObjectNode();
                             tasks.forEach(
                                     task -> tasksById.set(node.getName() + ":" + task.id(), renderTask(task, query)));
+                            RestResponse result =
+                                    background != null && hasResult ? background.result.getNow(null) : null;
+                            if (result != null) {
+                                RawValue json = new RawValue(new String(result.body(), 0, result.length(), UTF_8));
+                                tasksById.forEach(task -> ((ObjectNode) task).putRawValue(RESULT_KEY, json));
+                            }
                             return new WireWriter().writeString(tasksById.toString());
                         },
                         Thread::startVirtualThread));

@@ -64,6 +64,10 @@ public final class MemoryBudget {
             tenant = name;
         }
 
+        MemoryBudget getBudget() {
+            return MemoryBudget.this;
+        }
+
         /** @throws StoreException 413 if the request can never fit, or 429 if it does not fit now */
         void reserveBytes(long byteCount) {
             long requiredBytes = heldBytes - overheadBytes + byteCount;

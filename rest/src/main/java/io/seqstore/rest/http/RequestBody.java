@@ -60,6 +60,18 @@ public final class RequestBody {
         this.declaredLengthBytes = declaredLengthBytes;
     }
 
+    /** Returns a body with its own reservation in the same budget. */
+    RequestBody createCopy() {
+        RequestBody copy = new RequestBody(reservation.getBudget(), maxLengthBytes, getLength());
+        try {
+            copy.appendChunk(buffer.duplicate());
+        } catch (StoreException failure) {
+            copy.release();
+            throw failure;
+        }
+        return copy;
+    }
+
     public byte[] getArray() {
         return buffer.array();
     }

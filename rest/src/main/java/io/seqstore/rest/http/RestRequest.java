@@ -64,6 +64,14 @@ public final class RestRequest {
         path = queryIndex < 0 ? head.uri() : head.uri().substring(0, queryIndex);
     }
 
+    /** Returns a request with the same content and caller, but without a connection. The caller must release its body. */
+    RestRequest createDetachedCopy() {
+        RestRequest copy = new RestRequest(head, body.createCopy(), eventLoop);
+        copy.parameters.putAll(parameters);
+        copy.setAuthorization(privilege, authorizer);
+        return copy;
+    }
+
     /** Returns the thread that writes this request's response. Its tasks must not block. */
     public Executor getEventLoop() {
         return eventLoop;

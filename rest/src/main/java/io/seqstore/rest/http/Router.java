@@ -30,6 +30,11 @@ public final class Router {
 
     private final PathNode root = new PathNode();
     private final RunningTasks runningTasks = new RunningTasks();
+    private final BackgroundTasks backgroundTasks = new BackgroundTasks(runningTasks);
+
+    public BackgroundTasks getBackgroundTasks() {
+        return backgroundTasks;
+    }
 
     public RunningTasks getRunningTasks() {
         return runningTasks;
@@ -112,19 +117,21 @@ public final class Router {
         }
 
         public void handleBlocking(RestHandler.Blocking handler) {
-            handleAsync(request -> {
-                CompletableFuture<RestResponse> response = new CompletableFuture<>();
-                request.createCancellableExecutor().execute(() -> {
-                    try {
-                        response.complete(ScopedValue.where(CommitGuard.CURRENT, request.getAuthorizer())
-                                .call(() -> handler.handleRequest(request)));
-                    } catch (Throwable failure) {
-                        response.completeExceptionally(failure);
-                    }
-                });
-                return response;
-            });
+            handleAsync(request -> runBlocking(handler, request));
         }
+    }
+
+    static CompletableFuture<RestResponse> runBlocking(RestHandler.Blocking handler, RestRequest request) {
+        CompletableFuture<RestResponse> response = new CompletableFuture<>();
+        request.createCancellableExecutor().execute(() -> {
+            try {
+                response.complete(ScopedValue.where(CommitGuard.CURRENT, request.getAuthorizer())
+                        .call(() -> handler.handleRequest(request)));
+            } catch (Throwable failure) {
+                response.completeExceptionally(failure);
+            }
+        });
+        return response;
     }
 
     private void insertRoute(String method, String path, Route route) {

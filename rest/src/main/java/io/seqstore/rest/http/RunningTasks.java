@@ -20,7 +20,7 @@ public final class RunningTasks {
      * @param source may quote the values that a user searches for
      */
     public record Task(
-            long id, TaskAction action, String source, RestRequest request, CompletableFuture<?> completion) {
+            long id, TaskAction action, String source, RestRequest request, CompletableFuture<Boolean> completion) {
         /** The path of a scroll page can contain the scroll's id. */
         public String formatDescription(boolean showsSource) {
             return action == TaskAction.SCROLL ? "" : "path[" + request.getPath() + "]" + (showsSource ? source : "");
@@ -36,18 +36,25 @@ public final class RunningTasks {
     }
 
     CompletableFuture<RestResponse> runTask(TaskAction action, RestRequest request, RestHandler handler) {
-        CompletableFuture<Boolean> completion = new CompletableFuture<>();
-        Task task = new Task(nextId.getAndIncrement(), action, describeSource(action, request), request, completion);
+        return runTask(createTask(action, request), handler);
+    }
+
+    Task createTask(TaskAction action, RestRequest request) {
+        return new Task(
+                nextId.getAndIncrement(), action, describeSource(action, request), request, new CompletableFuture<>());
+    }
+
+    CompletableFuture<RestResponse> runTask(Task task, RestHandler handler) {
         tasks.put(task.id, task);
         CompletableFuture<RestResponse> response;
         try {
-            response = handler.handleRequest(request);
+            response = handler.handleRequest(task.request);
         } catch (Throwable failure) {
             response = CompletableFuture.failedFuture(failure);
         }
         return response.whenComplete((_, _) -> {
             tasks.remove(task.id);
-            completion.complete(true);
+            task.completion.complete(true);
         });
     }
 

@@ -7,12 +7,14 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexResolver;
@@ -23,6 +25,7 @@ import io.seqstore.node.search.SearchService;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.WriteService;
+import io.seqstore.rest.http.BackgroundTasks;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -45,7 +48,14 @@ import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
 /** {@code _delete_by_query}: scrolls over the matches and deletes each on the condition that it has not changed since. */
-record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteService writeService) {
+record DeleteByQueryEndpoint(
+        SearchService service,
+        Catalog catalog,
+        WriteService writeService,
+        BackgroundTasks backgroundTasks,
+        String nodeName) {
+    private static final Duration RESULT_KEEP_ALIVE = Duration.ofDays(30);
+
     void register(Router router) {
         router.addRoute(Privilege.DELETE_DOC, "POST", "/{index}/_delete_by_query")
                 .acceptBody()
@@ -89,7 +99,7 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                 fields.getInt("max_docs", Integer.MAX_VALUE, 1),
                 fields.getChoice("conflicts", "abort", "proceed").equals("abort"),
                 request.getDurationParameter("timeout", Duration.ofMinutes(1)));
-        fields.getChoice("wait_for_completion", "true");
+        boolean waitsForCompletion = fields.getBoolean("wait_for_completion", true);
         fields.rejectUnreadKeys();
         boolean refreshes = request.getBooleanParameter("refresh", false);
         SearchTargets targets = new SearchTargets(catalog, request);
@@ -102,6 +112,25 @@ record DeleteByQueryEndpoint(SearchService service, Catalog catalog, WriteServic
                     index.name(),
                     String.valueOf(request.getParameter("index")));
         }
+        if (waitsForCompletion) {
+            return runDeletion(request, deletion, searchRequest, refreshes);
+        }
+        FeatureLevels.requireLevel(
+                catalog.getMetadataAccess().getMetadata(), Release.FEATURE_LEVEL_0_4_0, "[wait_for_completion=false]");
+        BackgroundTasks.Entry entry = backgroundTasks.startTask(TaskAction.DELETE_BY_QUERY, request, detached -> {
+            // The parsed query outlives the reservation of its request.
+            detached.getBody()
+                    .reserveOverhead((long) Json.TREE_BYTES_PER_JSON_BYTE
+                            * detached.getBody().getLength());
+            return runDeletion(detached, deletion, searchRequest, refreshes);
+        });
+        backgroundTasks.retainTask(entry, RESULT_KEEP_ALIVE);
+        return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("task", nodeName + ":" + entry.task.id()));
+    }
+
+    private RestResponse runDeletion(
+            RestRequest request, Deletion deletion, SearchRequest searchRequest, boolean refreshes)
+            throws IOException, InterruptedException {
         request.addCancellationListener(deletion::cancel);
         try {
             deletion.deleteMatches(searchRequest);

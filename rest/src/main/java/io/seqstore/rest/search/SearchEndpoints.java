@@ -1,5 +1,6 @@
 package io.seqstore.rest.search;
 
+import io.seqstore.node.Node;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -30,16 +31,10 @@ public final class SearchEndpoints {
         this.catalog = catalog;
     }
 
-    public static void register(Router router, Catalog catalog, SearchService service, WriteService writeService) {
+    public static void register(Router router, Catalog catalog, Node node) {
+        SearchService service = node.getSearchService();
         SearchEndpoints endpoints = new SearchEndpoints(service, catalog);
-        router.addRoute(Privilege.READ, "GET,POST", "/_search", "/{index}/_search")
-                .acceptBody()
-                .acceptParameters(SearchParameters.TARGET)
-                .acceptParameters(SearchParameters.QUERY)
-                .acceptParameters(SearchParameters.EXECUTION)
-                .acceptParameters(SearchParameters.BODY_SCALARS)
-                .acceptParameters(SearchParameters.BODY_LISTS)
-                .acceptParameters(SearchParameters.HITS)
+        addSearchRoute(router, "GET,POST", "/_search", "/{index}/_search")
                 .markAsTask(TaskAction.SEARCH)
                 .handleBlocking(endpoints::searchDocuments);
         router.addRoute(Privilege.READ, "GET,POST", "/_count", "/{index}/_count")
@@ -58,7 +53,19 @@ public final class SearchEndpoints {
         new TermsEnumEndpoint(service, catalog).register(router);
         new ScrollEndpoints(service, service.getScrolls()).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);
-        new DeleteByQueryEndpoint(service, catalog, writeService).register(router);
+        new DeleteByQueryEndpoint(service, catalog, node.getWriteService(), router.getBackgroundTasks(), node.getName()).register(router);
+        new AsyncSearchEndpoints(node, router.getBackgroundTasks(), endpoints::searchDocuments).register(router);
+    }
+
+    static Router.RouteBuilder addSearchRoute(Router router, String methods, String... paths) {
+        return router.addRoute(Privilege.READ, methods, paths)
+                .acceptBody()
+                .acceptParameters(SearchParameters.TARGET)
+                .acceptParameters(SearchParameters.QUERY)
+                .acceptParameters(SearchParameters.EXECUTION)
+                .acceptParameters(SearchParameters.BODY_SCALARS)
+                .acceptParameters(SearchParameters.BODY_LISTS)
+                .acceptParameters(SearchParameters.HITS);
     }
 
     private RestResponse searchDocuments(RestRequest request) throws IOException, InterruptedException {

@@ -3,6 +3,7 @@ package io.seqstore.tests.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -139,5 +140,45 @@ class DashboardRequestsIT extends SharedCluster {
                 {'aggregations':{'stats':{'count':6,'min':0.5,'max':100.0,'sum':107.5},'min':{'value':-5000.0},
                  'median':{'values':{'50.0':3.0}},'hosts':{'buckets':[{'key':'h2'}]}}}""");
         checkAggregation("{'max':{'field':'n','script':'-_value + 1'}}", "{'value':1.0}");
+    }
+
+    @Test
+    void servesAnAsyncSearchThroughAnyNode() {
+        String search = "{'size':0,'aggs':{'a':{'max':{'field':'n'}}}}";
+        String result = "{'is_running':false,'is_partial':false,'response':{'aggregations':{'a':{'value':5999.0}}}}";
+        assertThat(first.checkResponse("POST /events/_async_search?wait_for_completion_timeout=1m " + search, 200, result).has("id"))
+                .isFalse();
+        first.checkError("POST /absent/_async_search?wait_for_completion_timeout=1m " + search, 404, "index_not_found");
+
+        String submission = "POST /events/_async_search?wait_for_completion_timeout=0s&keep_on_completion=true";
+        String id = first.sendRequest(submission + " " + search).required("id").asText();
+        second.checkResponse("GET /_async_search/" + id + "?wait_for_completion_timeout=1m", 200, result);
+        first.checkResponse("GET /_async_search/status/" + id, 200, "{'completion_status':200,'_shards':{'successful':3}}");
+        second.sendRequest("DELETE /_async_search/" + id);
+        first.checkStatus("GET /_async_search/" + id, 404);
+
+        String expiringId = first.sendRequest(submission + "&keep_alive=1s " + search).required("id").asText();
+        Polling.waitUntil("the result expires", () -> second.client().get("/_async_search/" + expiringId).status() == 404);
+    }
+
+    @Test
+    void replacesTheOldestResultsWhenTheirMemoryIsFull() {
+        List<String> ids = IntStream.range(0, 12)
+                .mapToObj(_ -> first.sendRequest("POST /events/_async_search?wait_for_completion_timeout=1m&keep_on_completion=true&size=6000&filter_path=id").required("id").asText())
+                .toList();
+        first.checkStatus("GET /_async_search/status/" + ids.getFirst(), 404);
+        assertThat(second.sendRequest("GET /_async_search/" + ids.getLast()).at("/response/hits/hits")).hasSize(DOCUMENT_COUNT);
+    }
+
+    @Test
+    void deletesByQueryInTheBackground() {
+        first.sendRequest("POST /erased/_bulk?refresh=true " + "{'index':{}}\n{'a':1}\n{'index':{}}\n{'a':2}\n".repeat(50));
+        first.checkStatus("POST /absent/_delete_by_query?wait_for_completion=false&q=a:1", 404);
+        String taskId = first.sendRequest("POST /erased/_delete_by_query?wait_for_completion=false&scroll_size=5&q=a:1").required("task").asText();
+
+        String result = "{'completed':true,'response':{'deleted':50,'failures':[]}}";
+        second.checkResponse("GET /_tasks/" + taskId + "?wait_for_completion=true", 200, result);
+        second.checkResponse("GET /_tasks/" + taskId, 200, result);
+        assertThat(second.countDocuments("erased")).isEqualTo(50);
     }
 }

@@ -1,5 +1,7 @@
 package io.seqstore.rest.search;
 
+import java.util.HashSet;
+import java.util.Set;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.mapping.DynamicField;
@@ -37,6 +39,8 @@ final class FieldCapabilities {
     private final List<String> patterns;
     private final SortedMap<String, Map<String, Capability>> typesByField = new TreeMap<>();
 
+    private final Set<String> dynamicNames = new HashSet<>();
+
     /** For each path, the indices in which it encloses a matching field. */
     private final Map<String, BitSet> enclosingPaths = new HashMap<>();
 
@@ -52,6 +56,29 @@ final class FieldCapabilities {
         groupIndicesByField(memoryReserver).forEach(this::addFieldAndMultiFields);
         addAliases();
         addObjects();
+    }
+
+    /** Returns the searchable fields that no index has as a dynamic field. Only those can have had no value. */
+    List<String> listMappedFields() {
+        return typesByField.entrySet().stream()
+                .filter(field -> !FieldCatalog.isMetadataName(field.getKey())
+                        && !dynamicNames.contains(field.getKey())
+                        && field.getValue().values().stream().allMatch(capability -> capability.searchable))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    /** Also removes the objects that are left without a field. */
+    void removeFields(List<String> names) {
+        for (String name : names) {
+            typesByField.remove(name);
+            for (String path = Mapping.getParentPath(name); !path.isEmpty(); path = Mapping.getParentPath(path)) {
+                // A slash follows the dot in sort order.
+                if (!fieldPaths.containsKey(path) && typesByField.subMap(path + ".", path + "/").isEmpty()) {
+                    typesByField.remove(path);
+                }
+            }
+        }
     }
 
     /** @param types the types to show, or an empty list for all */
@@ -90,6 +117,7 @@ final class FieldCapabilities {
             Mapping mapping = catalogs.get(number).getMapping();
             List<FieldMapping> fields = new ArrayList<>(mapping.getFields());
             for (DynamicField field : catalogs.get(number).getDynamicFields().getFields()) {
+                dynamicNames.add(field.getPath());
                 FieldMapping explicitField = mapping.getField(field.getPath());
                 for (FieldMapping variant :
                         field.getType().isTimestamp() ? field.listIndexedVariants() : field.variants()) {

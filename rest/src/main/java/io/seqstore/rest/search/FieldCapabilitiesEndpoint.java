@@ -20,14 +20,18 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
 
 /** {@code _field_caps}. */
 record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
+    private static final int MAX_FIELDS_PER_SEARCH = 1000;
+
     void register(Router router) {
         router.addRoute(Privilege.VIEW_INDEX_METADATA, "GET,POST", "/_field_caps", "/{index}/_field_caps")
                 .acceptBody()
                 .acceptParameters(IndexOptions.PARAMETERS)
-                .acceptParameters("fields", "include_unmapped", "types")
+                .acceptParameters("fields", "include_unmapped", "include_empty_fields", "types")
                 .handleBlocking(this::getCapabilities);
     }
 
@@ -47,17 +51,45 @@ record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
         boolean includesUnmapped = request.getBooleanParameter("include_unmapped", false);
         FieldCapabilities capabilities = new FieldCapabilities(
                 catalogs, patterns, byteCount -> LargeResponses.reserveMemory(request, byteCount));
+        if (!request.getBooleanParameter("include_empty_fields", true) && mayReadAll(indices, request)) {
+            for (List<String> names : capabilities.listMappedFields().stream()
+                    .gather(Gatherers.windowFixed(MAX_FIELDS_PER_SEARCH))
+                    .toList()) {
+                capabilities.removeFields(listEmptyFields(names, indexFilter, request));
+            }
+        }
         return LargeResponses.generateJson(
                 request, generator -> capabilities.writeResponse(generator, types, includesUnmapped));
+    }
+
+    private static boolean mayReadAll(List<IndexMetadata> indices, RestRequest request) {
+        return !indices.isEmpty()
+                && indices.stream()
+                        .allMatch(index -> request.getAuthorizer()
+                                .isAllowed(Privilege.READ, IndexNames.getResourceName(index.name())));
+    }
+
+    private List<String> listEmptyFields(List<String> names, @Nullable JsonNode filter, RestRequest request)
+            throws IOException, InterruptedException {
+        ObjectNode body = Json.MAPPER
+                .createObjectNode()
+                .put("size", 0)
+                .put("track_total_hits", false)
+                .set("query", filter);
+        ObjectNode filters =
+                body.putObject("aggs").putObject("fields").putObject("filters").putObject("filters");
+        names.forEach(name -> filters.putObject(name).putObject("exists").put("field", name));
+        JsonNode buckets =
+                new SearchTargets(catalog, request).fetchResponse(service, body).at("/aggregations/fields/buckets");
+        return names.stream()
+                .filter(name -> buckets.path(name).path("doc_count").asLong() == 0)
+                .toList();
     }
 
     /** Keeps the indices in which a document matches. That reveals content, so it keeps all for a user who cannot read one. */
     private List<IndexMetadata> filterIndices(List<IndexMetadata> indices, JsonNode filter, RestRequest request)
             throws IOException, InterruptedException {
-        if (indices.isEmpty()
-                || !indices.stream()
-                        .allMatch(index -> request.getAuthorizer()
-                                .isAllowed(Privilege.READ, IndexNames.getResourceName(index.name())))) {
+        if (!mayReadAll(indices, request)) {
             return indices;
         }
         ObjectNode body = Json.MAPPER

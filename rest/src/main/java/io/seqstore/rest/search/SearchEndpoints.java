@@ -1,15 +1,14 @@
 package io.seqstore.rest.search;
 
-import io.seqstore.node.Node;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.node.Node;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
-import io.seqstore.node.write.WriteService;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
@@ -52,8 +51,10 @@ public final class SearchEndpoints {
         new EsqlEndpoint(service, catalog).register(router);
         new TermsEnumEndpoint(service, catalog).register(router);
         new ScrollEndpoints(service, service.getScrolls()).register(router);
+        new ValidateQueryEndpoint(service, catalog).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);
-        new DeleteByQueryEndpoint(service, catalog, node.getWriteService(), router.getBackgroundTasks(), node.getName()).register(router);
+        new DeleteByQueryEndpoint(service, catalog, node.getWriteService(), router.getBackgroundTasks(), node.getName())
+                .register(router);
         new AsyncSearchEndpoints(node, router.getBackgroundTasks(), endpoints::searchDocuments).register(router);
     }
 

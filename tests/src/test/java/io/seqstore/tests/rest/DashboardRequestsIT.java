@@ -181,4 +181,23 @@ class DashboardRequestsIT extends SharedCluster {
         second.checkResponse("GET /_tasks/" + taskId, 200, result);
         assertThat(second.countDocuments("erased")).isEqualTo(50);
     }
+
+    @Test
+    void validatesQueriesAgainstTheMapping() {
+        first.checkResponse("GET /events/_validate/query?q=n:1&explain", 200, "{'valid':true,'explanations':[{'index':'events'}]}");
+        first.checkResponse("POST /events/_validate/query", 200, "{'valid':true}");
+        first.checkResponse("POST /events/_validate/query {'query':{'unknown':{}}}", 200, "{'valid':false}");
+        assertThat(first.checkResponse("GET /events/_validate/query?q=n:many&explain", 200, "{'valid':false}").path("error").asText())
+                .contains("many");
+    }
+
+    @Test
+    void omitsEmptyFieldsFromCapabilities() {
+        String request = "GET /events/_field_caps?fields=*&include_empty_fields=";
+        assertThat(first.sendRequest(request + "true").path("fields").fieldNames()).toIterable().contains("unused", "unused.name");
+        assertThat(first.sendRequest(request + "false").path("fields").fieldNames())
+                .toIterable()
+                .contains("host", "message", "n", "_id")
+                .doesNotContain("unused", "unused.name");
+    }
 }

@@ -1,7 +1,5 @@
 package io.seqstore.rest.search;
 
-import java.util.HashSet;
-import java.util.Set;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.mapping.DynamicField;
@@ -12,9 +10,11 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.LongConsumer;
@@ -74,7 +74,8 @@ final class FieldCapabilities {
             typesByField.remove(name);
             for (String path = Mapping.getParentPath(name); !path.isEmpty(); path = Mapping.getParentPath(path)) {
                 // A slash follows the dot in sort order.
-                if (!fieldPaths.containsKey(path) && typesByField.subMap(path + ".", path + "/").isEmpty()) {
+                if (!fieldPaths.containsKey(path)
+                        && typesByField.subMap(path + ".", path + "/").isEmpty()) {
                     typesByField.remove(path);
                 }
             }
@@ -204,7 +205,7 @@ final class FieldCapabilities {
     private static String getTypeFamily(FieldMapping field) {
         return switch (field.typeName()) {
             case "constant_keyword", "wildcard" -> "keyword";
-            case "match_only_text" -> "text";
+            case "match_only_text", "pattern_text" -> "text";
             default -> field.typeName();
         };
     }

@@ -129,7 +129,7 @@ public record FieldMapping(
 
     private static FieldKind getKind(String name, String typeName) {
         return switch (typeName) {
-            case "text", "match_only_text" -> FieldKind.TEXT;
+            case "text", "match_only_text", "pattern_text" -> FieldKind.TEXT;
             case "keyword", "constant_keyword", "wildcard", "flattened", "flat_object" -> FieldKind.KEYWORD;
             case "long", "integer", "short", "byte" -> FieldKind.LONG;
             case "unsigned_long" -> FieldKind.UNSIGNED_LONG;

@@ -49,6 +49,9 @@ public final class MappingDefinitions {
             if (FieldMapping.isUnindexedType(MappingMerger.getTypeName(definition))) {
                 continue; // Such a field takes any parameter.
             }
+            if (MappingMerger.getTypeName(definition).equals("pattern_text")) {
+                features.add("the type [pattern_text]");
+            }
             if (MappingMerger.hasFlatNames(definition)) {
                 features.add("[passthrough] or [subobjects]");
             }

@@ -1,6 +1,7 @@
 package io.seqstore.tests.rest;
 
 import static io.seqstore.tests.cli.CommandResult.runSeqstore;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import co.elastic.clients.elasticsearch.ElasticsearchClient;
@@ -8,6 +9,7 @@ import co.elastic.clients.elasticsearch._types.Level;
 import co.elastic.clients.elasticsearch._types.Refresh;
 import co.elastic.clients.json.jackson.JacksonJsonpMapper;
 import co.elastic.clients.transport.rest_client.RestClientTransport;
+import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
@@ -199,6 +201,50 @@ class JavaClientEndpointsIT {
                 () -> client.snapshot()
                         .delete(request -> request.repository("backup").snapshot("first")),
                 () -> client.snapshot().deleteRepository(request -> request.name("backup")));
+    }
+
+    @Test
+    void decodesBackgroundTasksAndSamples() throws IOException {
+        client.index(
+                request -> request.index("background").refresh(Refresh.True).withJson(readJson("{'a':'b'}")));
+        String search = """
+                {'query':{'term':{'a':{'value':'b','_name':'named'}}},'post_filter':{'match_all':{}},'aggs':{
+                 'sample':{'sampler':{},'aggs':{'rare':{'rare_terms':{'field':'a.keyword'}}}}}}""";
+        String id = client.asyncSearch()
+                .submit(
+                        request -> request.index("background")
+                                .keepOnCompletion(true)
+                                .withJson(readJson(search)),
+                        JsonNode.class)
+                .id();
+        var response = client.asyncSearch()
+                .get(request -> request.id(id).waitForCompletionTimeout(time -> time.time("1m")), JsonNode.class)
+                .response();
+        assertThat(response.hits().hits().getFirst().matchedQueries()).isNotEmpty();
+        assertThat(response.aggregations()
+                        .get("sample")
+                        .sampler()
+                        .aggregations()
+                        .get("rare")
+                        .srareterms()
+                        .buckets()
+                        .array())
+                .hasSize(1);
+        String taskId = client.deleteByQuery(
+                        request -> request.index("background").q("a:c").waitForCompletion(false))
+                .task();
+        assertSuccess(
+                () -> client.asyncSearch().status(request -> request.id(id)),
+                () -> client.asyncSearch().delete(request -> request.id(id)),
+                () -> client.asyncSearch()
+                        .submit(request -> request.waitForCompletionTimeout(time -> time.time("0s")), JsonNode.class),
+                () -> client.indices()
+                        .validateQuery(
+                                request -> request.index("background").q("a:b").explain(true)),
+                () -> client.fieldCaps(
+                        request -> request.index("background").fields("*").includeEmptyFields(false)),
+                () -> client.tasks().get(request -> request.taskId(taskId).waitForCompletion(true)),
+                () -> client.indices().delete(request -> request.index("background")));
     }
 
     @Test

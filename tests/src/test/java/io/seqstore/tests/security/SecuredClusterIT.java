@@ -220,6 +220,18 @@ class SecuredClusterIT {
     }
 
     @Test
+    void showsAnAsyncSearchOnlyToItsCaller() {
+        JsonClient owner = createIndexKey("logs-*", "read");
+        String parameters = "/_async_search?keep_on_completion=true&wait_for_completion_timeout=1m";
+        String path = "/_async_search/"
+                + owner.post("/logs-a" + parameters).requireSuccess().path("id").asText();
+
+        assertThat(createIndexKey("logs-*", "read").get(path).status()).isEqualTo(404);
+        assertThat(owner.post("/private" + parameters).status()).isEqualTo(403);
+        owner.get(path).requireSuccess();
+    }
+
+    @Test
     void readerSeesOnlyItsIndices() {
         admin.put(
                         "/_security/role/log-reader",

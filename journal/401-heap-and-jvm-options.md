@@ -1,5 +1,7 @@
 # Initial heap and compiler options
 
+**Replaced for heaps of 1 GB or more** by [a fixed heap](710-fixed-heap.md).
+
 G1 grows the heap only while pauses take over 1% of the time, so at the user's load a 4 GB heap stayed near 230 MB and was collected
 about once a second. No JVM option derives the initial size from `-Xmx`, so the launcher and `cluster start` do:
 **a quarter of the maximum, between 192 and 512 MB.** Nothing changes up to 768 MB, or where no heap is given.

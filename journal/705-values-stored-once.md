@@ -77,6 +77,20 @@ Unpacking several values per load came before the run on container logs, and sho
 Since the index keeps its ordinals, the sealed ones were made smaller: a tier of 2 bits marks a first occurrence, or selects one of three widths. The sources take 44.3 bytes for 45.5 on the reference corpus, and 93.2 for 94.5 on `bench`.
 Sealing took about 0.1 µs more on `bench`, and a sealed get 1 to 8 µs more. A Huffman code of the widths would save about 0.5 bytes more by its entropy, and was not built. Numbers keep plain packing, because searches scan them.
 
+## Totals
+
+`scripts/measure-disk` on 3M documents, in bytes per document and copy. The second row also has the hashed tokens of text fields.
+
+| Sources + index | Reference corpus (target 70) | Container logs (target 25) |
+|---|---|---|
+| Omitted numbers and shared ordinals | 45.6 + 41.5 = 87.1 | 9.3 + 29.2 = 38.5 |
+| Also tiers and hashed tokens | 44.4 + 28.8 = **73.2** | 9.3 + 14.3 = **23.5** |
+
+The reference corpus misses its target by less than its keyword ordinals. The OpenSSH lines were not measured.
+
+Indexing takes as long as before. The lowest of eight runs on 200,000 documents, in µs and (index bytes), before and after: reference corpus 2.7 (47.5) and 2.7 (41.4), container logs 3.0 (33.5) and 3.0 (25.9),
+`nested` 4.0 (78.3) and 3.9 (72.3). `wide` gains nothing: 21.8 (269.6) both times. The expected gain from writing fewer columns did not appear.
+
 ## Remaining costs
 
 - One number with an exponent turns its sealed column into text, so the omitted blocks among those 32,768 rows are parsed. That was not timed.

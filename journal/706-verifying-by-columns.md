@@ -33,6 +33,9 @@ On container logs the comparison saves almost nothing: decoding the templates is
 
 A get decodes only its own integer, id or dictionary entry from the first page that it needs. What remains is zstd on one page of text.
 
+Through HTTP, one alternation with release 0.3.0 on four shared cores, at a load average of 60 to 90: `mget` took 33.7 µs of CPU per document for 32.4, at 39,000 documents/s for 59,000. `overwrite` took 40.4 µs for 25.5, at
+121,000 documents/s for 156,000. `get-uniform` was not repeated.
+
 ## Not done
 
 - **Sealing and indexing in one pass.** Loading and merging the columns, which is all that the two have in common apart from text, is 13 to 29% of sealing, or 0.2 to 0.4 µs. The indexer runs on a search's demand and the sealer on size,

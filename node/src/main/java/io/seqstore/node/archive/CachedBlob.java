@@ -1,5 +1,7 @@
 package io.seqstore.node.archive;
 
+import org.jspecify.annotations.Nullable;
+
 import io.seqstore.common.RemoteFile;
 import java.nio.file.Path;
 import java.util.Map;
@@ -9,6 +11,11 @@ import java.util.concurrent.ConcurrentHashMap;
 final class CachedBlob implements RemoteFile {
     private static final int REGION_CHUNK_COUNT = 256;
     private static final int REGION_BYTES = REGION_CHUNK_COUNT * ChunkedBlob.CHUNK_BYTES;
+
+    private static final ThreadLocal<@Nullable Scan> CURRENT_SCAN = new ThreadLocal<>();
+
+    /** @param directory identifies the blob, and does not retain it */
+    private record Scan(Path directory, ScanDetector detector) {}
 
     private final CachedFile.Context context;
     private final ChunkedBlob blob;
@@ -24,6 +31,7 @@ final class CachedBlob implements RemoteFile {
     @Override
     public byte[] readRange(long offset, int length) {
         blob.requireRange(offset, length);
+        readAhead(offset);
         if (length > 0 && getRemainingBytes(offset) >= length) {
             return getRegion(offset).readRange(offset, length);
         }
@@ -47,6 +55,18 @@ final class CachedBlob implements RemoteFile {
 
     void close() {
         regions.values().forEach(CachedFile::close);
+    }
+
+    private void readAhead(long offset) {
+        Scan scan = CURRENT_SCAN.get();
+        if (scan == null || !scan.directory.equals(directory)) {
+            scan = new Scan(directory, new ScanDetector());
+            CURRENT_SCAN.set(scan);
+        }
+        ScanDetector.Range range = offset < blob.length() ? scan.detector.recordRead(offset, getRegion(offset).hasRange(offset, 1)) : null;
+        if (range != null) {
+            prefetchRange(range.offset(), range.length());
+        }
     }
 
     private static int getRemainingBytes(long offset) {

@@ -110,3 +110,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Snapshot policy {{ $labels.policy }} is six hours overdue, or cannot delete its expired snapshots."
+      - alert: SeqstoreArchiveUnreadable
+        expr: rate(seqstore_archive_failed_requests_total[5m]) > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "Searches on {{ $labels.instance }} cannot read archived indices from their repository."
+      - alert: SeqstoreArchiveDelayed
+        expr: seqstore_archive_delayed_jobs > 0
+        for: 1h
+        labels: {severity: warning}
+        annotations:
+          summary: "An index cannot be archived, or an archive deleted. See GET /*/_ilm/explain."

@@ -178,7 +178,7 @@ public final class AdminService implements AutoCloseable {
 
     private CompletableFuture<CopyCounts> maintainIndices(
             Collection<IndexMetadata> indices, CopyMaintenance.Action action) {
-        int totalCopyCount = CopyCounts.countCopies(indices);
+        int totalCopyCount = CopyCounts.countLocalCopies(indices);
         Map<String, List<ShardId>> shardsByNode = groupShardsByNode(indices);
         if (action == CopyMaintenance.Action.FORCE_MERGE) {
             // The log of a node that held a copy earlier can still have its sources.

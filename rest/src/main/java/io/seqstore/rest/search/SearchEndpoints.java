@@ -1,5 +1,7 @@
 package io.seqstore.rest.search;
 
+import io.seqstore.node.admin.CopyCounts;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
@@ -132,10 +134,7 @@ public final class SearchEndpoints {
         response.putObject("_shards")
                 .put(
                         "total",
-                        indices.stream()
-                                .mapToInt(index ->
-                                        index.getShardCount() * index.settings().getCopyCount())
-                                .sum())
+                        CopyCounts.countLocalCopies(indices))
                 .put("successful", counts.successfulCopies())
                 .put("failed", counts.failedCopies());
         return RestResponse.ofJson(response);

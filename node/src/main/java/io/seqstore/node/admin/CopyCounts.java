@@ -7,7 +7,9 @@ import java.util.Collection;
 public record CopyCounts(int total, int successful, int failed) {
     /** An archived index has no copy to refresh, flush or merge. */
     public static int countLocalCopies(Collection<IndexMetadata> indices) {
-        return countCopies(indices.stream().filter(index -> index.settings().getArchive() == null).toList());
+        return countCopies(indices.stream()
+                .filter(index -> index.settings().getArchive() == null)
+                .toList());
     }
 
     public static int countCopies(Collection<IndexMetadata> indices) {

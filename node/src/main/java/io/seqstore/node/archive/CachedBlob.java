@@ -1,11 +1,10 @@
 package io.seqstore.node.archive;
 
-import org.jspecify.annotations.Nullable;
-
 import io.seqstore.common.RemoteFile;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** A blob that is read by copying, in regions that are evicted one by one. Thread-safe. */
 final class CachedBlob implements RemoteFile {
@@ -63,7 +62,9 @@ final class CachedBlob implements RemoteFile {
             scan = new Scan(directory, new ScanDetector());
             CURRENT_SCAN.set(scan);
         }
-        ScanDetector.Range range = offset < blob.length() ? scan.detector.recordRead(offset, getRegion(offset).hasRange(offset, 1)) : null;
+        ScanDetector.Range range = offset < blob.length()
+                ? scan.detector.recordRead(offset, getRegion(offset).hasRange(offset, 1))
+                : null;
         if (range != null) {
             prefetchRange(range.offset(), range.length());
         }

@@ -1,6 +1,7 @@
 package io.seqstore.node.archive;
 
 import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the read-ahead for the reads of one thread from stored batches. A scan of one column reads a few pages of each block, so it leaves
  * no run of loaded chunks from which {@link CachedFile} would read ahead. Not thread-safe.
@@ -25,7 +26,8 @@ final class ScanDetector {
     private boolean hasMissed;
 
     /** Returns what to fetch after a read at {@code offset}, or null. A scan that has found everything in the cache fetches nothing. */
-    @Nullable Range recordRead(long offset, boolean isCached) {
+    @Nullable
+    Range recordRead(long offset, boolean isCached) {
         if (offset < startOffset - MAX_STEP_BYTES || offset > furthestOffset + MAX_STEP_BYTES) {
             startOffset = furthestOffset = prefetchedOffset = offset;
             stepCount = 0;
@@ -38,7 +40,10 @@ final class ScanDetector {
         furthestOffset = offset;
         long scannedBytes = offset - startOffset;
         long windowBytes = Math.min(MAX_WINDOW_BYTES, WINDOW_FACTOR * scannedBytes);
-        if (++stepCount < MIN_STEP_COUNT || !hasMissed || scannedBytes < MIN_SCAN_BYTES || prefetchedOffset - offset > windowBytes * 3 / 4) {
+        if (++stepCount < MIN_STEP_COUNT
+                || !hasMissed
+                || scannedBytes < MIN_SCAN_BYTES
+                || prefetchedOffset - offset > windowBytes * 3 / 4) {
             return null;
         }
         long start = Math.max(offset, prefetchedOffset);

@@ -1,5 +1,7 @@
 package io.seqstore.node.archive;
+
 import static org.assertj.core.api.Assertions.assertThat;
+
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 

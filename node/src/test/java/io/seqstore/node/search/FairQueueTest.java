@@ -78,6 +78,20 @@ class FairQueueTest {
     }
 
     @Test
+    void suspendedJobsLeaveTheirSlotsToOthers() {
+        Search suspended = startSearch(1, SLOT_COUNT, 10);
+        advanceClock(1);
+        List<Job> suspendedJobs = List.copyOf(startedJobs);
+        suspendedJobs.forEach(job -> queue.suspendJob(job, nowMillis * MILLISECOND));
+        startedJobs.clear();
+
+        assertThat(awaitLatency(startSearch(1, SLOT_COUNT, 11))).isEqualTo(11);
+
+        suspendedJobs.forEach(queue::resumeJob);
+        assertThat(awaitLatency(suspended)).isEqualTo(21);
+    }
+
+    @Test
     void occasionalSearchOnAnotherIndexRunsAsIfAlone() {
         for (int index = 0; index < 100; index++) {
             startSearch(1, 6, 5_000);

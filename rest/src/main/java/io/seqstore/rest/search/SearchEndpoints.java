@@ -1,12 +1,11 @@
 package io.seqstore.rest.search;
 
-import io.seqstore.node.admin.CopyCounts;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.Node;
+import io.seqstore.node.admin.CopyCounts;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexOptions;
 import io.seqstore.node.search.SearchResult;
@@ -132,9 +131,7 @@ public final class SearchEndpoints {
                 indices.stream().flatMap(index -> index.getShardIds().stream()).toList());
         ObjectNode response = Json.MAPPER.createObjectNode();
         response.putObject("_shards")
-                .put(
-                        "total",
-                        CopyCounts.countLocalCopies(indices))
+                .put("total", CopyCounts.countLocalCopies(indices))
                 .put("successful", counts.successfulCopies())
                 .put("failed", counts.failedCopies());
         return RestResponse.ofJson(response);

@@ -118,6 +118,7 @@ class ArchivedSearchIT {
         List<JsonNode> expected = readAnswers("logs", bodies, ids);
         assertThat(expected.subList(0, bodies.size()))
                 .allMatch(answer -> answer.at("/hits/total/value").asInt() > 0);
+        List<JsonNode> expectedRows = readRows();
         JsonNode firstPage = client.post("/logs/_search?scroll=5m", "{\"size\":5000,\"sort\":[\"_doc\"]}")
                 .requireSuccess();
         String pointInTime = client.post("/logs/_pit?keep_alive=5m")
@@ -129,6 +130,7 @@ class ArchivedSearchIT {
 
         assertThat(readScroll(firstPage)).isEqualTo(LOG_COUNT);
         assertThat(countInPointInTime(pointInTime)).isEqualTo(LOG_COUNT);
+        assertSameAnswers(expectedRows, readRows());
         assertSameAnswers(expected, readAnswers("logs", bodies, ids));
         assertThat(readScroll(client.post("/logs/_search?scroll=5m", "{\"size\":5000,\"sort\":[\"_doc\"]}")
                         .requireSuccess()))
@@ -212,6 +214,12 @@ class ArchivedSearchIT {
                 .containsOnly("p STARTED");
         assertThat(client.get("/small/_stats").requireSuccess().path("_shards").toString())
                 .isEqualTo("{\"total\":4,\"successful\":4,\"failed\":0}");
+        assertThat(List.of("_refresh", "_flush", "_forcemerge"))
+                .allSatisfy(action -> assertThat(client.post("/small/" + action)
+                                .requireSuccess()
+                                .path("_shards")
+                                .toString())
+                        .isEqualTo("{\"total\":0,\"successful\":0,\"failed\":0}"));
         assertThat(client.get("/small/_ilm/explain")
                         .requireSuccess()
                         .at("/indices/small/phase")
@@ -368,6 +376,16 @@ class ArchivedSearchIT {
             answers.add(client.get("/" + index + "/" + path).getJson());
         }
         return answers;
+    }
+
+    private static List<JsonNode> readRows() {
+        return Stream.of(
+                        "WHERE level == \"level-3\" | SORT number DESC | LIMIT 700",
+                        "STATS SUM(bytes), MAX(trace), MAX(LENGTH(message)) BY level | SORT level")
+                .map(query -> client.post("/_query", Map.of("query", "FROM logs | " + query))
+                        .requireSuccess()
+                        .required("values"))
+                .toList();
     }
 
     private static void assertSameAnswers(List<JsonNode> expected, List<JsonNode> actual) {

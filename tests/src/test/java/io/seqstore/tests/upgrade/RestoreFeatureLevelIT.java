@@ -44,6 +44,14 @@ class RestoreFeatureLevelIT {
                     "readonly",
                     "/_ilm/policy/p {'policy':{'phases':{'warm':{'actions':{'readonly':{}}}}}}",
                     "/_ilm/policy/p"),
+            new Feature(
+                    "searchable-snapshot",
+                    "/_ilm/policy/p {'policy':{'phases':{'cold':{'actions':{'searchable_snapshot':{'snapshot_repository':'backups'}}}}}}",
+                    "/_ilm/policy/p"),
+            new Feature(
+                    "wait-for-snapshot",
+                    "/_ilm/policy/p {'policy':{'phases':{'delete':{'actions':{'wait_for_snapshot':{'policy':'daily'}}}}}}",
+                    "/_ilm/policy/p"),
             new Feature("later-mapping", """
                     /app {'settings':{'analysis.analyzer.words.tokenizer':'whitespace'}}
                     /app/_doc/1 {}
@@ -75,6 +83,9 @@ class RestoreFeatureLevelIT {
                 softly.assertThat(response.text()).as(feature.snapshotName).contains("needs feature level 3");
             }));
 
+            assertThat(client.post(REPOSITORY + "/write-block/_mount" + WAIT, Map.of("index", "app"))
+                            .text())
+                    .contains("needs feature level 3");
             assertThat(readCatalog(client)).isEqualTo(emptyCatalog);
             restoreSnapshot(client, "compatible").requireSuccess();
             assertThat(client.get("/_index_template/optional").status()).isEqualTo(200);

@@ -65,6 +65,7 @@ public final class PrimaryWarmup implements AutoCloseable {
     private void runWarmup() {
         WarmupSchedule.Sample first = takeSample();
         WarmupSchedule schedule = new WarmupSchedule(first);
+        steps.updateBusiestCopy();
         try {
             while (!outcome.isDone()) {
                 WarmupSchedule.Sample sample = takeSample();

@@ -9,10 +9,10 @@ final class WarmupSchedule {
     /** A rolling restart waits for the warm-up of each node. */
     static final long MAX_DURATION_MILLIS = 30_000;
 
-    /** The rates are averages over this time, which is also the shortest warm-up. */
+    /** The compilers are judged over this time, which is also the shortest warm-up. */
     static final long WINDOW_MILLIS = 3_000;
 
-    /** Interpreted code indexes this many operations per second on a fraction of a core. */
+    /** Interpreted code indexes this many operations per second on a fraction of a core. It is an average over the whole warm-up, since an overloaded cluster stalls. */
     private static final long MIN_WRITE_RATE = 2_000;
 
     /** The share of the time for which a JVM compiles under real traffic, once its hot code is compiled. */
@@ -35,9 +35,11 @@ final class WarmupSchedule {
     }
 
     private final Deque<Sample> samples = new ArrayDeque<>();
+    private final Sample first;
     private Sample windowStart;
 
     WarmupSchedule(Sample first) {
+        this.first = first;
         windowStart = first;
     }
 
@@ -51,7 +53,8 @@ final class WarmupSchedule {
         if (sample.hasPrimary) {
             return Optional.of(Outcome.PROMOTED);
         } else if (elapsedMillis >= WINDOW_MILLIS
-                && 1_000 * (sample.operationCount - windowStart.operationCount) < MIN_WRITE_RATE * elapsedMillis) {
+                && 1_000 * (sample.operationCount - first.operationCount)
+                        < MIN_WRITE_RATE * (sample.nowMillis - first.nowMillis)) {
             return Optional.of(Outcome.FEW_WRITES);
         } else if (elapsedMillis >= WINDOW_MILLIS
                 && windowStart.searchCount > 0

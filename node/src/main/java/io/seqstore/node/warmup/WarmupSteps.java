@@ -21,10 +21,10 @@ import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.lucene.util.BytesRef;
@@ -45,6 +45,7 @@ final class WarmupSteps {
     /** Searches stay on one copy, because each searched copy builds a tail. */
     private @Nullable LocalCopy searchedCopy;
 
+    private @Nullable LocalCopy busiestCopy;
     private long buildNanos;
     private long searchNanos;
     private int buildCount;
@@ -57,7 +58,7 @@ final class WarmupSteps {
         this.searches = searches;
     }
 
-    /** Gives building and searching equal time. Returns false if no copy has its search index yet. */
+    /** Gives building and searching equal time. Returns false if no written copy has its search index yet. */
     boolean runNextStep() throws IOException, InterruptedException {
         long startNanos = System.nanoTime();
         LocalCopy searched = searchedCopy;
@@ -69,8 +70,9 @@ final class WarmupSteps {
             }
             return true;
         }
-        LocalCopy copy = selectBusiestCopy();
-        if (copy == null) {
+        updateBusiestCopy();
+        LocalCopy copy = busiestCopy;
+        if (copy == null || !indexing.isSearchReady(copy.shardId())) {
             return false;
         }
         if (searched == null || !indexing.isSearchReady(searched.shardId())) {
@@ -90,19 +92,21 @@ final class WarmupSteps {
         return buildCount + " segments and " + searchCount + " searches";
     }
 
-    /** Returns the copy with the most operations since the last call, which are not sealed yet. */
-    private @Nullable LocalCopy selectBusiestCopy() {
-        Map<LocalCopy, Long> growthByCopy = new HashMap<>();
+    /**
+     * Selects the search-ready copy with the most operations since the last call, which are not sealed yet. A copy without writes is
+     * never selected, because its files may be cold or archived.
+     */
+    void updateBusiestCopy() {
+        long maxGrowth = 0;
         for (LocalCopy copy : copies.getCopies()) {
             long checkpoint = copy.history().getStableCheckpoint();
-            Long previousCheckpoint = checkpointsByShard.put(copy.shardId(), checkpoint);
-            if (indexing.isSearchReady(copy.shardId()) && copy.history().getLiveDocumentCount() > 0) {
-                growthByCopy.put(copy, checkpoint - (previousCheckpoint == null ? 0 : previousCheckpoint));
+            long growth = checkpoint
+                    - Objects.requireNonNullElse(checkpointsByShard.put(copy.shardId(), checkpoint), checkpoint);
+            if (growth > maxGrowth && indexing.isSearchReady(copy.shardId())) {
+                maxGrowth = growth;
+                busiestCopy = copy;
             }
         }
-        return growthByCopy.keySet().stream()
-                .max(Comparator.comparing(growthByCopy::get))
-                .orElse(null);
     }
 
     private void buildAndDiscard(LocalCopy copy) throws IOException {

@@ -31,11 +31,12 @@ class WarmupScheduleTest {
     }
 
     @Test
-    void endsWithoutWritesButNotBetweenTwoBulks() {
+    void endsOnceTheAverageWriteRateIsLow() {
         assertThat(advanceOneSecond(0, 900)).isEmpty();
-        assertThat(advanceOneSecond(10_000, 900)).isEmpty();
-        assertThat(advanceOneSecond(0, 900)).isEmpty();
-        assertThat(advanceOneSecond(0, 900)).isEmpty();
+        assertThat(advanceOneSecond(20_000, 900)).isEmpty();
+        for (int second = 3; second <= 10; second++) {
+            assertThat(advanceOneSecond(0, 900)).isEmpty();
+        }
         assertThat(advanceOneSecond(0, 900)).contains(Outcome.FEW_WRITES);
     }
 

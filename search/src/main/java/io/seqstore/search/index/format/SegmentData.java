@@ -19,11 +19,11 @@ public final class SegmentData {
     public static final int FORMAT_VERSION = 11;
 
     static final int MAGIC = 0x47455351;
-    static final int PAGE_SHIFT = 14;
+    static final int PAGE_SHIFT = 13;
     static final int PAGE_BYTES = 1 << PAGE_SHIFT;
 
     private static final int TRAILER_BYTES = 12;
-    private static final int MAX_SCAN_RUN_PAGES = 64;
+    private static final int MAX_SCAN_RUN_PAGES = 128;
     private static final ThreadLocal<byte[]> PAGE_BUFFERS = ThreadLocal.withInitial(() -> new byte[PAGE_BYTES]);
 
     final MappedBytes data;

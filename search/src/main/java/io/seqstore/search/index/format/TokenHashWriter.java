@@ -79,7 +79,7 @@ public final class TokenHashWriter {
         if (shapes.find(shape) >= 0) {
             return true;
         }
-        if (shape.length > TokenShapes.MAX_SHAPE_BYTES || shapes.size() >= MAX_SHAPE_COUNT) {
+        if (shape.length > TokenShapes.MAX_SHAPE_BYTES || shapes.size() >= MAX_SHAPE_COUNT || isDottedName(shape)) {
             return false;
         }
         int hash = StringHelper.murmurhash3_x86_32(shape, 0);
@@ -92,6 +92,15 @@ public final class TokenHashWriter {
         slotCounts[slot] = 0;
         shapes.add(shape);
         return true;
+    }
+
+    /** Addresses, host names and versions keep their terms: users search them by prefix, which would scan the sources. */
+    private static boolean isDottedName(BytesRef shape) {
+        int dotCount = 0;
+        for (int index = 0; index < shape.length; index++) {
+            dotCount += shape.bytes[index] == '.' ? 1 : 0;
+        }
+        return dotCount > 1;
     }
 
     /** Returns whether the admitted tokens, with {@code count} occurrences, are worth hashing. */

@@ -3,7 +3,7 @@
  * integers are little-endian, and "packed" means consecutive values of one bit width, lowest bit first.
  *
  * <pre>
- * segment    = content crc32c:i32* contentLength:i32 formatVersion:i32 magic:i32     one CRC per 16 KiB of content
+ * segment    = content crc32c:i32* contentLength:i32 formatVersion:i32 magic:i32     one CRC per 8 KiB of content
  * content    = field* FieldEntry* firstEntryOffset:i32
  * field      = [terms [[tokenHashes] templateNorm:u8*] groupIndex | hashes] values:column [documents:column]
  * </pre>

@@ -64,7 +64,8 @@ public final class TermSetQuery extends Query {
                 .rewrite(searcher, query)
                 .createWeight(searcher, scoreMode, boost);
         return new ConstantScoreWeight(this, boost) {
-            private @Nullable ValuePattern pattern;
+            private @Nullable ByteRunAutomaton automaton;
+ private @Nullable ValuePattern pattern;
 
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
@@ -95,7 +96,7 @@ public final class TermSetQuery extends Query {
                     return createSupplier(
                             column.leaf, column.createIterator(keyword.findDocuments(Set.copyOf(listedTerms))));
                 }
-                return keyword.hashes.mayMatch(getPattern().automaton)
+                return keyword.hashes.mayMatch(getAutomaton())
                         ? createScanSupplier(column, () -> {
                             RequiredText required = getPattern().requiredText;
                             FixedBitSet candidates = required == null ? null : keyword.findContainers(required);
@@ -117,7 +118,7 @@ public final class TermSetQuery extends Query {
                             },
                             scoreMode);
                 }
-                return text.hashes.mayMatch(getPattern().automaton)
+                return text.hashes.mayMatch(getAutomaton())
                         ? createScanSupplier(
                                 text.column,
                                 () -> new SourceScanIterator(text.column, getPattern(), null, postings.get()))
@@ -141,9 +142,16 @@ public final class TermSetQuery extends Query {
                         scoreMode);
             }
 
+            private ByteRunAutomaton getAutomaton() {
+                if (automaton == null) {
+                    automaton = createAutomaton();
+                }
+                return automaton;
+            }
+
             private ValuePattern getPattern() {
                 if (pattern == null) {
-                    pattern = new ValuePattern(createAutomaton());
+                    pattern = new ValuePattern(getAutomaton());
                 }
                 return pattern;
             }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Matches an automaton on values from the sources: on a whole keyword, or on each token of a text. Not thread-safe. */
 final class ValuePattern {
-    final ByteRunAutomaton automaton;
+    private final ByteRunAutomaton automaton;
     final @Nullable RequiredText requiredText;
     private final ShiftAutomaton firstStates;
 

@@ -126,6 +126,8 @@ class HashedTokensTest extends LocalSearchTestBase {
                         countSourceReads(
                                 "{'query':{'bool':{'filter':[{'wildcard':{'FIELD':'*47*'}},{'range':{'number':{'lt':100}}}]}}}"))
                 .isBetween(50, 300);
+        assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'wildcard':{'FIELD':'*dded*'}}}")).isBetween(1, DOCUMENT_COUNT / 20);
+        assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'regexp':{'FIELD':'.*dd[a-z]d.*'}}}")).isBetween(1, DOCUMENT_COUNT / 5);
     }
 
     private void createShard(long seed, boolean hasNorms) throws IOException {
@@ -223,6 +225,11 @@ class HashedTokensTest extends LocalSearchTestBase {
                 "{'prefix':{'FIELD':'" + identifier.substring(0, 3) + "'}}",
                 "{'wildcard':{'FIELD':'*" + identifier.substring(5, 9) + "*'}}",
                 "{'wildcard':{'FIELD':'*dde*'}}",
+"{'wildcard':{'FIELD':'*dded*'}}",
+"{'wildcard':{'FIELD':'*1cafe?*'}}",
+"{'regexp':{'FIELD':'.*(dd[a-z]d|beefa).*'}}",
+"{'match_phrase_prefix':{'FIELD':'user face'}}",
+"{'wildcard':{'FIELD.keyword':'*FACE*'}}",
                 "{'wildcard':{'FIELD':'blk_7*ü'}}",
                 "{'wildcard':{'FIELD':'*zq*'}}",
                 "{'regexp':{'FIELD':'17[0-9]{2}|10\\\\.[12]\\\\.7[0-9]\\\\..*'}}",
@@ -246,7 +253,9 @@ class HashedTokensTest extends LocalSearchTestBase {
         int readCount = 0;
         for (String query : createQueries()) {
             // Without a total, scorers skip the documents that cannot compete.
-            String total = random.nextBoolean() ? EXACT_TOTAL : "'track_total_hits':false,";
+            // The hits of a pattern have equal scores, so only its total shows a missing one.
+            boolean isTracked = random.nextBoolean() || query.matches(".*(wildcard|regexp|prefix|range|fuzzy|terms).*");
+            String total = isTracked ? EXACT_TOTAL : "'track_total_hits':false,";
             readCount += countSourceReads("{" + total + "'size':30,'query':" + query + "}");
         }
         return readCount;

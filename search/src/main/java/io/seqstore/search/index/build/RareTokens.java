@@ -64,10 +64,15 @@ final class RareTokens {
             int text = field.textIndices()[value];
             int document = field.documents().getDocument(value);
             for (int index = starts[text]; index < starts[text + 1]; index++) {
-                int hash = tokens[index] < 0 ? NO_HASH : hashes[tokens[index]];
-                entries[count] = TokenHashWriter.createEntry(hash, document);
-                count += ~hash >>> 31;
+                entries[count] = (long) document << Integer.SIZE | Integer.toUnsignedLong(tokens[index]);
+                count += tokens[index] < 0 ? 0 : ~hashes[tokens[index]] >>> 31;
             }
+        }
+        int[] offsets = field.terms().offsets();
+        for (int index = 0; index < count; index++) {
+            int id = (int) entries[index];
+            int document = (int) (entries[index] >>> Integer.SIZE);
+            entries[index] = writer.addOccurrence(field.terms().bytes(), offsets[id], offsets[id + 1] - offsets[id], hashes[id], document);
         }
         long[] scratch = buffers.longs.acquireArray(count);
         FieldEntry.HashedTokens written = writer.writeHashes(segmentWriter, entries, count, scratch);

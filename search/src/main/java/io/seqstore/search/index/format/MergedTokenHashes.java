@@ -60,7 +60,7 @@ final class MergedTokenHashes {
         int hash = TokenHashes.computeHash(term.bytes, term.offset, term.length);
         for (int index = 0; index < occurrences.length; index++) {
             entries[entryCount++] =
-                    TokenHashWriter.createEntry(hash, Occurrences.getDocument(occurrences.longs[index]));
+                    writer.addOccurrence(term.bytes, term.offset, term.length, hash,  Occurrences.getDocument(occurrences.longs[index]));
         }
         return true;
     }

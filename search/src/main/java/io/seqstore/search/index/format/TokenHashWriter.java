@@ -1,5 +1,8 @@
 package io.seqstore.search.index.format;
 
+import com.carrotsearch.hppc.LongArrayList;
+import java.util.Arrays;
+import java.util.PrimitiveIterator;
 import static io.seqstore.search.index.format.TokenHashes.GROUP_SHIFT;
 import static io.seqstore.search.index.format.TokenHashes.HASH_BITS;
 
@@ -54,7 +57,8 @@ public final class TokenHashWriter {
     private final byte[] slotCounts = new byte[1 << SLOT_BITS];
 
     private final List<Input> inputs = new ArrayList<>();
-    private int groupLength = 1 << GROUP_SHIFT;
+    private final LongArrayList gramEntries = new LongArrayList();
+ private int groupLength = 1 << GROUP_SHIFT;
     private long occurrenceCount;
 
     public TokenHashWriter(int segmentDocumentCount) {
@@ -66,7 +70,13 @@ public final class TokenHashWriter {
         return segmentDocumentCount >= MIN_DOCUMENT_COUNT && segmentDocumentCount >>> GROUP_SHIFT <= GROUP_MASK;
     }
 
-    public static long createEntry(int hash, int document) {
+    /** Returns the entry of an occurrence of an admitted token, and keeps those of its grams. */
+    public long addOccurrence(byte[] bytes, int offset, int length, int hash, int document) {
+        TokenShapes.forEachGram(bytes, offset, length, gram -> gramEntries.add(createEntry(gram, document)));
+        return createEntry(hash, document);
+    }
+
+    private static long createEntry(int hash, int document) {
         return (long) hash << HASH_SHIFT | (long) (document >>> GROUP_SHIFT) << ENTRY_GROUP_SHIFT;
     }
 
@@ -131,6 +141,9 @@ public final class TokenHashWriter {
     public FieldEntry.HashedTokens writeHashes(SegmentWriter writer, long[] entries, int count, long[] scratch)
             throws IOException {
         RadixSort.sortEntries(entries, 0, count, scratch);
+        RadixSort.sortEntries(gramEntries.buffer, 0, gramEntries.size(), new long[gramEntries.size()]);
+        PrimitiveIterator.OfLong grams = Arrays.stream(gramEntries.buffer, 0, gramEntries.size()).iterator();
+        inputs.add(new Input(_ -> grams.hasNext() ? convertEntry(grams.nextLong()) : SortedListCursor.END));
         PriorityQueue<Input> queue = new PriorityQueue<>(Comparator.comparingLong(input -> input.value));
         queue.addAll(inputs);
         SortedListWriter list = new SortedListWriter(writer.output);
@@ -138,8 +151,7 @@ public final class TokenHashWriter {
         for (int index = 0; index <= count; index++) {
             long value = index == count
                     ? SortedListCursor.END
-                    : (entries[index] >>> HASH_SHIFT) * groupCount
-                            + ((entries[index] >>> ENTRY_GROUP_SHIFT) & GROUP_MASK);
+                    : convertEntry(entries[index]);
             while (!queue.isEmpty() && queue.element().value < value) {
                 Input input = queue.remove();
                 previous = addDistinct(list, previous, input.value);
@@ -163,6 +175,10 @@ public final class TokenHashWriter {
                 occurrenceCount + count);
     }
 
+    private long convertEntry(long entry) {
+        return (entry >>> HASH_SHIFT) * groupCount + ((entry >>> ENTRY_GROUP_SHIFT) & GROUP_MASK);
+    }
+
     private static long addDistinct(SortedListWriter list, long previous, long value) throws IOException {
         if (value != previous) {
             list.addValue(value);
@@ -170,7 +186,7 @@ public final class TokenHashWriter {
         return value;
     }
 
-    /** The ascending values of a merge input, with the groups of the output. */
+    /** The ascending values of the grams or of a merge input, with the groups of the output. */
     private static final class Input {
         final LongUnaryOperator successors;
         long value;

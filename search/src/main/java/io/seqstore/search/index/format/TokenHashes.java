@@ -1,5 +1,10 @@
 package io.seqstore.search.index.format;
 
+import org.apache.lucene.util.FixedBitSet;
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Arrays;
+import java.util.Set;
 import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
@@ -37,10 +42,7 @@ public final class TokenHashes {
 
     /** Returns the ascending groups that may have hashed occurrences of {@code term}. */
     public int[] findGroups(BytesRef term) {
-        if (!TokenShapes.hasDigit(term.bytes, term.offset, term.length)) {
-            return IntsRef.EMPTY_INTS;
-        }
-        return openList().findMembers(computeHash(term.bytes, term.offset, term.length), HASH_BITS, getGroupCount());
+        return TokenShapes.hasDigit(term.bytes, term.offset, term.length) ? findHash(term) : IntsRef.EMPTY_INTS;
     }
 
     /** Returns the ascending documents of the ascending {@code groups}. */
@@ -56,9 +58,25 @@ public final class TokenHashes {
         return documents.toArray();
     }
 
-    /** Returns false if {@code automaton} accepts no hashed token. */
-    public boolean mayMatch(RunAutomaton automaton) {
-        return readShapes().stream().anyMatch(shape -> TokenShapes.mayMatch(shape, automaton));
+    /** Returns the documents that may have a hashed token that {@code pattern} matches, or null if any may. */
+    public @Nullable FixedBitSet findCandidates(ShapeMatcher pattern) {
+        Set<String> grams = new HashSet<>();
+        for (BytesRef shape : readShapes()) {
+            Set<String> required = pattern.findRequiredGrams(shape);
+            if (required == null) {
+                return null;
+            }
+            grams.addAll(required);
+        }
+        FixedBitSet documents = new FixedBitSet(tokens.segmentDocumentCount());
+        for (String gram : grams) {
+            Arrays.stream(listDocuments(findHash(new BytesRef(gram)))).forEach(documents::set);
+        }
+        return documents;
+    }
+
+    private int[] findHash(BytesRef text) {
+        return openList().findMembers(computeHash(text.bytes, text.offset, text.length), HASH_BITS, getGroupCount());
     }
 
     int getGroupCount() {

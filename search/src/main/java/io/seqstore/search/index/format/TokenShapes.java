@@ -1,5 +1,6 @@
 package io.seqstore.search.index.format;
 
+import java.util.function.IntConsumer;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.apache.lucene.util.BytesRef;
@@ -8,13 +9,17 @@ import org.apache.lucene.util.automaton.RunAutomaton;
 /**
  * The shape of a token keeps its bytes, but replaces each run of lowercase hexadecimal digits that has a decimal one by a symbol.
  * A field lists the few shapes of its hashed tokens, so that a pattern that fits none of them reads no source.
+ *
+ * <p>Words such as "added" fit any hexadecimal run. So the <i>grams</i> of a token, which are its runs of four letters from a to f, are
+ * hashed as tokens are. One in 50 digits of a random run starts one.
  */
 public final class TokenShapes {
     static final int MAX_SHAPE_BYTES = 64;
+ static final int GRAM_LENGTH = 4;
 
     // No digit of a token remains in its shape, so digits are free to be the symbols.
-    private static final byte DECIMAL_RUN = '0';
-    private static final byte HEX_RUN = '1';
+    static final byte DECIMAL_RUN = '0';
+    static final byte HEX_RUN = '1';
 
     private static final int DIGIT = 1;
     private static final int HEX_LETTER = 2;
@@ -62,18 +67,14 @@ public final class TokenShapes {
         return shapeLength;
     }
 
-    /** Returns false if {@code automaton} accepts no token of the shape. */
-    static boolean mayMatch(BytesRef shape, RunAutomaton automaton) {
-        BitSet states = new BitSet();
-        states.set(0);
-        for (int index = shape.offset; index < shape.offset + shape.length && !states.isEmpty(); index++) {
-            byte symbol = shape.bytes[index];
-            states = switch (symbol) {
-                case DECIMAL_RUN -> AutomatonStates.followRun(automaton, states, AutomatonStates.DIGITS);
-                case HEX_RUN -> AutomatonStates.followRun(automaton, states, AutomatonStates.LOWER_HEX_DIGITS);
-                default -> AutomatonStates.followByte(automaton, states, symbol);
-            };
+    /** Passes the hash of each gram of a token to {@code consumer}. */
+    static void forEachGram(byte[] bytes, int offset, int length, IntConsumer consumer) {
+        int letterCount = 0;
+        for (int index = offset; index < offset + length; index++) {
+            letterCount = (letterCount + 1) * (CLASSES[bytes[index] & 0xFF] / HEX_LETTER);
+            if (letterCount >= GRAM_LENGTH) {
+                consumer.accept(TokenHashes.computeHash(bytes, index + 1 - GRAM_LENGTH, GRAM_LENGTH));
+            }
         }
-        return states.stream().anyMatch(automaton::isAccept);
     }
 }

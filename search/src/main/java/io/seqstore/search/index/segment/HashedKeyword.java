@@ -93,7 +93,10 @@ final class HashedKeyword {
         }
         SegmentData data = column.leaf.segment.data;
         FieldEntry text = getTextParent();
-        if (text.hashedTokens() != null && new TokenHashes(data, text).mayMatch(word.getAutomaton())) {
+        FixedBitSet documents = text.hashedTokens() == null
+                ? new FixedBitSet(column.leaf.maxDoc())
+                : new TokenHashes(data, text).findCandidates(word.getShapeMatcher());
+        if (documents == null) {
             return null;
         }
         TermSetMatcher matcher = new TermSetMatcher(data, text, column.leaf.maxDoc());
@@ -105,8 +108,7 @@ final class HashedKeyword {
                 matcher.addTerm(terms);
             }
         }
-        FixedBitSet documents = new FixedBitSet(column.leaf.maxDoc());
-        documents.or(matcher.createIterator());
+ documents.or(matcher.createIterator());
         return documents;
     }
 

@@ -1,5 +1,7 @@
 package io.seqstore.search.index.segment;
 
+import org.apache.lucene.util.FixedBitSet;
+import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.TermCursor;
 import java.io.IOException;
@@ -29,12 +31,14 @@ public final class PrefixTerms {
         SegmentLeaf leaf = text.column.leaf;
         visitDictionary(new TermCursor(leaf.segment.data, text.column.field), prefix, consumer);
         ByteRunAutomaton automaton = new ByteRunAutomaton(PrefixQuery.toAutomaton(prefix), true);
-        if (text.hashes.mayMatch(automaton)) {
+        FixedBitSet candidates = text.hashes.findCandidates(new ShapeMatcher(automaton));
+        if (candidates == null || !candidates.scanIsEmpty()) {
             ValuePattern pattern = new ValuePattern(automaton);
             for (int start = 0; start < leaf.maxDoc(); start += WINDOW_SIZE) {
                 text.column.readRange(
                         start,
                         Math.min(leaf.maxDoc(), start + WINDOW_SIZE),
+                        candidates,
                         values -> pattern.findMatches(values, FieldLayout.TEXT, (term, _) -> consumer.accept(term)));
             }
         }

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.search.index.format.ShapeMatcher;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.carrotsearch.hppc.IntArrayList;
@@ -44,7 +45,7 @@ final class RequiredText {
     private final long firstBytes;
     private final long lastBytes;
     private final @Nullable RequiredText longestWord;
-    private @Nullable ByteRunAutomaton automaton;
+    private @Nullable ShapeMatcher shapeMatcher;
 
     private RequiredText(String text) {
         this.text = text.toLowerCase(Locale.ROOT);
@@ -93,15 +94,14 @@ final class RequiredText {
         return longestWord;
     }
 
-    /** Returns the automaton of the strings that contain the text in lowercase. */
-    ByteRunAutomaton getAutomaton() {
-        if (automaton == null) {
+    /** Returns the matcher of the tokens that contain the text. */
+    ShapeMatcher getShapeMatcher() {
+        if (shapeMatcher == null) {
             Automaton any = Automata.makeAnyBinary();
             Automaton containers = Operations.concatenate(List.of(any, Automata.makeBinary(new BytesRef(text)), any));
-            automaton = new ByteRunAutomaton(
-                    Operations.determinize(containers, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT), true);
-        }
-        return automaton;
+            shapeMatcher = new ShapeMatcher(new ByteRunAutomaton(Operations.determinize(containers, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT), true));
+ }
+ return shapeMatcher;
     }
 
     /**

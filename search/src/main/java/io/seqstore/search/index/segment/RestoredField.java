@@ -74,7 +74,7 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
             while (end < column.leaf.maxDoc() && builder.getMemoryRatio() < 1) {
                 int windowStart = end;
                 end = Math.min(column.leaf.maxDoc(), end + WINDOW_SIZE);
-                column.readRange(windowStart, end, list -> {
+                column.readRange(windowStart, end, null, list -> {
                     for (int index = 0; index < list.count; index++) {
                         finishDocuments(builder, list.owners[index] - start);
                         BytesRef value = list.getValue(index);

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import org.apache.lucene.util.FixedBitSet;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.format.FieldEntry;
@@ -40,11 +41,16 @@ final class SourceColumn {
         return builder.build().iterator();
     }
 
-    /** As {@link #readValues}, for the documents in {@code [start, end)}. */
-    void readRange(int start, int end, Consumer<ValueList> consumer) {
-        int[] documents = new int[end - start];
-        Arrays.setAll(documents, index -> start + index);
+    /** As {@link #readValues}, for the {@code candidates} in {@code [start, end)}, or all if that is null. Returns their number. */
+    int readRange(int start, int end, @Nullable FixedBitSet candidates, Consumer<ValueList> consumer) {
+        int[] documents = new int[candidates == null ? end - start : candidates.cardinality(start, end)];
+        if (candidates == null) {
+            Arrays.setAll(documents, index -> start + index);
+        } else {
+            candidates.intoArray(start, end, 0, documents);
+        }
         readValues(documents, consumer);
+        return documents.length;
     }
 
     /**

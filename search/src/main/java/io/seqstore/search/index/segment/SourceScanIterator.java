@@ -24,32 +24,34 @@ final class SourceScanIterator extends TwoPhaseIterator {
     private final @Nullable FixedBitSet candidates;
 
     /** The matches that the dictionary has, which need no source. */
-    private final DocIdSetIterator knownMatches;
+    private final FixedBitSet knownMatches;
 
     private final FixedBitSet windowMatches = new FixedBitSet(MAX_WINDOW_SIZE);
     private int windowStart;
     private int windowEnd;
 
-    /** @param candidates null if any document can match */
-    SourceScanIterator(
-            SourceColumn column,
-            ValuePattern pattern,
-            @Nullable FixedBitSet candidates,
-            DocIdSetIterator knownMatches) {
-        super(
-                candidates == null
-                        ? DocIdSetIterator.all(column.leaf.maxDoc())
-                        : new BitSetIterator(candidates, candidates.cardinality()));
+    /** @param candidates the other documents that may match, or null if any may */
+    SourceScanIterator(SourceColumn column, ValuePattern pattern, FixedBitSet knownMatches, @Nullable FixedBitSet candidates) {
+        super(createApproximation(knownMatches, candidates));
         this.candidates = candidates;
         this.column = column;
         this.pattern = pattern;
         this.knownMatches = knownMatches;
     }
 
+    private static DocIdSetIterator createApproximation(FixedBitSet knownMatches, @Nullable FixedBitSet candidates) {
+        if (candidates == null) {
+            return DocIdSetIterator.all(knownMatches.length());
+        }
+        FixedBitSet union = candidates.clone();
+        union.or(knownMatches);
+        return new BitSetIterator(union, union.cardinality());
+    }
+
     @Override
-    public boolean matches() throws IOException {
+    public boolean matches() {
         int document = approximation.docID();
-        if ((knownMatches.docID() < document ? knownMatches.advance(document) : knownMatches.docID()) == document) {
+        if (knownMatches.get(document)) {
             return true;
         }
         if (document >= windowEnd) {
@@ -60,26 +62,14 @@ final class SourceScanIterator extends TwoPhaseIterator {
             windowStart = document;
             windowEnd = Math.min(column.leaf.maxDoc(), document + size);
             windowMatches.clear();
-            int[] documents = listCandidates();
-            column.leaf.segment.restoredFields.recordScan(column.field, documents.length);
-            column.readValues(
-                    documents,
-                    values -> pattern.findMatches(
-                            values, column.field.layout(), (_, match) -> windowMatches.set(match - windowStart)));
+            int readCount = column.readRange(windowStart, windowEnd, candidates,
+                    values -> pattern.findMatches(values, column.field.layout(), (_, match) -> windowMatches.set(match - windowStart)));
+            column.leaf.segment.restoredFields.recordScan(column.field, readCount);
         }
         return windowMatches.get(document - windowStart);
     }
 
-    private int[] listCandidates() {
-        int[] documents =
-                new int[candidates == null ? windowEnd - windowStart : candidates.cardinality(windowStart, windowEnd)];
-        if (candidates == null) {
-            Arrays.setAll(documents, index -> windowStart + index);
-        } else {
-            candidates.intoArray(windowStart, windowEnd, 0, documents);
-        }
-        return documents;
-    }
+    
 
     @Override
     public float matchCost() {

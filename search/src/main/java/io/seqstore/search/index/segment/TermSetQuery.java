@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
@@ -66,6 +67,7 @@ public final class TermSetQuery extends Query {
         return new ConstantScoreWeight(this, boost) {
             private @Nullable ByteRunAutomaton automaton;
  private @Nullable ValuePattern pattern;
+ private @Nullable ShapeMatcher shapeMatcher;
 
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
@@ -100,7 +102,7 @@ public final class TermSetQuery extends Query {
                         ? createScanSupplier(column, () -> {
                             RequiredText required = getPattern().requiredText;
                             FixedBitSet candidates = required == null ? null : keyword.findContainers(required);
-                            return new SourceScanIterator(column, getPattern(), candidates, DocIdSetIterator.empty());
+                            return new SourceScanIterator(column, getPattern(), new FixedBitSet(column.leaf.maxDoc()), candidates);
                         })
                         : null;
             }
@@ -118,11 +120,18 @@ public final class TermSetQuery extends Query {
                             },
                             scoreMode);
                 }
-                return text.hashes.mayMatch(getAutomaton())
-                        ? createScanSupplier(
-                                text.column,
-                                () -> new SourceScanIterator(text.column, getPattern(), null, postings.get()))
-                        : createPatternSupplier(leaf, leaf.segment.data, text.column.field);
+                if (shapeMatcher == null) {
+                    shapeMatcher = new ShapeMatcher(getAutomaton());
+                }
+                FixedBitSet candidates = text.hashes.findCandidates(shapeMatcher);
+                if (candidates != null && candidates.scanIsEmpty()) {
+                    return createPatternSupplier(leaf, leaf.segment.data, text.column.field);
+                }
+                return createScanSupplier(text.column, () -> {
+                    FixedBitSet knownMatches = new FixedBitSet(leaf.maxDoc());
+                    knownMatches.or(postings.get());
+                    return new SourceScanIterator(text.column, getPattern(), knownMatches, candidates);
+                });
             }
 
             private ScorerSupplier createScanSupplier(SourceColumn column, IOSupplier<SourceScanIterator> scan) {

@@ -112,7 +112,7 @@ class HashedTokensTest extends LocalSearchTestBase {
                 "{'match':{'FIELD':'failed 404 987654321987'}}",
                 "{'wildcard':{'FIELD':'*imeou*'}}",
                 "{'prefix':{'FIELD':'conn'}}",
-"{'prefix':{'FIELD':'10.1.17.'}}",
+                "{'prefix':{'FIELD':'10.1.17.'}}",
                 "{'fuzzy':{'FIELD':'timeuot'}}",
                 "{'match_phrase_prefix':{'FIELD':'user conn'}}",
                 "{'exists':{'field':'FIELD'}}",
@@ -126,8 +126,10 @@ class HashedTokensTest extends LocalSearchTestBase {
                         countSourceReads(
                                 "{'query':{'bool':{'filter':[{'wildcard':{'FIELD':'*47*'}},{'range':{'number':{'lt':100}}}]}}}"))
                 .isBetween(50, 300);
-        assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'wildcard':{'FIELD':'*dded*'}}}")).isBetween(1, DOCUMENT_COUNT / 20);
-        assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'regexp':{'FIELD':'.*dd[a-z]d.*'}}}")).isBetween(1, DOCUMENT_COUNT / 5);
+        assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'wildcard':{'FIELD':'*dded*'}}}"))
+                .isBetween(1, DOCUMENT_COUNT / 20);
+        assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'regexp':{'FIELD':'.*dd[a-z]d.*'}}}"))
+                .isBetween(1, DOCUMENT_COUNT / 5);
     }
 
     private void createShard(long seed, boolean hasNorms) throws IOException {
@@ -225,11 +227,11 @@ class HashedTokensTest extends LocalSearchTestBase {
                 "{'prefix':{'FIELD':'" + identifier.substring(0, 3) + "'}}",
                 "{'wildcard':{'FIELD':'*" + identifier.substring(5, 9) + "*'}}",
                 "{'wildcard':{'FIELD':'*dde*'}}",
-"{'wildcard':{'FIELD':'*dded*'}}",
-"{'wildcard':{'FIELD':'*1cafe?*'}}",
-"{'regexp':{'FIELD':'.*(dd[a-z]d|beefa).*'}}",
-"{'match_phrase_prefix':{'FIELD':'user face'}}",
-"{'wildcard':{'FIELD.keyword':'*FACE*'}}",
+                "{'wildcard':{'FIELD':'*dded*'}}",
+                "{'wildcard':{'FIELD':'*1cafe?*'}}",
+                "{'regexp':{'FIELD':'.*(dd[a-z]d|beefa).*'}}",
+                "{'match_phrase_prefix':{'FIELD':'user face'}}",
+                "{'wildcard':{'FIELD.keyword':'*FACE*'}}",
                 "{'wildcard':{'FIELD':'blk_7*ü'}}",
                 "{'wildcard':{'FIELD':'*zq*'}}",
                 "{'regexp':{'FIELD':'17[0-9]{2}|10\\\\.[12]\\\\.7[0-9]\\\\..*'}}",

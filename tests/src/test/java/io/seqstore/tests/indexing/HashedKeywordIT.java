@@ -136,8 +136,10 @@ class HashedKeywordIT {
         for (int id : new int[] {5, DOCUMENT_COUNT - 5}) {
             JsonNode hits = search.apply("{'query':{'term':{'trace.id.keyword':'" + tracesById.get(id) + "'}}}");
             assertThat(hits.findValuesAsText("_id")).containsExactly(String.valueOf(id));
-            hits = search.apply("{'highlight':{'fields':{'trace.id':{}}},'query':{'match_phrase':{'trace.id':'" + tracesById.get(id) + "'}}}");
-            assertThat(hits.at("/hits/0/highlight/trace.id/0").asText()).startsWith("<em>" + tracesById.get(id).substring(0, 8));
+            hits = search.apply("{'highlight':{'fields':{'trace.id':{}}},'query':{'match_phrase':{'trace.id':'"
+                    + tracesById.get(id) + "'}}}");
+            assertThat(hits.at("/hits/0/highlight/trace.id/0").asText())
+                    .startsWith("<em>" + tracesById.get(id).substring(0, 8));
             assertThat(hits.findValuesAsText("_id")).containsExactly(String.valueOf(id));
         }
         assertThat(search.apply("{'size':0,'query':{'wildcard':{'trace.id.keyword':'*ab-*'}}}")

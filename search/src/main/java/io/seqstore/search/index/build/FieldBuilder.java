@@ -45,10 +45,10 @@ abstract class FieldBuilder {
     /** Returns whether each document with a value in {@code other} has one in this field. */
     final boolean containsDocumentsOf(FieldBuilder other) {
         if (documents == null) {
- return other.valueCount == 0 || other.getDocument(other.valueCount - 1) < valueCount;
- }
- int index = 0;
- for (int otherIndex = 0; otherIndex < other.valueCount; otherIndex++) {
+            return other.valueCount == 0 || other.getDocument(other.valueCount - 1) < valueCount;
+        }
+        int index = 0;
+        for (int otherIndex = 0; otherIndex < other.valueCount; otherIndex++) {
             int document = other.getDocument(otherIndex);
             while (index < valueCount && getDocument(index) < document) {
                 index++;

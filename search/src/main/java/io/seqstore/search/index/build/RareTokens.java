@@ -72,7 +72,8 @@ final class RareTokens {
         for (int index = 0; index < count; index++) {
             int id = (int) entries[index];
             int document = (int) (entries[index] >>> Integer.SIZE);
-            entries[index] = writer.addOccurrence(field.terms().bytes(), offsets[id], offsets[id + 1] - offsets[id], hashes[id], document);
+            entries[index] = writer.addOccurrence(
+                    field.terms().bytes(), offsets[id], offsets[id + 1] - offsets[id], hashes[id], document);
         }
         long[] scratch = buffers.longs.acquireArray(count);
         FieldEntry.HashedTokens written = writer.writeHashes(segmentWriter, entries, count, scratch);

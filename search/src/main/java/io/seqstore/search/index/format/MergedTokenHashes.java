@@ -59,8 +59,8 @@ final class MergedTokenHashes {
         entries = ArrayUtil.growNoCopy(entries, selectedOccurrenceCount);
         int hash = TokenHashes.computeHash(term.bytes, term.offset, term.length);
         for (int index = 0; index < occurrences.length; index++) {
-            entries[entryCount++] =
-                    writer.addOccurrence(term.bytes, term.offset, term.length, hash,  Occurrences.getDocument(occurrences.longs[index]));
+            entries[entryCount++] = writer.addOccurrence(
+                    term.bytes, term.offset, term.length, hash, Occurrences.getDocument(occurrences.longs[index]));
         }
         return true;
     }

@@ -1,19 +1,20 @@
 package io.seqstore.search.index.format;
 
-import org.apache.lucene.util.BytesRef;
-import java.util.List;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import java.util.HashSet;
-import java.util.BitSet;
-import java.util.HashMap;
-import org.apache.lucene.util.automaton.RunAutomaton;
-import java.util.Set;
-import java.util.ArrayList;
 import static io.seqstore.search.index.format.TokenShapes.DECIMAL_RUN;
 import static io.seqstore.search.index.format.TokenShapes.GRAM_LENGTH;
 import static io.seqstore.search.index.format.TokenShapes.HEX_RUN;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.automaton.RunAutomaton;
+import org.jspecify.annotations.Nullable;
 
 /** Decides from their {@link TokenShapes} which hashed tokens a pattern can match. It serves many segments. Not thread-safe. */
 public final class ShapeMatcher {
@@ -36,7 +37,8 @@ public final class ShapeMatcher {
     }
 
     /** Returns grams of which each matching token of the shape has one. It has none if no token matches, and is null if there are no such grams. */
-    @Nullable Set<String> findRequiredGrams(BytesRef shape) {
+    @Nullable
+    Set<String> findRequiredGrams(BytesRef shape) {
         return gramsByShape
                 .computeIfAbsent(shape, _ -> Optional.ofNullable(mayMatch(shape) ? collectGrams(shape) : Set.of()))
                 .orElse(null);

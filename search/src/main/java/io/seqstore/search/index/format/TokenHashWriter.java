@@ -1,17 +1,17 @@
 package io.seqstore.search.index.format;
 
-import com.carrotsearch.hppc.LongArrayList;
-import java.util.Arrays;
-import java.util.PrimitiveIterator;
 import static io.seqstore.search.index.format.TokenHashes.GROUP_SHIFT;
 import static io.seqstore.search.index.format.TokenHashes.HASH_BITS;
 
+import com.carrotsearch.hppc.LongArrayList;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.BytesRef;
@@ -58,7 +58,7 @@ public final class TokenHashWriter {
 
     private final List<Input> inputs = new ArrayList<>();
     private final LongArrayList gramEntries = new LongArrayList();
- private int groupLength = 1 << GROUP_SHIFT;
+    private int groupLength = 1 << GROUP_SHIFT;
     private long occurrenceCount;
 
     public TokenHashWriter(int segmentDocumentCount) {
@@ -142,16 +142,15 @@ public final class TokenHashWriter {
             throws IOException {
         RadixSort.sortEntries(entries, 0, count, scratch);
         RadixSort.sortEntries(gramEntries.buffer, 0, gramEntries.size(), new long[gramEntries.size()]);
-        PrimitiveIterator.OfLong grams = Arrays.stream(gramEntries.buffer, 0, gramEntries.size()).iterator();
+        PrimitiveIterator.OfLong grams =
+                Arrays.stream(gramEntries.buffer, 0, gramEntries.size()).iterator();
         inputs.add(new Input(_ -> grams.hasNext() ? convertEntry(grams.nextLong()) : SortedListCursor.END));
         PriorityQueue<Input> queue = new PriorityQueue<>(Comparator.comparingLong(input -> input.value));
         queue.addAll(inputs);
         SortedListWriter list = new SortedListWriter(writer.output);
         long previous = -1;
         for (int index = 0; index <= count; index++) {
-            long value = index == count
-                    ? SortedListCursor.END
-                    : convertEntry(entries[index]);
+            long value = index == count ? SortedListCursor.END : convertEntry(entries[index]);
             while (!queue.isEmpty() && queue.element().value < value) {
                 Input input = queue.remove();
                 previous = addDistinct(list, previous, input.value);

@@ -1,17 +1,16 @@
 package io.seqstore.search.index.format;
 
-import org.apache.lucene.util.FixedBitSet;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Arrays;
-import java.util.Set;
 import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.wire.WireWriter;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
-import org.apache.lucene.util.automaton.RunAutomaton;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads the hashed tokens of a text field: {@code hash * groupCount + group} for each group of documents that has one, and their

@@ -1,10 +1,7 @@
 package io.seqstore.search.index.format;
 
-import java.util.function.IntConsumer;
 import java.util.Arrays;
-import java.util.BitSet;
-import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.automaton.RunAutomaton;
+import java.util.function.IntConsumer;
 
 /**
  * The shape of a token keeps its bytes, but replaces each run of lowercase hexadecimal digits that has a decimal one by a symbol.
@@ -15,7 +12,7 @@ import org.apache.lucene.util.automaton.RunAutomaton;
  */
 public final class TokenShapes {
     static final int MAX_SHAPE_BYTES = 64;
- static final int GRAM_LENGTH = 4;
+    static final int GRAM_LENGTH = 4;
 
     // No digit of a token remains in its shape, so digits are free to be the symbols.
     static final byte DECIMAL_RUN = '0';

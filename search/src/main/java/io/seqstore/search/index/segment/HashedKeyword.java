@@ -108,7 +108,7 @@ final class HashedKeyword {
                 matcher.addTerm(terms);
             }
         }
- documents.or(matcher.createIterator());
+        documents.or(matcher.createIterator());
         return documents;
     }
 

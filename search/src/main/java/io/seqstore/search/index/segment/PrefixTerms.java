@@ -1,8 +1,7 @@
 package io.seqstore.search.index.segment;
 
-import org.apache.lucene.util.FixedBitSet;
-import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.FieldLayout;
+import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.TermCursor;
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -11,6 +10,7 @@ import org.apache.lucene.index.Terms;
 import org.apache.lucene.index.TermsEnum;
 import org.apache.lucene.search.PrefixQuery;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 

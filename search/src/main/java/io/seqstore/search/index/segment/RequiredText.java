@@ -1,11 +1,11 @@
 package io.seqstore.search.index.segment;
 
-import io.seqstore.search.index.format.ShapeMatcher;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
+import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.TermBytes;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -99,9 +99,10 @@ final class RequiredText {
         if (shapeMatcher == null) {
             Automaton any = Automata.makeAnyBinary();
             Automaton containers = Operations.concatenate(List.of(any, Automata.makeBinary(new BytesRef(text)), any));
-            shapeMatcher = new ShapeMatcher(new ByteRunAutomaton(Operations.determinize(containers, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT), true));
- }
- return shapeMatcher;
+            shapeMatcher = new ShapeMatcher(new ByteRunAutomaton(
+                    Operations.determinize(containers, Operations.DEFAULT_DETERMINIZE_WORK_LIMIT), true));
+        }
+        return shapeMatcher;
     }
 
     /**

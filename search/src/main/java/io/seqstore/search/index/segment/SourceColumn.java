@@ -1,6 +1,5 @@
 package io.seqstore.search.index.segment;
 
-import org.apache.lucene.util.FixedBitSet;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.format.FieldEntry;
@@ -12,6 +11,7 @@ import java.util.function.Consumer;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.DocIdSetBuilder;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
 import org.jspecify.annotations.Nullable;
 

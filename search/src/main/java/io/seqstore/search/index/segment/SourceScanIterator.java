@@ -1,7 +1,5 @@
 package io.seqstore.search.index.segment;
 
-import java.io.IOException;
-import java.util.Arrays;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.TwoPhaseIterator;
 import org.apache.lucene.util.BitSetIterator;
@@ -31,7 +29,8 @@ final class SourceScanIterator extends TwoPhaseIterator {
     private int windowEnd;
 
     /** @param candidates the other documents that may match, or null if any may */
-    SourceScanIterator(SourceColumn column, ValuePattern pattern, FixedBitSet knownMatches, @Nullable FixedBitSet candidates) {
+    SourceScanIterator(
+            SourceColumn column, ValuePattern pattern, FixedBitSet knownMatches, @Nullable FixedBitSet candidates) {
         super(createApproximation(knownMatches, candidates));
         this.candidates = candidates;
         this.column = column;
@@ -62,14 +61,16 @@ final class SourceScanIterator extends TwoPhaseIterator {
             windowStart = document;
             windowEnd = Math.min(column.leaf.maxDoc(), document + size);
             windowMatches.clear();
-            int readCount = column.readRange(windowStart, windowEnd, candidates,
-                    values -> pattern.findMatches(values, column.field.layout(), (_, match) -> windowMatches.set(match - windowStart)));
+            int readCount = column.readRange(
+                    windowStart,
+                    windowEnd,
+                    candidates,
+                    values -> pattern.findMatches(
+                            values, column.field.layout(), (_, match) -> windowMatches.set(match - windowStart)));
             column.leaf.segment.restoredFields.recordScan(column.field, readCount);
         }
         return windowMatches.get(document - windowStart);
     }
-
-    
 
     @Override
     public float matchCost() {

@@ -1,9 +1,9 @@
 package io.seqstore.search.index.segment;
 
-import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
+import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.TermSetMatcher;
 import java.io.IOException;
 import java.util.Collection;
@@ -66,8 +66,8 @@ public final class TermSetQuery extends Query {
                 .createWeight(searcher, scoreMode, boost);
         return new ConstantScoreWeight(this, boost) {
             private @Nullable ByteRunAutomaton automaton;
- private @Nullable ValuePattern pattern;
- private @Nullable ShapeMatcher shapeMatcher;
+            private @Nullable ValuePattern pattern;
+            private @Nullable ShapeMatcher shapeMatcher;
 
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
@@ -102,7 +102,8 @@ public final class TermSetQuery extends Query {
                         ? createScanSupplier(column, () -> {
                             RequiredText required = getPattern().requiredText;
                             FixedBitSet candidates = required == null ? null : keyword.findContainers(required);
-                            return new SourceScanIterator(column, getPattern(), new FixedBitSet(column.leaf.maxDoc()), candidates);
+                            return new SourceScanIterator(
+                                    column, getPattern(), new FixedBitSet(column.leaf.maxDoc()), candidates);
                         })
                         : null;
             }

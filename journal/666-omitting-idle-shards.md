@@ -1,6 +1,6 @@
 # Omitting idle shards from a time range
 
-**A design; nothing of it is built or measured.** It changes the read protocol, so it needs the simulator before it can be trusted.
+**The first design.** [730](730-idle-indices.md) has the simpler one that was built.
 
 ## Problem
 

@@ -74,7 +74,8 @@ A replica now asks its primary for a merge too, and proves it like a sealed batc
 | Operations encoded; adopted by one node in `dense` | 2.0M; 0 | 0.6M; 1.2M |
 
 The cost is network traffic, which was not measured: a merged batch is sent again each time that it grows by half. The counters were read at different times, so compare only their ratios.
-Rejected without building them: a longer idle time only defers the work, and full turns from the start would put the first million documents of an index on five shards.
+Full turns from the start were rejected, since they would put the first million documents of an index on five shards.
+A longer idle time was at first rejected too, as only deferring the work. That was wrong: a merge is wasted if more writes follow ([760](760-column-engine-on-400-nodes.md)), so the time rose from 20 s to 5 minutes.
 
 ## What would close the gap
 

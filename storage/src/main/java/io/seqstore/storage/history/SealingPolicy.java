@@ -17,6 +17,9 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
      */
     private static final double FULL_RATIO = 0.85;
 
+    /** Longer than the pauses between the turns of a shard that is still being filled, whose merges would all be repeated. */
+    private static final long IDLE_MILLIS = 300_000;
+
     /** @param metadataBytes what a get must read before any source */
     public record Size(long operationCount, long sourceBytes, long encodedBytes, long metadataBytes) {
         /** The metadata of an unmerged batch, so that a request counts the same before and after a merge. */
@@ -87,7 +90,7 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
                         Math.min(maxHeapBytes / 8, 256L << 20),
                         Math.min(maxHeapBytes / 64, 32L << 20),
                         256 << 10),
-                20_000,
+                IDLE_MILLIS,
                 60_000);
     }
 

@@ -1,24 +1,26 @@
 package io.seqstore.storage;
 
-import java.util.Collections;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.WeakHashMap;
+import java.util.function.ToLongFunction;
 
 /** Chooses the flushes that bound the log and the heap. One thread at a time uses it. */
 final class FlushScheduler {
     /** A copy whose state has not changed for this long is flushed, and releases its descriptor and heap. */
     private static final long IDLE_MILLIS = 30_000;
 
-    /** A selection scans all copies, so among many it returns several idle ones. An urgent flush waits for those. */
-    private static final int SCANNED_COPIES_PER_IDLE_FLUSH = 100;
+    /** A selection scans all copies, so among many it returns several flushes, which may run concurrently. */
+    private static final int SCANNED_COPIES_PER_FLUSH = 100;
 
     private static final class Activity {
         long checkpoint = -1;
         long pinnedPosition = LoggedState.NO_POSITION;
         long idleDeadlineMillis = Long.MAX_VALUE;
     }
+
+    private record Ranked(StoredCopy copy, long rank) {}
 
     private final StorageContext context;
     private final Map<StoredCopy, Activity> activities = new WeakHashMap<>();
@@ -33,27 +35,53 @@ final class FlushScheduler {
             context.oldestUnflushedPosition = LoggedState.NO_POSITION;
             return List.of();
         }
-        StoredCopy oldest = Collections.min(copies, Comparator.comparingLong(copy -> copy.log.getPinnedPosition()));
-        context.oldestUnflushedPosition = oldest.log.getPinnedPosition();
-        if (context.oldestUnflushedPosition < context.wal.getDurablePosition() - context.config.walBytes()) {
-            return List.of(oldest::flush);
-        }
-        if (context.heapBytes.get() > context.config.heapBytes()) {
-            StoredCopy largest =
-                    Collections.max(copies, Comparator.comparingLong(copy -> copy.stableHistory.getHeapBytes()));
-            long heapBytes = largest.stableHistory.getHeapBytes();
-            if (heapBytes > 0) {
-                return List.of(
-                        2 * largest.stableHistory.getUnwrittenHeapBytes() > heapBytes
-                                ? largest.writer::writeBatches
-                                : largest::flush);
+        int maxCount = 1 + copies.size() / SCANNED_COPIES_PER_FLUSH;
+        List<Ranked> oldest = selectLowest(copies, maxCount, copy -> copy.log.getPinnedPosition());
+        context.oldestUnflushedPosition = oldest.getFirst().rank;
+        long minPosition = context.wal.getDurablePosition() - context.config.walBytes();
+        boolean isLogTooLong = context.oldestUnflushedPosition < minPosition;
+        // Writing batches takes no fsync, so it relieves the heap even while flushes cannot keep up with the log.
+        if (context.heapBytes.get() > (isLogTooLong ? 2 : 1) * context.config.heapBytes()) {
+            List<Runnable> flushes = selectLowest(copies, maxCount, copy -> -copy.stableHistory.getHeapBytes()).stream()
+                    .filter(largest -> largest.rank < 0)
+                    .<Runnable>map(largest -> 2 * largest.copy.stableHistory.getUnwrittenHeapBytes() > -largest.rank
+                            ? largest.copy.writer::writeBatches
+                            : largest.copy::flush)
+                    .toList();
+            if (!flushes.isEmpty()) {
+                return flushes;
             }
+        }
+        if (isLogTooLong) {
+            return oldest.stream()
+                    .filter(ranked -> ranked.rank < minPosition)
+                    .<Runnable>map(ranked -> ranked.copy::flush)
+                    .toList();
         }
         return copies.stream()
                 .filter(copy -> hasBecomeIdle(copy, nowMillis))
-                .limit(1 + copies.size() / SCANNED_COPIES_PER_IDLE_FLUSH)
+                .limit(maxCount)
                 .<Runnable>map(copy -> copy.writer::flushIdle)
                 .toList();
+    }
+
+    /** Reads each rank once, because other threads change them. Equal ranks keep their order. */
+    private static List<Ranked> selectLowest(List<StoredCopy> copies, int maxCount, ToLongFunction<StoredCopy> ranking) {
+        List<Ranked> lowest = new ArrayList<>();
+        for (StoredCopy copy : copies) {
+            long rank = ranking.applyAsLong(copy);
+            int index = lowest.size();
+            while (index > 0 && lowest.get(index - 1).rank > rank) {
+                index--;
+            }
+            if (index < maxCount) {
+                lowest.add(index, new Ranked(copy, rank));
+            }
+            if (lowest.size() > maxCount) {
+                lowest.removeLast();
+            }
+        }
+        return lowest;
     }
 
     private boolean hasBecomeIdle(StoredCopy copy, long nowMillis) {

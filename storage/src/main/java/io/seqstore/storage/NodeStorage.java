@@ -323,6 +323,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
     }
 
     void runFlushes(long nowMillis) throws IOException {
+        runFlushes(nowMillis, flushes -> flushes.forEach(Runnable::run));
+    }
+
+    /** @param runner returns once it has run the flushes, which are of different copies */
+    void runFlushes(long nowMillis, Consumer<List<Runnable>> runner) throws IOException {
         while (!context.stopping) {
             releaseFailedCopies();
             // With sealing, batches wait in the heap for as long as the scheduler allows.
@@ -338,7 +343,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
             if (flushes.isEmpty()) {
                 return;
             }
-            flushes.forEach(NodeStorage::runIsolated);
+            runner.accept(flushes.stream().<Runnable>map(flush -> () -> runIsolated(flush)).toList());
         }
     }
 

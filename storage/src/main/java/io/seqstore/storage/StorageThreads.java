@@ -11,7 +11,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -36,7 +39,13 @@ public final class StorageThreads implements AutoCloseable {
     /** A sealing thread holds a group, its output, and the encoder's tables, which do not shrink with the heap. */
     private static final long HEAP_BYTES_PER_SEALING_THREAD = 512 << 20;
 
-    /** Commits wait while unflushed data exceeds this multiple of its heap budget, which in turn stops its growth. */
+    /** A flush is a series of about five fsyncs, so a node with hundreds of copies needs several at once. */
+    private static final int FLUSH_THREAD_COUNT = 4;
+
+    /**
+     * Commits wait while unflushed data exceeds this multiple of its heap budget, which in turn stops its growth. Each flush still
+     * commits the log, so the durable position is not reported either.
+     */
     private static final int STALL_FACTOR = 3;
 
     /** The interval between commits while flushes are behind by twice the log size. It leaves the disk to the flushes. */
@@ -52,6 +61,8 @@ public final class StorageThreads implements AutoCloseable {
     private final ReentrantLock commitLock = new ReentrantLock();
 
     private final List<Thread> threads = new ArrayList<>();
+    private final ExecutorService flushWorkers = Executors.newFixedThreadPool(
+            FLUSH_THREAD_COUNT, Thread.ofPlatform().daemon().name("storage-flush-", 0).factory());
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile LongConsumer syncListener = durationNanos -> {};
     private volatile Runnable commitTrigger = this::wakeCommitThread;
@@ -129,7 +140,7 @@ public final class StorageThreads implements AutoCloseable {
         ScanPacer flushPacer = createPacer();
         flushThread = startLoop("flush", () -> {
             if (isScanDue(flushPacer)) {
-                storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()));
+                storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), this::runConcurrently);
             }
             LockSupport.parkNanos(context.stopping ? 0 : FLUSH_CHECK_INTERVAL.toNanos());
         });
@@ -158,6 +169,13 @@ public final class StorageThreads implements AutoCloseable {
         }
     }
 
+    private void runConcurrently(List<Runnable> flushes) {
+        CompletableFuture.allOf(flushes.stream()
+                        .map(flush -> CompletableFuture.runAsync(flush, flushes.size() == 1 ? Runnable::run : flushWorkers))
+                        .toArray(CompletableFuture<?>[]::new))
+                .join();
+    }
+
     private void runCommits() throws IOException {
         commitThread = Thread.currentThread();
         WriteAheadLog wal = context.wal;
@@ -173,7 +191,6 @@ public final class StorageThreads implements AutoCloseable {
                 if (isStalled()) {
                     LockSupport.unpark(flushThread);
                     LockSupport.parkNanos(STALL_NANOS);
-                    reportDurablePosition();
                 } else {
                     commitAndReport(Runnable::run);
                 }
@@ -305,6 +322,7 @@ public final class StorageThreads implements AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
         }
+        flushWorkers.shutdown();
         // Waits for a commitGroup in progress, so that no position is reported after this returns.
         commitLock.lock();
         try {

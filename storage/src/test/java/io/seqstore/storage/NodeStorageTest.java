@@ -10,8 +10,12 @@ import io.seqstore.storage.io.DirectoryLock;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -118,6 +122,66 @@ class NodeStorageTest {
             assertThatThrownBy(() -> DirectoryLock.acquire(directory)).hasMessageContaining("in use");
         }
         DirectoryLock.acquire(directory).close();
+    }
+
+    @Test
+    void flushDoesNotAcknowledgeWritesWhileHeapIsOverStallLimit(@TempDir Path directory) throws Exception {
+        Queue<Exception> failures = new ConcurrentLinkedQueue<>();
+        BlockingQueue<Long> reportedPositions = new LinkedBlockingQueue<>();
+        long excessBytes = 4 * StorageConfig.ofTiny().heapBytes();
+        try (NodeStorage storage = NodeStorage.open(new LocalDisk(), directory, StorageConfig.ofTiny())) {
+            storage.context.heapBytes.addAndGet(excessBytes);
+            try (var _ = StorageThreads.start(
+                    storage, reportedPositions::add, failures::add, (shardId, cause) -> failures.add(cause))) {
+                StoredCopy copy = storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
+                long position = copy.appendBatch(new CopyModel().generateBatch(new SplittableRandom(6)));
+                copy.flush();
+                assertThat(storage.getDurablePosition()).isGreaterThanOrEqualTo(position);
+                assertThat(reportedPositions.poll(200, TimeUnit.MILLISECONDS)).isNull();
+
+                storage.context.heapBytes.addAndGet(-excessBytes);
+                assertThat(reportedPositions.poll(60, TimeUnit.SECONDS)).isGreaterThanOrEqualTo(position);
+            }
+        }
+        assertThat(failures).isEmpty();
+    }
+
+    @Test
+    void concurrentFlushesOfManyCopiesSurviveRestart(@TempDir Path directory) throws Exception {
+        Queue<Exception> failures = new ConcurrentLinkedQueue<>();
+        Semaphore durableSignal = new Semaphore(0);
+        SplittableRandom random = new SplittableRandom(7);
+        Map<ShardId, CopyModel> models = new HashMap<>();
+        try (NodeStorage storage = NodeStorage.open(new LocalDisk(), directory, StorageConfig.ofTiny());
+                var _ = StorageThreads.start(
+                        storage,
+                        position -> durableSignal.release(),
+                        failures::add,
+                        (shardId, cause) -> failures.add(cause))) {
+            Map<ShardId, StoredCopy> copies = new HashMap<>();
+            for (int shardNumber = 0; shardNumber < 200; shardNumber++) {
+                ShardId shardId = new ShardId(1, shardNumber);
+                copies.put(shardId, storage.createCopy(shardId, CopyModel.createEmptyState()));
+                models.put(shardId, new CopyModel());
+            }
+            for (int round = 0; round < 2; round++) {
+                copies.forEach((shardId, copy) -> copy.appendBatch(models.get(shardId).generateBatch(random)));
+                while (storage.getDurablePosition() < storage.getAppendedPosition()) {
+                    assertThat(durableSignal.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
+                }
+                models.forEach((shardId, model) -> {
+                    model.checkpoint = model.maxSeqNo;
+                    copies.get(shardId).advanceGlobalCheckpoint(model.checkpoint);
+                    model.appendState(copies.get(shardId));
+                });
+            }
+        }
+        assertThat(failures).isEmpty();
+        try (NodeStorage storage = NodeStorage.open(new LocalDisk(), directory, StorageConfig.ofTiny())) {
+            for (var entry : models.entrySet()) {
+                entry.getValue().verifyHistory(storage.getRecoveredCopies().get(entry.getKey()));
+            }
+        }
     }
 
     @ParameterizedTest

@@ -7,6 +7,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.message.ShardMessage;
+import io.seqstore.replication.message.ToReplica;
 import io.seqstore.transport.Disconnection;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
@@ -20,9 +21,11 @@ import java.util.function.Consumer;
 public final class ShardLoops {
     private final Peers peers;
     private final PressureMonitor pressure;
+    private final ReceiveBudget budget;
     private final List<ShardLoop> loops = new ArrayList<>();
 
-    ShardLoops(Peers peers, PressureMonitor pressure) {
+    ShardLoops(Peers peers, PressureMonitor pressure, ReceiveBudget budget) {
+        this.budget = budget;
         this.peers = peers;
         this.pressure = pressure;
         Transport transport = peers.getTransport();
@@ -68,7 +71,15 @@ public final class ShardLoops {
         pressure.recordPeerPressure(sender, NodePressure.readFrom(reader));
         while (reader.hasRemaining()) {
             ShardMessage message = ShardMessage.readFrom(reader);
-            getLoop(message.shardId()).notifyHost(host -> host.onMessage(sender, message));
+            ShardLoop loop = getLoop(message.shardId());
+            if (message.payload() instanceof ToReplica.Replicate replicate) {
+                long byteCount = ReceiveBudget.estimateBytes(replicate);
+                if (!budget.tryReserveBytes(replicate.delivery(), byteCount)) {
+                    continue;
+                }
+                loop.queueTask(() -> budget.releaseBytes(byteCount));
+            }
+            loop.notifyHost(host -> host.onMessage(sender, message));
         }
     }
 

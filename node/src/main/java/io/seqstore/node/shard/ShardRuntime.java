@@ -79,9 +79,11 @@ public final class ShardRuntime implements Closeable {
         this.controller = controller;
         updater = new DocumentUpdater(settings.get(NodeSettings.MAX_DOCUMENT_SIZE));
         pressure = new PressureMonitor(peers);
-        loops = new ShardLoops(peers, pressure);
-        copies = new LocalCopies(peers.getLocalNodeName(), loops);
         storage = NodeStorage.open(new LocalDisk(), settings.get(NodeSettings.PATH_DATA), StorageConfig.from(settings));
+        ReceiveBudget receiveBudget = new ReceiveBudget(Runtime.getRuntime().maxMemory(), storage::getAppendedPosition);
+        receiveBudget.setDurablePosition(storage.getDurablePosition());
+        loops = new ShardLoops(peers, pressure, receiveBudget);
+        copies = new LocalCopies(peers.getLocalNodeName(), loops);
         storage.setFeatureLevel(durableFeatureLevel);
         storage.setReleasableCopyFilter(copy ->
                 CopyFilePolicy.isDeletableAtFloodStage(controller.getMetadata(), peers.getLocalNodeName(), copy));
@@ -94,6 +96,7 @@ public final class ShardRuntime implements Closeable {
                 storage,
                 position -> {
                     positionRecord.updatePosition(position);
+                    receiveBudget.setDurablePosition(position);
                     loops.notifyHosts(host -> host.onLogDurable(position));
                 },
                 failure -> loops.notifyHosts(host -> host.onLogFailure(failure)),

@@ -66,7 +66,8 @@ final class FlushScheduler {
     }
 
     /** Reads each rank once, because other threads change them. Equal ranks keep their order. */
-    private static List<Ranked> selectLowest(List<StoredCopy> copies, int maxCount, ToLongFunction<StoredCopy> ranking) {
+    private static List<Ranked> selectLowest(
+            List<StoredCopy> copies, int maxCount, ToLongFunction<StoredCopy> ranking) {
         List<Ranked> lowest = new ArrayList<>();
         for (StoredCopy copy : copies) {
             long rank = ranking.applyAsLong(copy);

@@ -343,7 +343,9 @@ public final class NodeStorage implements CopyStorage, Closeable {
             if (flushes.isEmpty()) {
                 return;
             }
-            runner.accept(flushes.stream().<Runnable>map(flush -> () -> runIsolated(flush)).toList());
+            runner.accept(flushes.stream()
+                    .<Runnable>map(flush -> () -> runIsolated(flush))
+                    .toList());
         }
     }
 

@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -62,7 +62,8 @@ public final class StorageThreads implements AutoCloseable {
 
     private final List<Thread> threads = new ArrayList<>();
     private final ExecutorService flushWorkers = Executors.newFixedThreadPool(
-            FLUSH_THREAD_COUNT, Thread.ofPlatform().daemon().name("storage-flush-", 0).factory());
+            FLUSH_THREAD_COUNT,
+            Thread.ofPlatform().daemon().name("storage-flush-", 0).factory());
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile LongConsumer syncListener = durationNanos -> {};
     private volatile Runnable commitTrigger = this::wakeCommitThread;
@@ -171,7 +172,8 @@ public final class StorageThreads implements AutoCloseable {
 
     private void runConcurrently(List<Runnable> flushes) {
         CompletableFuture.allOf(flushes.stream()
-                        .map(flush -> CompletableFuture.runAsync(flush, flushes.size() == 1 ? Runnable::run : flushWorkers))
+                        .map(flush ->
+                                CompletableFuture.runAsync(flush, flushes.size() == 1 ? Runnable::run : flushWorkers))
                         .toArray(CompletableFuture<?>[]::new))
                 .join();
     }

@@ -15,11 +15,11 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -165,7 +165,8 @@ class NodeStorageTest {
                 models.put(shardId, new CopyModel());
             }
             for (int round = 0; round < 2; round++) {
-                copies.forEach((shardId, copy) -> copy.appendBatch(models.get(shardId).generateBatch(random)));
+                copies.forEach(
+                        (shardId, copy) -> copy.appendBatch(models.get(shardId).generateBatch(random)));
                 while (storage.getDurablePosition() < storage.getAppendedPosition()) {
                     assertThat(durableSignal.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
                 }

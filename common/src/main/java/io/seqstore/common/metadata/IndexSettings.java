@@ -106,8 +106,7 @@ public final class IndexSettings {
 
     /** Elasticsearch settings that would change results, and are accepted only when they are switched off. */
     private static final Pattern UNSUPPORTED_KEYS = Pattern.compile(
-            "index\\.(lifecycle\\.(parse_)?origination_date|"
-                    + "append_only\\.enabled|mapping\\.ignore_above|blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
+            "index\\.(append_only\\.enabled|mapping\\.ignore_above|blocks\\..+|analysis\\.normalizer\\.lowercase\\..+|"
                     + "analysis\\.analyzer\\.(default|default_search|default_search_quoted|standard|simple|whitespace|keyword|stop|english)\\..+)");
 
     /** Elasticsearch settings whose other values would change results. */

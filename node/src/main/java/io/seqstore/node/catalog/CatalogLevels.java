@@ -1,5 +1,6 @@
 package io.seqstore.node.catalog;
 
+import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -31,12 +32,11 @@ public final class CatalogLevels {
         for (MetadataChange change : changes) {
             switch (change) {
                 case MetadataChange.CreateIndex create -> {
-                    IndexSettings.ofStoredValues(new TreeMap<>(create.settings()))
-                            .requireFeatureLevel(metadata);
+checkSettings(metadata, create.settings());
                     checkMapping(metadata, parseJson(create.mappingJson()));
                 }
                 case MetadataChange.UpdateSettings update ->
-                    IndexSettings.ofStoredValues(new TreeMap<>(update.values())).requireFeatureLevel(metadata);
+                    checkSettings(metadata, update.values());
                 case MetadataChange.PutEntry put
                 when put.kind().equals(LifecyclePolicy.ENTRIES.getKind()) -> {
                     LifecyclePolicy policy =
@@ -67,11 +67,18 @@ public final class CatalogLevels {
         }
     }
 
+    private static void checkSettings(ClusterMetadata metadata, Map<String, String> settings) {
+        IndexSettings.ofStoredValues(new TreeMap<>(settings)).requireFeatureLevel(metadata);
+        if (OriginationDate.isUsedIn(settings)) {
+            requireLevel(metadata, "an origination date");
+        }
+    }
+
     private static void checkTemplate(ClusterMetadata metadata, JsonNode template) {
         SortedMap<String, String> settings = new TreeMap<>();
         IndexDefinition.flattenSettings(template.path("settings"))
                 .forEach((key, value) -> value.ifPresent(text -> settings.put(IndexSettings.normalizeKey(key), text)));
-        IndexSettings.ofStoredValues(settings).requireFeatureLevel(metadata);
+        checkSettings(metadata, settings);
         checkMapping(metadata, template.path("mappings"));
         if (template.has("lifecycle")) {
             requireLevel(metadata, "[lifecycle] in a template");

@@ -146,7 +146,8 @@ public record LifecyclePolicy(
 
     /** Returns the time from which {@code min_age} counts. */
     static long getAgeOriginMillis(IndexMetadata index) {
-        return Math.max(index.settings().get(ROLLOVER_DATE), getStartMillis(index));
+        long originationMillis = OriginationDate.findMillis(index);
+        return originationMillis >= 0 ? originationMillis : Math.max(index.settings().get(ROLLOVER_DATE), getStartMillis(index));
     }
 
     /** Returns the time from which the age of a rollover condition counts. */

@@ -51,6 +51,7 @@ public final class UnsupportedSettings {
     public static void rejectIndexSettings(Map<String, String> settings) {
         VALIDATED_SETTINGS.forEach(
                 setting -> setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue())));
+        OriginationDate.validateSettings(settings);
         settings.forEach((key, value) -> {
             if (UNKNOWN_LIFECYCLE_KEY.matcher(key).matches()) {
                 throw StoreException.ofIllegalArgument("unknown setting [" + key + "]");

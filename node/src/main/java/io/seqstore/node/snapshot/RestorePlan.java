@@ -1,5 +1,6 @@
 package io.seqstore.node.snapshot;
 
+import io.seqstore.node.catalog.OriginationDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -321,6 +322,8 @@ public record RestorePlan(
         settings.remove(IndexSettings.ROLLOVER_SOURCE_ID_KEY);
         settings.putAll(planner.createDateSettings(LifecyclePolicy.START_DATE));
         DataStreamLifecycle.SETTING_KEYS.forEach(settings::remove);
+        // The policy would otherwise delete the restored index at once.
+        OriginationDate.SETTING_KEYS.forEach(settings::remove);
         if (precedesWriteIndex(planner.getMetadata(), targetName)) {
             // The stream has another write index, and a policy deletes only an index that has rolled over.
             planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE).forEach(settings::putIfAbsent);

@@ -25,6 +25,7 @@ class TemplateUpgradeIT {
             /existing/_mapping {'properties':{'a':{'type':'keyword','fields':{'b':{'type':'keyword','normalizer':'own'}}}}}
             /_template/analyzed {'index_patterns':['t'],ANALYSIS,'mappings':{'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'text','search_analyzer':'own'}}}]}}
             /pattern {'mappings':{'properties':{'message':{'type':'pattern_text'}}}}
+            /existing/_settings {'index.lifecycle.origination_date':1700000000000}
             /flat {'mappings':{'subobjects':false}}
             /existing/_mapping {'properties':{'attributes':{'type':'passthrough','priority':1}}}
             /_component_template/kept {'template':{'mappings':{'properties':{'a':{'type':'keyword','synthetic_source_keep':'none'}}}}}

@@ -1,0 +1,56 @@
+package io.seqstore.tests.rest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The requests that move old data in, and that inspect or repair templates, policies and backups. */
+class MigrationRequestsIT {
+    private static final String OLD_DATE = "'index.lifecycle.origination_date':1600000000000";
+
+    private static TestCluster cluster;
+    private static RestChecker node;
+
+    @BeforeAll
+    static void startCluster(@TempDir Path directory) throws Exception {
+        cluster = TestCluster.builder(3)
+                .withHeap("256m")
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .withSetting("path.repo", directory.toString())
+                .start();
+        node = new RestChecker(cluster.getClient());
+        node.sendRequest("PUT /_snapshot/backup {'type':'fs','settings':{'location':'" + directory + "'}}");
+        node.sendRequest("PUT /_ilm/policy/year {'policy':{'phases':{'delete':{'min_age':'365d','actions':{'delete':{}}}}}}");
+    }
+
+    @AfterAll
+    static void stopCluster() {
+        cluster.close();
+    }
+
+    private static void waitForDeletion(String index) {
+        Polling.waitUntil(index + " is deleted", () -> node.client().get("/" + index).status() == 404);
+    }
+
+    @Test
+    void countsAgesFromTheOriginationDate() {
+        String parsed = " {'settings':{'lifecycle.name':'year','lifecycle.parse_origination_date':true}}";
+        node.sendRequest("PUT /undated" + parsed);
+        node.sendRequest("PUT /dated-2999.01.01" + parsed);
+        node.sendRequest("PUT /dated-2020.01.01-7" + parsed);
+        node.sendRequest("PUT /origin {'settings':{'lifecycle.name':'year'}}");
+        node.checkError("PUT /origin/_settings {'lifecycle.origination_date':1800000000}", 400, "epoch milliseconds");
+        node.sendRequest("PUT /origin/_settings {" + OLD_DATE + "}");
+
+        waitForDeletion("origin");
+        waitForDeletion("dated-2020.01.01-7");
+        node.checkStatus("HEAD /dated-2999.01.01", 200);
+        node.checkResponse("GET /undated/_ilm/explain", 200, "{'indices':{'undated':{'step':'ERROR'}}}");
+    }
+}

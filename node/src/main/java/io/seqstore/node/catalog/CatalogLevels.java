@@ -1,6 +1,5 @@
 package io.seqstore.node.catalog;
 
-import java.util.Map;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -10,6 +9,7 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.ingest.Pipeline;
 import io.seqstore.search.mapping.MappingDefinitions;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -32,17 +32,18 @@ public final class CatalogLevels {
         for (MetadataChange change : changes) {
             switch (change) {
                 case MetadataChange.CreateIndex create -> {
-checkSettings(metadata, create.settings());
+                    checkSettings(metadata, create.settings());
                     checkMapping(metadata, parseJson(create.mappingJson()));
                 }
-                case MetadataChange.UpdateSettings update ->
-                    checkSettings(metadata, update.values());
+                case MetadataChange.UpdateSettings update -> checkSettings(metadata, update.values());
                 case MetadataChange.PutEntry put
                 when put.kind().equals(LifecyclePolicy.ENTRIES.getKind()) -> {
                     LifecyclePolicy policy =
                             LifecyclePolicy.parseStored(parseJson(put.json()).path("policy"));
                     if (policy.readOnlyAge() != null) {
                         requireLevel(metadata, "action [readonly]");
+                    } else if (!policy.allocations().isEmpty()) {
+                        requireLevel(metadata, "[number_of_replicas] of action [allocate]");
                     } else if (policy.archive() != null) {
                         requireLevel(metadata, "action [searchable_snapshot]");
                     } else if (policy.deleteOptions().snapshotPolicyName() != null) {

@@ -45,6 +45,7 @@ public record IndexDefinition(
             RolloverPlanner.REQUEST_KEY,
             LifecyclePolicy.UNCONFIRMED_DATE_KEY,
             LifecyclePolicy.READ_ONLY_APPLIED_KEY,
+            LifecyclePolicy.ALLOCATED_PHASE_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,
             IndexArchive.SETTING_KEY,

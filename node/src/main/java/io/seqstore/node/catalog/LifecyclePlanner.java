@@ -1,7 +1,9 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
@@ -32,6 +34,8 @@ final class LifecyclePlanner {
     }
 
     record BlockWrites() implements Action {}
+
+    record Allocate() implements Action {}
 
     record RequestArchive() implements Action {}
 
@@ -73,6 +77,8 @@ final class LifecyclePlanner {
             actions.add(new BlockWrites());
         } else if (ArchivePlanner.isRequestDue(metadata, index, nowMillis)) {
             actions.add(new RequestArchive());
+        } else if (findAllocation(metadata, index, nowMillis) != null) {
+            actions.add(new Allocate());
         }
         return actions;
     }
@@ -104,6 +110,40 @@ final class LifecyclePlanner {
                     Map.of(IndexSettings.BLOCKS_WRITE.key(), "true", LifecyclePolicy.READ_ONLY_APPLIED_KEY, "true"),
                     List.of()));
         }
+    }
+
+    /** As {@link #planDeletion}, for the action {@code allocate}. */
+    static void planAllocation(IndexPlanner planner, long indexId, long earliestMillis) {
+        IndexMetadata index = planner.getMetadata().findIndex(indexId);
+        LifecyclePolicy.AllocateAction action =
+                index == null ? null : findAllocation(planner.getMetadata(), index, earliestMillis);
+        if (action != null) {
+            planner.addChange(new MetadataChange.UpdateSettings(
+                    indexId,
+                    Map.of(
+                            IndexSettings.NUMBER_OF_REPLICAS.key(),
+                            Integer.toString(action.replicaCount()),
+                            // It would add the replicas again.
+                            ReplicaExpansion.SETTING_KEY,
+                            "false",
+                            LifecyclePolicy.ALLOCATED_PHASE_KEY,
+                            action.phaseName()),
+                    List.of()));
+        }
+    }
+
+    private static LifecyclePolicy.@Nullable AllocateAction findAllocation(
+            ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
+        LifecyclePolicy.AllocateAction action =
+                LifecyclePolicy.getPolicy(metadata, index).findDueAllocation(index, nowMillis);
+        // Release 0.1.0 stored such policies, without effect.
+        return action != null
+                        && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0)
+                        && index.settings().getArchive() == null
+                        && index.settings().getArchiveRequest() == null
+                        && isRetired(metadata, index)
+                ? action
+                : null;
     }
 
     private static boolean isBlockable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {

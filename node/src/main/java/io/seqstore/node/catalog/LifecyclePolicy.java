@@ -1,5 +1,7 @@
 package io.seqstore.node.catalog;
 
+import io.seqstore.common.metadata.IndexSettings;
+import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
@@ -28,7 +30,11 @@ public record LifecyclePolicy(
         @Nullable Duration deleteAge,
         @Nullable String problem,
         @Nullable ArchiveAction archive,
-        DeleteOptions deleteOptions) {
+        DeleteOptions deleteOptions,
+        List<AllocateAction> allocations) {
+    /** The {@code number_of_replicas} of the action {@code allocate}. */
+    record AllocateAction(String phaseName, Duration age, int replicaCount) {}
+
     /** The action {@code searchable_snapshot}, of the first phase that has it. */
     record ArchiveAction(String phaseName, Duration age, String repositoryName, boolean forcesMerge) {}
 
@@ -42,7 +48,7 @@ public record LifecyclePolicy(
             @Nullable Duration readOnlyAge,
             @Nullable Duration deleteAge,
             @Nullable String problem) {
-        this(rollover, readOnlyAge, deleteAge, problem, null, DeleteOptions.DEFAULT);
+        this(rollover, readOnlyAge, deleteAge, problem, null, DeleteOptions.DEFAULT, List.of());
     }
 
     public static final EntryType<JsonNode> ENTRIES = new EntryType<>("lifecycle_policy", JsonNode.class);
@@ -59,6 +65,9 @@ public record LifecyclePolicy(
 
     /** Set by the action {@code readonly}, which runs once, so that an operator can lift its block. */
     public static final String READ_ONLY_APPLIED_KEY = "index.lifecycle.readonly_applied";
+
+    /** The last phase whose action {@code allocate} has run. Each runs once, so that an operator can change the replicas afterward. */
+    public static final String ALLOCATED_PHASE_KEY = "index.lifecycle.allocated_phase";
 
     public static final Setting<Boolean> SKIP = Setting.ofBoolean("index.lifecycle.skip", false);
 
@@ -128,6 +137,19 @@ public record LifecyclePolicy(
                 && hasReachedAge(index, readOnlyAge, nowMillis);
     }
 
+    /** Returns the action of the latest phase that the index has reached, unless that or a later one has run. */
+    @Nullable
+    AllocateAction findDueAllocation(IndexMetadata index, long nowMillis) {
+        for (AllocateAction action : allocations.reversed()) {
+            if (action.phaseName.equals(index.settings().getValues().get(ALLOCATED_PHASE_KEY))) {
+                return null;
+            } else if (hasReachedAge(index, action.age, nowMillis)) {
+                return action;
+            }
+        }
+        return null;
+    }
+
     boolean isArchiveDue(IndexMetadata index, long nowMillis) {
         return archive != null && hasReachedAge(index, archive.age, nowMillis);
     }
@@ -164,6 +186,7 @@ public record LifecyclePolicy(
         Duration readOnlyAge = null;
         Duration deleteAge = null;
         ArchiveAction archive = null;
+        List<AllocateAction> allocations = new ArrayList<>();
         boolean deletesArchive = true;
         String snapshotPolicyName = null;
         // Phases run in order, so one without a min_age starts no earlier than its predecessor.
@@ -210,13 +233,18 @@ public record LifecyclePolicy(
                 }
                 readOnlyAge = readOnlyAge != null ? readOnlyAge : phaseAge;
             }
+            JsonFields allocation = new JsonFields("allocate", IndexDefinition.getObject(actions, "allocate"));
+            if (List.of("warm", "cold").contains(phaseName) && allocation.getNode("number_of_replicas") != null) {
+                allocations.add(new AllocateAction(
+                        phaseName, phaseAge, IndexSettings.NUMBER_OF_REPLICAS.parseValue(allocation.requireString("number_of_replicas"))));
+            }
             actions.ignoreKeys("set_priority", "forcemerge", "shrink", "allocate", "migrate", "unfollow");
             actions.rejectUnreadKeys();
             phase.rejectUnreadKeys();
         }
         phases.rejectUnreadKeys();
         return new LifecyclePolicy(
-                rollover, readOnlyAge, deleteAge, null, archive, new DeleteOptions(deletesArchive, snapshotPolicyName));
+                rollover, readOnlyAge, deleteAge, null, archive, new DeleteOptions(deletesArchive, snapshotPolicyName), allocations);
     }
 
     private static ArchiveAction parseArchiveAction(

@@ -157,6 +157,7 @@ public final class LifecycleService implements AutoCloseable {
                     case ConfirmDate _ -> confirmDate(index, streamName);
                     case RollOver rollover -> rollOverIndex(index, rollover);
                     case BlockWrites _ -> blockWrites(index, streamName);
+                    case LifecyclePlanner.Allocate _ -> changeReplicas(index, streamName);
                     case RequestArchive _ -> requestArchive(index);
                     case WithdrawArchiveRequest _ ->
                         ArchivePlanner.commitPlan(
@@ -217,6 +218,14 @@ public final class LifecycleService implements AutoCloseable {
                 streamName,
                 /* acceptsDataLoss= */ false,
                 planner -> LifecyclePlanner.planWriteBlock(planner, index.indexId(), earliestMillis));
+    }
+
+    private void changeReplicas(IndexMetadata index, @Nullable String streamName) {
+        long earliestMillis = sampleEarliestMillis();
+        catalog.commitGroupPlan(
+                streamName,
+                /* acceptsDataLoss= */ false,
+                planner -> LifecyclePlanner.planAllocation(planner, index.indexId(), earliestMillis));
     }
 
     private void requestArchive(IndexMetadata index) {

@@ -110,7 +110,10 @@ public final class UnsupportedSettings {
         policy.path("phases")
                 .forEachEntry((phaseName, phase) -> phase.at("/actions/allocate")
                         .forEachEntry((key, value) -> {
-                            if (!key.equals("total_shards_per_node") && !(value.isObject() && value.isEmpty())) {
+                            if (!key.equals("total_shards_per_node")
+                                    && !(key.equals("number_of_replicas")
+                                            && List.of("warm", "cold").contains(phaseName))
+                                    && !(value.isObject() && value.isEmpty())) {
                                 throw StoreException.ofIllegalArgument("[" + key + "] of action [allocate] in phase ["
                                         + phaseName + "] is not supported");
                             }

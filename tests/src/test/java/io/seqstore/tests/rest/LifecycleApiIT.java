@@ -30,8 +30,7 @@ class LifecycleApiIT extends SharedCluster {
                 400,
                 "action [shrink] in phase [warm]");
         String policy = "PUT /_ilm/policy/placed {'policy':{'phases':{'warm':{'actions':{'allocate':%s}}}}}";
-        first.checkError(
-                policy.formatted("{'number_of_replicas':1}"), 400, "[number_of_replicas] of action [allocate]");
+        first.checkError(policy.formatted("{'number_of_replicas':-1}"), 400, "number_of_replicas");
         first.checkError(policy.formatted("{'require':{'box':'warm'}}"), 400, "[require] of action [allocate]");
         first.sendRequest(policy.formatted("{'require':{}}"));
     }

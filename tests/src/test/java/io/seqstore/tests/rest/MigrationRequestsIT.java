@@ -53,4 +53,28 @@ class MigrationRequestsIT {
         node.checkStatus("HEAD /dated-2999.01.01", 200);
         node.checkResponse("GET /undated/_ilm/explain", 200, "{'indices':{'undated':{'step':'ERROR'}}}");
     }
+
+    @Test
+    void changesReplicasOncePerPhase() {
+        node.sendRequest("""
+                PUT /_ilm/policy/fewer {'policy':{'phases':{'warm':{'actions':{'allocate':{'number_of_replicas':1}}},
+                 'cold':{'min_age':'365d','actions':{'allocate':{'number_of_replicas':0}}}}}}""");
+        node.sendRequest("PUT /fewer {'settings':{'lifecycle.name':'fewer','auto_expand_replicas':'0-2'}}");
+        waitForReplicas("fewer", "1");
+        node.sendRequest("PUT /fewer/_settings {'number_of_replicas':2}");
+        node.sendRequest("PUT /fewer-later {'settings':{'lifecycle.name':'fewer'}}");
+        waitForReplicas("fewer-later", "1");
+        assertThat(getReplicas("fewer")).isEqualTo("2");
+
+        node.sendRequest("PUT /fewer/_settings {" + OLD_DATE + "}");
+        waitForReplicas("fewer", "0");
+    }
+
+    private static String getReplicas(String index) {
+        return node.sendRequest("GET /" + index + "/_settings").findValue("number_of_replicas").asText();
+    }
+
+    private static void waitForReplicas(String index, String expectedCount) {
+        Polling.waitUntil(index + " has " + expectedCount + " replicas", () -> getReplicas(index).equals(expectedCount));
+    }
 }

@@ -26,6 +26,7 @@ class TemplateUpgradeIT {
             /_template/analyzed {'index_patterns':['t'],ANALYSIS,'mappings':{'dynamic_templates':[{'t':{'match':'*','mapping':{'type':'text','search_analyzer':'own'}}}]}}
             /pattern {'mappings':{'properties':{'message':{'type':'pattern_text'}}}}
             /existing/_settings {'index.lifecycle.origination_date':1700000000000}
+            /_ilm/policy/fewer {'policy':{'phases':{'warm':{'actions':{'allocate':{'number_of_replicas':1}}}}}}
             /flat {'mappings':{'subobjects':false}}
             /existing/_mapping {'properties':{'attributes':{'type':'passthrough','priority':1}}}
             /_component_template/kept {'template':{'mappings':{'properties':{'a':{'type':'keyword','synthetic_source_keep':'none'}}}}}

@@ -1,7 +1,5 @@
 package io.seqstore.node.catalog;
 
-import io.seqstore.common.metadata.IndexSettings;
-import java.util.ArrayList;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
@@ -9,11 +7,13 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.search.query.JsonFields;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -53,7 +53,7 @@ public record LifecyclePolicy(
 
     public static final EntryType<JsonNode> ENTRIES = new EntryType<>("lifecycle_policy", JsonNode.class);
     public static final String POLICY_NAME_KEY = "index.lifecycle.name";
-    static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
+    public static final String ROLLOVER_ALIAS_KEY = "index.lifecycle.rollover_alias";
     public static final Setting<Long> ROLLOVER_DATE =
             new Setting<>("index.lifecycle.rollover_date", "-1", Long::parseLong);
 
@@ -68,6 +68,10 @@ public record LifecyclePolicy(
 
     /** The last phase whose action {@code allocate} has run. Each runs once, so that an operator can change the replicas afterward. */
     public static final String ALLOCATED_PHASE_KEY = "index.lifecycle.allocated_phase";
+
+    /** What an index loses with its policy. Its dates stay, as does {@link #SKIP}, which also suspends the retention of a data stream. */
+    public static final List<String> POLICY_KEYS =
+            List.of(POLICY_NAME_KEY, ROLLOVER_ALIAS_KEY, READ_ONLY_APPLIED_KEY, ALLOCATED_PHASE_KEY);
 
     public static final Setting<Boolean> SKIP = Setting.ofBoolean("index.lifecycle.skip", false);
 
@@ -169,7 +173,9 @@ public record LifecyclePolicy(
     /** Returns the time from which {@code min_age} counts. */
     static long getAgeOriginMillis(IndexMetadata index) {
         long originationMillis = OriginationDate.findMillis(index);
-        return originationMillis >= 0 ? originationMillis : Math.max(index.settings().get(ROLLOVER_DATE), getStartMillis(index));
+        return originationMillis >= 0
+                ? originationMillis
+                : Math.max(index.settings().get(ROLLOVER_DATE), getStartMillis(index));
     }
 
     /** Returns the time from which the age of a rollover condition counts. */
@@ -236,7 +242,9 @@ public record LifecyclePolicy(
             JsonFields allocation = new JsonFields("allocate", IndexDefinition.getObject(actions, "allocate"));
             if (List.of("warm", "cold").contains(phaseName) && allocation.getNode("number_of_replicas") != null) {
                 allocations.add(new AllocateAction(
-                        phaseName, phaseAge, IndexSettings.NUMBER_OF_REPLICAS.parseValue(allocation.requireString("number_of_replicas"))));
+                        phaseName,
+                        phaseAge,
+                        IndexSettings.NUMBER_OF_REPLICAS.parseValue(allocation.requireString("number_of_replicas"))));
             }
             actions.ignoreKeys("set_priority", "forcemerge", "shrink", "allocate", "migrate", "unfollow");
             actions.rejectUnreadKeys();
@@ -244,7 +252,13 @@ public record LifecyclePolicy(
         }
         phases.rejectUnreadKeys();
         return new LifecyclePolicy(
-                rollover, readOnlyAge, deleteAge, null, archive, new DeleteOptions(deletesArchive, snapshotPolicyName), allocations);
+                rollover,
+                readOnlyAge,
+                deleteAge,
+                null,
+                archive,
+                new DeleteOptions(deletesArchive, snapshotPolicyName),
+                allocations);
     }
 
     private static ArchiveAction parseArchiveAction(

@@ -7,6 +7,7 @@ import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.catalog.LifecycleService;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.HttpLimits;
@@ -46,6 +47,12 @@ public record InfoEndpoints(Settings settings, MetadataAccess metadataAccess) {
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_license")
                 .acceptParameters("local", "accept_enterprise")
                 .handleBlocking(request -> getLicense());
+        router.addRoute(Privilege.AUTHENTICATED, "GET", "/_ilm/status")
+                .handleBlocking(_ -> RestResponse.ofJson(Json.MAPPER
+                        .createObjectNode()
+                        .put(
+                                "operation_mode",
+                                settings.get(LifecycleService.POLL_INTERVAL).isPositive() ? "RUNNING" : "STOPPED")));
         router.addRoute(Privilege.AUTHENTICATED, "GET", "/_xpack")
                 .acceptParameters("categories")
                 .handleBlocking(this::getFeatures);

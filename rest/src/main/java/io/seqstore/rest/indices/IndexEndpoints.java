@@ -100,6 +100,9 @@ public final class IndexEndpoints {
                 .acceptBody()
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .handleBlocking(this::updateSettings);
+        router.addRoute(Privilege.MANAGE_ILM, "POST", "/{index}/_ilm/remove")
+                .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
+                .handleBlocking(this::removePolicies);
         router.addRoute(Privilege.ADMIN, "PUT,POST", "/{index}/_mapping")
                 .acceptBody()
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
@@ -118,7 +121,7 @@ public final class IndexEndpoints {
         IndexDefinition definition = IndexDefinition.parse("create index", MappingBodies.parseBody(request));
         definition.rejectUnsupportedSettings();
         // An alias, or a policy that rolls one over, could redirect the writes and searches of others.
-        if (!definition.aliases().isEmpty() || definition.settings().containsKey("index.lifecycle.rollover_alias")) {
+        if (!definition.aliases().isEmpty() || definition.settings().containsKey(LifecyclePolicy.ROLLOVER_ALIAS_KEY)) {
             request.requirePrivilege(Privilege.ADMIN);
         }
         int minimumCopies = IndexParameters.getMinimumActiveCopies(request);
@@ -291,6 +294,18 @@ public final class IndexEndpoints {
             return List.of(new MetadataChange.UpdateSettings(index.indexId(), values, removedKeys));
         });
         return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("acknowledged", isConfirmed));
+    }
+
+    private RestResponse removePolicies(RestRequest request) {
+        // No primary needs to know of the change.
+        var _ = changeIndices(
+                request,
+                (_, index) -> index.settings().getValues().containsKey(LifecyclePolicy.POLICY_NAME_KEY)
+                        ? List.of(new MetadataChange.UpdateSettings(
+                                index.indexId(), Map.of(), LifecyclePolicy.POLICY_KEYS))
+                        : List.of());
+        return RestResponse.ofJson(
+                Json.MAPPER.createObjectNode().put("has_failures", false).putPOJO("failed_indexes", List.of()));
     }
 
     private RestResponse updateMappings(RestRequest request) {

@@ -77,4 +77,13 @@ class MigrationRequestsIT {
     private static void waitForReplicas(String index, String expectedCount) {
         Polling.waitUntil(index + " has " + expectedCount + " replicas", () -> getReplicas(index).equals(expectedCount));
     }
+
+    @Test
+    void removesAPolicy() {
+        node.sendRequest("PUT /released {'settings':{'lifecycle.name':'year'}}");
+        node.checkResponse("POST /released/_ilm/remove", 200, "{'has_failures':false,'failed_indexes':[]}");
+        node.checkResponse("GET /released/_ilm/explain", 200, "{'indices':{'released':{'managed':false}}}");
+        node.sendRequest("POST /released/_ilm/remove");
+        node.checkResponse("GET /_ilm/status", 200, "{'operation_mode':'RUNNING'}");
+    }
 }

@@ -52,7 +52,8 @@ public record RestorePlan(
         Map<String, String> targetNames,
         boolean includeAliases,
         boolean includeGlobalState,
-        @Nullable MountOptions mount) {
+        @Nullable MountOptions mount,
+        @Nullable SettingChanges settingChanges) {
     /** Half of what a controller accepts, which leaves room for data streams. */
     static final int MAX_TRANSACTION_BYTES = 2 << 20;
 
@@ -179,8 +180,12 @@ public record RestorePlan(
         }
     }
 
-    /** Throws status 400 if any transaction of the restore needs a higher feature level, so that none of them commits. */
+    /** Throws status 400 if any transaction of the restore needs a higher feature level or has invalid settings, so that none of them commits. */
     void requireFeatureLevel(ClusterMetadata metadata) {
+        if (settingChanges != null) {
+            FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "[index_settings] of a restore");
+            selectIndices().values().forEach(index -> settingChanges.applyTo(index, new TreeMap<>(index.settings())));
+        }
         CatalogLevels.requireFeatureLevel(
                 metadata, planGlobalState().stream().flatMap(List::stream).toList());
         selectIndices()
@@ -340,6 +345,9 @@ public record RestorePlan(
             }
             // A rollover would derive the next name from the original one.
             settings.remove(IndexPlanner.PROVIDED_NAME_KEY);
+        }
+        if (settingChanges != null) {
+            settingChanges.applyTo(index, settings);
         }
         if (mount != null) {
             prepareMount(planner, mount, targetName);

@@ -18,7 +18,8 @@ public record RestoreRequest(
         List<Integer> indexNumbers,
         IndexRenaming renaming,
         boolean includeAliases,
-        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MountOptions mount) {
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable MountOptions mount,
+        @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable SettingChanges settingChanges) {
 
     /** Throws status 404 if {@code snapshot} has replaced the one of this request. */
     public RestorePlan createPlan(Snapshot snapshot, boolean includeGlobalState) {
@@ -30,6 +31,6 @@ public record RestoreRequest(
             String name = snapshot.indices().get(number).name();
             targetNames.put(name, mount != null ? mount.targetName() : renaming.renameIndex(name));
         }
-        return new RestorePlan(snapshot, targetNames, includeAliases, includeGlobalState, mount);
+        return new RestorePlan(snapshot, targetNames, includeAliases, includeGlobalState, mount, settingChanges);
     }
 }

@@ -1,5 +1,6 @@
 package io.seqstore.rest.snapshot;
 
+import io.seqstore.node.snapshot.SettingChanges;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -52,6 +53,7 @@ public final class SnapshotEndpoints {
     private static final String SNAPSHOT_PATH = REPOSITORY_PATH + "/{snapshot}";
     private static final String WAIT_PARAMETER = "wait_for_completion";
     private static final String DATA_LOSS_PARAMETER = "accept_data_loss";
+    private static final String IGNORE_PARAMETER = "ignore_unavailable";
     private static final String GLOBAL_STATE_FIELD = "include_global_state";
 
     private final SnapshotService service;
@@ -71,9 +73,9 @@ public final class SnapshotEndpoints {
         addRoute(router, "GET", this::listRepositories, "/_snapshot");
         addRoute(router, "DELETE", this::unregisterRepository, REPOSITORY_PATH);
         addRoute(router, "PUT,POST", this::createSnapshot, SNAPSHOT_PATH, WAIT_PARAMETER);
-        addRoute(router, "GET", this::listSnapshots, SNAPSHOT_PATH);
+        addRoute(router, "GET", this::listSnapshots, SNAPSHOT_PATH, IGNORE_PARAMETER);
         for (String path : List.of("/_snapshot", REPOSITORY_PATH, SNAPSHOT_PATH)) {
-            addRoute(router, "GET", this::getStatuses, path + "/_status");
+            addRoute(router, "GET", this::getStatuses, path + "/_status", IGNORE_PARAMETER);
         }
         addRoute(router, "DELETE", this::deleteSnapshot, SNAPSHOT_PATH, DATA_LOSS_PARAMETER);
         addRoute(router, "POST", this::mountSnapshot, SNAPSHOT_PATH + "/_mount", WAIT_PARAMETER, "storage");
@@ -158,7 +160,7 @@ public final class SnapshotEndpoints {
                 repository.listAllNames(),
                 List::of,
                 request.getParameter("snapshot", ""),
-                Repository::createMissingError));
+                request.getBooleanParameter(IGNORE_PARAMETER, false) ? null : Repository::createMissingError));
         List<Map.Entry<Long, JsonNode>> rendered = new ArrayList<>();
         repository.visitSnapshots(names::contains, snapshot -> {
             ObjectNode description = renderer.apply(snapshot);
@@ -188,7 +190,7 @@ public final class SnapshotEndpoints {
                 request.parseJsonBody(),
                 "indices",
                 GLOBAL_STATE_FIELD,
-                "include_aliases",
+                "include_aliases", "ignore_unavailable", "index_settings", "ignore_index_settings",
                 "rename_pattern",
                 "rename_replacement");
         Repository repository = openRepository(request);
@@ -206,7 +208,8 @@ public final class SnapshotEndpoints {
                         .toList(),
                 parseRenaming(fields),
                 fields.getBoolean("include_aliases", true),
-                null);
+                null,
+ SettingChanges.parse(fields));
         return startRestore(
                 request,
                 repository,
@@ -225,18 +228,6 @@ public final class SnapshotEndpoints {
         if (!targetName.equals(indexName)) {
             IndexNames.validateName(targetName, false);
         }
-        Map<String, String> settings = new TreeMap<>();
-        List<String> ignoredKeys = new ArrayList<>();
-        ObjectNode changes = IndexDefinition.getObject(fields, "index_settings").deepCopy();
-        fields.getStrings("ignore_index_settings").stream()
-                .filter(key -> !changes.has(key))
-                .forEach(changes::putNull);
-        IndexDefinition.readSettings(changes)
-                .forEach((key, value) ->
-                        value.ifPresentOrElse(text -> settings.put(key, text), () -> ignoredKeys.add(key)));
-        UnsupportedSettings.rejectIndexSettings(settings);
-        IndexPlanner.authorizeSuccessors(
-                targetName, settings, name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name));
         Repository repository = openRepository(request);
         Snapshot snapshot = repository.readSnapshot(request.getRequiredParameter("snapshot"));
         int indexNumber =
@@ -244,7 +235,6 @@ public final class SnapshotEndpoints {
         if (indexNumber < 0) {
             throw StoreException.ofIndexNotFound(indexName);
         }
-        AnalysisSettings.rejectChanges(snapshot.indices().get(indexNumber).settings(), settings, ignoredKeys);
         RestoreRequest restore = new RestoreRequest(
                 getRepositoryName(request),
                 snapshot.name(),
@@ -252,7 +242,8 @@ public final class SnapshotEndpoints {
                 List.of(indexNumber),
                 IndexRenaming.NONE,
                 /* includeAliases= */ false,
-                new MountOptions(getRepositoryName(request), targetName, settings, ignoredKeys));
+                new MountOptions(getRepositoryName(request), targetName),
+ SettingChanges.parse(fields));
         return startRestore(
                 request, repository, restore, restore.createPlan(snapshot, /* includeGlobalState= */ false));
     }
@@ -262,6 +253,11 @@ public final class SnapshotEndpoints {
         Snapshot snapshot = plan.snapshot();
         Map<String, String> targetNames = plan.targetNames();
         targetNames.values().forEach(name -> authorizeIndex(request, Privilege.ADMIN, name));
+        SettingChanges changes = restore.settingChanges();
+        if (changes != null) {
+            targetNames.values().forEach(targetName -> IndexPlanner.authorizeSuccessors(
+                    targetName, changes.settings(), name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name)));
+        }
         for (Snapshot.Index index : snapshot.indices()) {
             String targetName = targetNames.getOrDefault(index.name(), index.name());
             if (!targetName.equals(index.name())) {
@@ -312,17 +308,17 @@ public final class SnapshotEndpoints {
                 indexNames,
                 name -> List.of(name, IndexNames.getResourceName(name)),
                 expression,
-                StoreException::ofIndexNotFound);
+                fields.getBoolean("ignore_unavailable", false) ? null : StoreException::ofIndexNotFound);
         selected.forEach(name -> authorizeIndex(request, Privilege.READ, name));
         return selected;
     }
 
-    /** Applies a comma-separated list of names, patterns and {@code -exclusions}.  */
+    /** Applies a comma-separated list of names, patterns and {@code -exclusions}. Without {@code missingError}, a name may match nothing. */
     static <T> List<T> selectByName(
             Collection<T> candidates,
             Function<T, List<String>> namesFunction,
             String expression,
-            Function<String, StoreException> missingError) {
+            @Nullable Function<String, StoreException> missingError) {
         Set<T> selected = new LinkedHashSet<>();
         for (String element : SnapshotOptions.completeExpression(expression).split(",")) {
             boolean exclusion = element.startsWith("-");
@@ -334,7 +330,7 @@ public final class SnapshotEndpoints {
                     .toList();
             if (exclusion) {
                 matches.forEach(selected::remove);
-            } else if (matches.isEmpty() && !Wildcards.isPattern(pattern)) {
+            } else if (missingError != null && matches.isEmpty() && !Wildcards.isPattern(pattern)) {
                 throw missingError.apply(pattern);
             } else {
                 selected.addAll(matches);

@@ -86,4 +86,21 @@ class MigrationRequestsIT {
         node.sendRequest("POST /released/_ilm/remove");
         node.checkResponse("GET /_ilm/status", 200, "{'operation_mode':'RUNNING'}");
     }
+
+    @Test
+    void restoresWithOtherSettingsAndWithoutMissingIndices() {
+        node.sendRequest("PUT /saved {'settings':{'lifecycle.name':'absent','refresh_interval':'5s'," + OLD_DATE + "}}");
+        node.sendRequest("POST /saved/_doc {'a':1}");
+        node.sendRequest("PUT /_snapshot/backup/settings?wait_for_completion=true {'indices':'saved,absent','ignore_unavailable':true}");
+        node.checkResponse("GET /_snapshot/backup/absent,settings?ignore_unavailable=true", 200, "{'total':1}");
+        String restore = """
+                POST /_snapshot/backup/settings/_restore?wait_for_completion=true {'indices':'saved,absent','ignore_unavailable':true,
+                 'rename_pattern':'saved','rename_replacement':'restored','ignore_index_settings':['index.refresh_interval'],'index_settings':%s}""";
+        node.checkError(restore.formatted("{'number_of_shards':2}"), 400, "number_of_shards");
+        node.sendRequest(restore.formatted("{'number_of_replicas':0}"));
+
+        assertThat(node.countDocuments("restored")).isEqualTo(1);
+        assertThat(getReplicas("restored")).isEqualTo("0");
+        assertThat(node.sendRequest("GET /restored/_settings").toString()).doesNotContain("refresh_interval", "origination_date");
+    }
 }

@@ -51,7 +51,7 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
         return settings;
     }
 
-    static @Nullable DataStreamLifecycle readFrom(Map<String, String> settings) {
+    public static @Nullable DataStreamLifecycle readFrom(Map<String, String> settings) {
         return settings.containsKey(ENABLED_KEY)
                 ? new DataStreamLifecycle(
                         Boolean.parseBoolean(settings.get(ENABLED_KEY)), settings.getOrDefault(RETENTION_KEY, ""))

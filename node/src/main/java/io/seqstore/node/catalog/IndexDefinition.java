@@ -205,7 +205,7 @@ public record IndexDefinition(
         composeMapping();
     }
 
-    Mapping composeMapping() {
+    public Mapping composeMapping() {
         return Mapping.compose(mappings.stream()
                 .map(new AnalysisSettings(settings)::bindMapping)
                 .toList());

@@ -101,6 +101,26 @@ public final class Templates {
                         .reduce(IndexDefinition.EMPTY, IndexDefinition::withOverrides));
     }
 
+    /** Returns the patterns of the other composable templates that match {@code name}, by template name. */
+    public static Map<String, List<String>> listOverriddenTemplates(ClusterMetadata metadata, String name) {
+        Map<String, List<String>> patterns = new TreeMap<>();
+        listMatches(COMPOSABLE_HEADERS.getValues(metadata), name).reversed().stream()
+                .skip(1)
+                .forEach(entry -> patterns.put(entry.getKey(), entry.getValue().patterns));
+        return patterns;
+    }
+
+    /** Returns what the index, or the first backing index, of {@code name} would get from its templates. */
+    public static IndexDefinition simulateName(ClusterMetadata metadata, String name) {
+        Match match = matchTemplates(metadata, name);
+        return match.target == Target.INDEX ? match.definition : IndexPlanner.getDataStreamDefinition(metadata, name);
+    }
+
+    /** Combines a valid composable template with its components. */
+    public static IndexDefinition simulateTemplate(ClusterMetadata metadata, JsonNode template) {
+        return composeTemplate(template, component -> findComponent(metadata, component));
+    }
+
     /** Validates a composable template and returns the JSON to store. */
     public static JsonNode prepareComposable(ClusterMetadata metadata, String name, ObjectNode body) {
         JsonFields fields = new JsonFields("index_template", body);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
@@ -12,8 +13,10 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.catalog.BuiltInComponents;
+import io.seqstore.node.catalog.DataStreamLifecycle;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.Templates;
@@ -29,9 +32,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Stores, lists and deletes templates and lifecycle policies, which are all named JSON documents. */
 public record TemplateEndpoints(MetadataAccess metadataAccess) {
@@ -50,6 +55,7 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
             Function<Map<String, JsonNode>, JsonNode> renderer) {}
 
     public void register(Router router) {
+        addSimulationRoutes(router);
         addRoutes(
                 router,
                 "/_index_template",
@@ -82,6 +88,73 @@ public record TemplateEndpoints(MetadataAccess metadataAccess) {
                         LifecyclePolicy::preparePolicy,
                         LifecyclePolicy::listUsers,
                         TemplateEndpoints::renderObject));
+    }
+
+    private void addSimulationRoutes(Router router) {
+        router.addRoute(Privilege.CLUSTER_MANAGE_INDEX_TEMPLATES, "POST", "/_index_template/_simulate_index/{name}")
+                .acceptParameters("master_timeout", "flat_settings")
+                .handleBlocking(request -> {
+                    ClusterMetadata metadata =
+                            metadataAccess.fetchConfirmedMetadata().join();
+                    String name = IndexNames.resolveDateMath(request.getRequiredParameter("name"));
+                    IndexNames.validateName(name, false);
+                    return renderSimulation(
+                            request,
+                            Templates.simulateName(metadata, name),
+                            Templates.listOverriddenTemplates(metadata, name));
+                });
+        router.addRoute(
+                        Privilege.CLUSTER_MANAGE_INDEX_TEMPLATES,
+                        "POST",
+                        "/_index_template/_simulate",
+                        "/_index_template/_simulate/{name}")
+                .acceptBody()
+                .acceptParameters("master_timeout", "flat_settings")
+                .handleBlocking(this::simulateTemplate);
+    }
+
+    private RestResponse simulateTemplate(RestRequest request) {
+        ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
+        String name = request.getParameter("name", "");
+        ObjectNode body = MappingBodies.parseBody(request);
+        JsonNode template = body.isEmpty()
+                ? Templates.COMPOSABLE.findValue(metadata, name)
+                : Templates.prepareComposable(metadata, name, body);
+        if (template == null) {
+            throw StoreException.ofIllegalArgument(
+                    "index template [" + name + "] does not exist, and the request has no body");
+        }
+        return renderSimulation(request, Templates.simulateTemplate(metadata, template), null);
+    }
+
+    private static RestResponse renderSimulation(
+            RestRequest request, IndexDefinition definition, @Nullable Map<String, List<String>> overriddenTemplates) {
+        ObjectNode response = Json.MAPPER.createObjectNode();
+        ObjectNode template = response.putObject("template");
+        Map<String, String> settings = new TreeMap<>(definition.settings());
+        DataStreamLifecycle lifecycle = DataStreamLifecycle.readFrom(settings);
+        DataStreamLifecycle.SETTING_KEYS.forEach(settings::remove);
+        template.set("settings", IndexEndpoints.renderSettings(request, settings, List.of()));
+        template.set("mappings", definition.composeMapping().toJson());
+        ObjectNode aliases = template.putObject("aliases");
+        definition.aliases().forEach((name, options) -> {
+            ObjectNode alias = aliases.putObject(name);
+            if (options.isWriteIndex() != null) {
+                alias.put("is_write_index", options.isWriteIndex());
+            }
+            if (options.filterJson() != null) {
+                alias.putRawValue("filter", new RawValue(options.filterJson()));
+            }
+        });
+        if (lifecycle != null) {
+            template.set("lifecycle", lifecycle.toJson());
+        }
+        if (overriddenTemplates != null) {
+            ArrayNode overlapping = response.putArray("overlapping");
+            overriddenTemplates.forEach((name, patterns) ->
+                    overlapping.addObject().put("name", name).putPOJO("index_patterns", patterns));
+        }
+        return LargeResponses.ofJson(request, 200, response);
     }
 
     private void addRoutes(Router router, String path, Resource resource) {

@@ -103,4 +103,22 @@ class MigrationRequestsIT {
         assertThat(getReplicas("restored")).isEqualTo("0");
         assertThat(node.sendRequest("GET /restored/_settings").toString()).doesNotContain("refresh_interval", "origination_date");
     }
+
+    @Test
+    void simulatesTemplates() {
+        node.sendRequest("PUT /_component_template/part {'template':{'mappings':{'properties':{'a':{'type':'ip'}}}}}");
+        node.sendRequest("PUT /_index_template/low {'index_patterns':['tried*']}");
+        node.sendRequest("""
+                PUT /_index_template/high {'index_patterns':['tried-*'],'priority':1,'composed_of':['part'],
+                 'template':{'settings':{'number_of_shards':2},'aliases':{'all':{}}}}""");
+        String template = "'template':{'settings':{'index':{'number_of_shards':'2'}},'mappings':{'properties':{'a':{'type':'ip'}}},'aliases':{'all':{}}}";
+
+        node.checkResponse("POST /_index_template/_simulate_index/tried-1", 200, "{" + template + ",'overlapping':[{'name':'low'}]}");
+        node.checkResponse("POST /_index_template/_simulate/high", 200, "{" + template + "}");
+        node.checkResponse(
+                "POST /_index_template/_simulate {'index_patterns':['new'],'composed_of':['part']}",
+                200,
+                "{'template':{'mappings':{'properties':{'a':{'type':'ip'}}}}}");
+        node.checkStatus("HEAD /tried-1", 404);
+    }
 }

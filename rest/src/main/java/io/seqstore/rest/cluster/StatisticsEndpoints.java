@@ -45,6 +45,13 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
     private static final long NODE_INFO_BYTES = 2048;
 
     public void register(Router router) {
+        router.addRoute(Privilege.CLUSTER_MONITOR, "GET", "/_cluster/stats")
+                .acceptParameters("timeout")
+                .handleBlocking(request -> ClusterStatistics.renderStatistics(
+                        request,
+                        node,
+                        catalog.getMetadataAccess().fetchConfirmedMetadata().join(),
+                        nodeStatistics));
         router.addRoute(
                         Privilege.AUTHENTICATED,
                         "GET",

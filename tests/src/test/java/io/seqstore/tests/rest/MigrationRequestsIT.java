@@ -121,4 +121,13 @@ class MigrationRequestsIT {
                 "{'template':{'mappings':{'properties':{'a':{'type':'ip'}}}}}");
         node.checkStatus("HEAD /tried-1", 404);
     }
+
+    @Test
+    void sumsClusterStatistics() {
+        long earlierCount = node.sendRequest("GET /_cluster/stats").at("/indices/docs/count").asLong();
+        node.sendRequest("POST /counted/_doc?refresh=true {}");
+        Polling.waitUntil("the document is counted once", () -> node.sendRequest("GET /_cluster/stats").at("/indices/docs/count").asLong() == earlierCount + 1);
+        var nodes = node.checkResponse("GET /_cluster/stats", 200, "{'nodes':{'count':{'total':3,'data':3}}}").path("nodes");
+        assertThat(nodes.at("/jvm/mem/heap_max_in_bytes").asLong()).isEqualTo(3L * (256 << 20));
+    }
 }

@@ -64,7 +64,8 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
 
     /** Returns the lifecycle that rolls over and deletes {@code index}, if one does. */
     public static @Nullable DataStreamLifecycle findManagingLifecycle(ClusterMetadata metadata, IndexMetadata index) {
-        String name = IndexNames.getResourceName(index.name());
+        String name =
+                DataStreamMembers.getStreamName(index.name(), index.settings().getValues());
         IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
         DataStreamLifecycle lifecycle = group != null && group.isDataStream() ? findLifecycle(metadata, name) : null;
         return lifecycle != null

@@ -47,6 +47,7 @@ public record IndexDefinition(
             LifecyclePolicy.READ_ONLY_APPLIED_KEY,
             LifecyclePolicy.ALLOCATED_PHASE_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
+            DataStreamMembers.STREAM_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,
             IndexArchive.SETTING_KEY,
             ArchiveRequest.SETTING_KEY,

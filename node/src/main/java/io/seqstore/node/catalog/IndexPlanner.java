@@ -190,8 +190,19 @@ public final class IndexPlanner {
     }
 
     public void deleteDataStream(String name) {
+        List<String> memberNames = getGroup(name).listIndexNames();
         editedGroups.put(name, new IndexGroup(true, List.of()));
-        listBackingIndices(name).forEach(this::deleteIndex);
+        memberNames.stream()
+                .filter(member -> !deletedIndexNames.contains(member))
+                .map(metadata::getIndex)
+                .forEach(this::deleteIndex);
+        listBackingIndices(name).stream()
+                .filter(index -> !deletedIndexNames.contains(index.name()) && !DataStreamMembers.isRemoved(index))
+                .forEach(this::deleteIndex);
+    }
+
+    void replaceGroup(String name, IndexGroup group) {
+        editedGroups.put(name, group);
     }
 
     /** Selecting by name includes the successor left by an interrupted rollover. */

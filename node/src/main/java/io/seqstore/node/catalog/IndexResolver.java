@@ -174,7 +174,7 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                 matches.forEach(
                         match -> include.accept(match, skipsHidden && !IndexGroup.isDataStream(metadata, match)));
             } else {
-                listIndexNames(name).forEach(indexName -> checkAuthorization(isAllowed, indexName, name));
+                listAuthorizedNames(name).forEach(indexName -> checkAuthorization(isAllowed, indexName, name));
                 if (IndexNames.isInUse(metadata, name)) {
                     include.accept(name, false);
                 } else if (!options.ignoreUnavailable()) {
@@ -193,10 +193,15 @@ public record IndexResolver(ClusterMetadata metadata, IndexOptions options, Pred
                     IndexMetadata index = includeHidden ? null : metadata.findIndex(name);
                     return index == null || !index.settings().get(IndexSettings.HIDDEN);
                 })
-                .filter(name -> listIndexNames(name).stream()
+                .filter(name -> listAuthorizedNames(name).stream()
                         .map(IndexNames::getResourceName)
                         .allMatch(isAllowed))
                 .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** A data stream grants its indices, also an added one with another name. An alias grants nothing. */
+    private List<String> listAuthorizedNames(String name) {
+        return IndexGroup.isDataStream(metadata, name) ? List.of(name) : listIndexNames(name);
     }
 
     private List<IndexGroup.Member> listMembers(String name) {

@@ -1,6 +1,5 @@
 package io.seqstore.node.snapshot;
 
-import io.seqstore.node.catalog.OriginationDate;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -15,11 +14,13 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.catalog.CatalogLevels;
 import io.seqstore.node.catalog.DataStreamLifecycle;
+import io.seqstore.node.catalog.DataStreamMembers;
 import io.seqstore.node.catalog.EntryType;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.LifecyclePolicy;
+import io.seqstore.node.catalog.OriginationDate;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RestoredMembers;
 import io.seqstore.node.catalog.RestoredMembers.WriteIndexState;
@@ -30,7 +31,6 @@ import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -423,11 +423,18 @@ public record RestorePlan(
                 List.of()));
     }
 
+    private boolean renamesStream(IndexGroup stream) {
+        return stream.listIndexNames().stream()
+                .anyMatch(name -> isBackingIndex(name)
+                        && !targetNames.getOrDefault(name, name).equals(name));
+    }
+
     private void addDataStream(IndexPlanner planner, IndexGroup stream) {
         List<IndexGroup.Member> members = new ArrayList<>();
         for (String indexName : stream.listIndexNames()) {
             String targetName = targetNames.get(indexName);
-            if (targetName != null && isBackingIndex(targetName)) {
+            if (targetName != null
+                    && (isBackingIndex(targetName) || (targetName.equals(indexName) && !renamesStream(stream)))) {
                 members.add(new IndexGroup.Member(
                         targetName,
                         null,
@@ -435,8 +442,14 @@ public record RestorePlan(
                         RestoredMembers.createMember(stream, indexName).origin()));
             }
         }
-        if (!members.isEmpty()) {
-            String name = IndexNames.getResourceName(members.getFirst().indexName());
+        // An added index cannot be the write index, so without another one it joins only an existing stream.
+        String sourceName =
+                IndexNames.getResourceName(stream.members().getLast().indexName());
+        boolean hasOwnIndex =
+                !members.isEmpty() && isBackingIndex(members.getLast().indexName());
+        if (hasOwnIndex || (!members.isEmpty() && IndexGroup.isDataStream(planner.getMetadata(), sourceName))) {
+            String name =
+                    hasOwnIndex ? IndexNames.getResourceName(members.getLast().indexName()) : sourceName;
             IndexGroup existing = IndexGroup.ENTRIES.findValue(planner.getMetadata(), name);
             if (existing != null) {
                 if (!existing.isDataStream()) {
@@ -445,12 +458,11 @@ public record RestorePlan(
                 members.removeIf(member -> existing.findMember(member.indexName()) != null);
                 members.addAll(existing.members());
                 String writeIndexName = members.getLast().indexName();
-                // The name of a backing index has its creation date and its generation.
                 members.subList(
                                 0,
                                 members.size()
                                         - (isRestoredWriteIndex(planner.getMetadata(), members.getLast()) ? 0 : 1))
-                        .sort(Comparator.comparing(IndexGroup.Member::indexName));
+                        .sort(DataStreamMembers.ORDER);
                 if (!members.getLast().indexName().equals(writeIndexName)) {
                     restartAge(planner, writeIndexName);
                 }

@@ -90,7 +90,7 @@ class ResolutionCacheTest {
                 .name();
         commitPlan(planner -> planner.appendBackingIndex("logs-a-7", successorName));
         assertThat(resolution.get()).hasSize(101);
-        assertThat(permission.callCount).hasValue(2);
+        assertThat(permission.callCount).hasValue(1);
     }
 
     private Consumer<IndexPlanner> drawChange(Random random) {

@@ -2,6 +2,7 @@ package io.seqstore.rest.indices;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.FaultPoints;
@@ -12,9 +13,11 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.DataStreamLifecycle;
+import io.seqstore.node.catalog.DataStreamMembers;
 import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexGroup;
 import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
 import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.LifecycleStep;
@@ -29,8 +32,12 @@ import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.search.query.JsonFields;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Data streams, the rollover of data streams and aliases, and the lifecycle state of indices. */
@@ -47,6 +54,10 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .acceptParameters(IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::deleteDataStreams);
+        router.addRoute(Privilege.ADMIN, "POST", "/_data_stream/_modify")
+                .acceptBody()
+                .acceptParameters("timeout", "master_timeout")
+                .handleBlocking(this::modifyDataStreams);
         router.addRoute(Privilege.ADMIN, "POST", "/{index}/_rollover", "/{index}/_rollover/{new_index}")
                 .acceptBody()
                 .acceptParameters("dry_run", "timeout", "master_timeout", IndexParameters.ACCEPT_DATA_LOSS)
@@ -65,6 +76,38 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
         router.addRoute(Privilege.ADMIN, "DELETE", "/_data_stream/{name}/_lifecycle")
                 .acceptParameters(IndexParameters.CHANGE_PARAMETERS)
                 .handleBlocking(request -> updateLifecycles(request, Map.of()));
+    }
+
+    private RestResponse modifyDataStreams(RestRequest request) {
+        List<Consumer<IndexPlanner>> actions = new ArrayList<>();
+        Set<String> indexNames = new HashSet<>();
+        JsonNode definitions = JsonFields.ofSupportedKeys("modify", request.parseJsonBody(), "actions")
+                .requireNode("actions");
+        for (JsonNode definition : JsonFields.toElements(definitions)) {
+            Map.Entry<String, JsonNode> action = JsonFields.getOnlyEntry("actions", definition);
+            JsonFields fields = JsonFields.ofSupportedKeys(action.getKey(), action.getValue(), "data_stream", "index");
+            String streamName = fields.requireString("data_stream");
+            String indexName = fields.requireString("index");
+            IndexResolver.checkAuthorization(request::isIndexAllowed, streamName);
+            IndexResolver.checkAuthorization(request::isIndexAllowed, indexName);
+            // The readers of the stream will read the index.
+            IndexResolver.checkAuthorization(
+                    name -> request.getAuthorizer().isAllowed(Privilege.READ, name), indexName);
+            if (!indexNames.add(indexName)) {
+                throw StoreException.ofIllegalArgument("index [" + indexName + "] is in more than one action");
+            }
+            actions.add(
+                    switch (action.getKey()) {
+                        case "add_backing_index" ->
+                            planner -> DataStreamMembers.planAddition(planner, streamName, indexName);
+                        case "remove_backing_index" ->
+                            planner -> DataStreamMembers.planRemoval(planner, streamName, indexName);
+                        default ->
+                            throw StoreException.ofIllegalArgument("action [" + action.getKey() + "] is not supported");
+                    });
+        }
+        catalog.commitPlan(planner -> actions.forEach(action -> action.accept(planner)));
+        return RestResponse.ofAcknowledged();
     }
 
     private RestResponse getLifecycles(RestRequest request) {

@@ -1,6 +1,5 @@
 package io.seqstore.rest.snapshot;
 
-import io.seqstore.node.snapshot.SettingChanges;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -8,16 +7,16 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
-import io.seqstore.node.catalog.IndexDefinition;
+import io.seqstore.node.catalog.DataStreamMembers;
 import io.seqstore.node.catalog.IndexNames;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.IndexResolver;
-import io.seqstore.node.catalog.UnsupportedSettings;
 import io.seqstore.node.snapshot.IndexRenaming;
 import io.seqstore.node.snapshot.MountOptions;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.RestorePlan;
 import io.seqstore.node.snapshot.RestoreRequest;
+import io.seqstore.node.snapshot.SettingChanges;
 import io.seqstore.node.snapshot.Snapshot;
 import io.seqstore.node.snapshot.SnapshotOptions;
 import io.seqstore.node.snapshot.SnapshotService;
@@ -27,19 +26,18 @@ import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
-import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -190,14 +188,17 @@ public final class SnapshotEndpoints {
                 request.parseJsonBody(),
                 "indices",
                 GLOBAL_STATE_FIELD,
-                "include_aliases", "ignore_unavailable", "index_settings", "ignore_index_settings",
+                "include_aliases",
+                "ignore_unavailable",
+                "index_settings",
+                "ignore_index_settings",
                 "rename_pattern",
                 "rename_replacement");
         Repository repository = openRepository(request);
         Snapshot snapshot = repository.readSnapshot(request.getRequiredParameter("snapshot"));
         List<String> names =
                 snapshot.indices().stream().map(Snapshot.Index::name).toList();
-        Set<String> selectedNames = Set.copyOf(selectIndices(names, fields, request));
+        Set<String> selectedNames = Set.copyOf(selectIndices(snapshot, fields, request));
         RestoreRequest restore = new RestoreRequest(
                 getRepositoryName(request),
                 snapshot.name(),
@@ -209,7 +210,7 @@ public final class SnapshotEndpoints {
                 parseRenaming(fields),
                 fields.getBoolean("include_aliases", true),
                 null,
- SettingChanges.parse(fields));
+                SettingChanges.parse(fields));
         return startRestore(
                 request,
                 repository,
@@ -243,7 +244,7 @@ public final class SnapshotEndpoints {
                 IndexRenaming.NONE,
                 /* includeAliases= */ false,
                 new MountOptions(getRepositoryName(request), targetName),
- SettingChanges.parse(fields));
+                SettingChanges.parse(fields));
         return startRestore(
                 request, repository, restore, restore.createPlan(snapshot, /* includeGlobalState= */ false));
     }
@@ -255,8 +256,12 @@ public final class SnapshotEndpoints {
         targetNames.values().forEach(name -> authorizeIndex(request, Privilege.ADMIN, name));
         SettingChanges changes = restore.settingChanges();
         if (changes != null) {
-            targetNames.values().forEach(targetName -> IndexPlanner.authorizeSuccessors(
-                    targetName, changes.settings(), name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name)));
+            targetNames
+                    .values()
+                    .forEach(targetName -> IndexPlanner.authorizeSuccessors(
+                            targetName,
+                            changes.settings(),
+                            name -> request.getAuthorizer().isAllowed(Privilege.ADMIN, name)));
         }
         for (Snapshot.Index index : snapshot.indices()) {
             String targetName = targetNames.getOrDefault(index.name(), index.name());
@@ -299,14 +304,18 @@ public final class SnapshotEndpoints {
     }
 
     /** A backing index is selected by its own name or by that of its data stream. */
-    private static List<String> selectIndices(List<String> indexNames, JsonFields fields, RestRequest request) {
+    private static List<String> selectIndices(Snapshot snapshot, JsonFields fields, RestRequest request) {
+        Map<String, String> streamNames = new LinkedHashMap<>();
+        snapshot.indices()
+                .forEach(index ->
+                        streamNames.put(index.name(), DataStreamMembers.getStreamName(index.name(), index.settings())));
         String expression = String.join(",", fields.getStrings("indices"));
         Arrays.stream(SnapshotOptions.completeExpression(expression).split(","))
                 .map(part -> part.startsWith("-") ? part.substring(1) : part)
                 .forEach(IndexNames::resolveExpressionPart);
         List<String> selected = selectByName(
-                indexNames,
-                name -> List.of(name, IndexNames.getResourceName(name)),
+                streamNames.keySet(),
+                name -> List.of(name, streamNames.getOrDefault(name, name)),
                 expression,
                 fields.getBoolean("ignore_unavailable", false) ? null : StoreException::ofIndexNotFound);
         selected.forEach(name -> authorizeIndex(request, Privilege.READ, name));

@@ -248,6 +248,20 @@ class JavaClientEndpointsIT {
     }
 
     @Test
+    void decodesSimulationsAndPolicyRepairs() {
+        assertSuccess(
+                () -> client.indices().simulateIndexTemplate(request -> request.name("logs-a.otel-default")),
+                () -> client.indices().createDataStream(request -> request.name("logs-modified-default")),
+                () -> client.indices().create(request -> request.index("added")),
+                () -> client.indices()
+                        .modifyDataStream(request -> request.actions(action -> action.addBackingIndex(added ->
+                                added.dataStream("logs-modified-default").index("added")))),
+                () -> client.ilm().removePolicy(request -> request.index("logs-modified-default")),
+                () -> client.ilm().getStatus(),
+                () -> client.indices().deleteDataStream(request -> request.name("logs-modified-default")));
+    }
+
+    @Test
     void decodesSecurityResponses() {
         String role = "{'cluster':['monitor'],'indices':[{'names':['app*'],'privileges':['read']}]}";
         assertSuccess(

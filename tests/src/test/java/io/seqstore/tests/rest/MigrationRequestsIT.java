@@ -26,7 +26,8 @@ class MigrationRequestsIT {
                 .start();
         node = new RestChecker(cluster.getClient());
         node.sendRequest("PUT /_snapshot/backup {'type':'fs','settings':{'location':'" + directory + "'}}");
-        node.sendRequest("PUT /_ilm/policy/year {'policy':{'phases':{'delete':{'min_age':'365d','actions':{'delete':{}}}}}}");
+        node.sendRequest(
+                "PUT /_ilm/policy/year {'policy':{'phases':{'delete':{'min_age':'365d','actions':{'delete':{}}}}}}");
     }
 
     @AfterAll
@@ -35,7 +36,8 @@ class MigrationRequestsIT {
     }
 
     private static void waitForDeletion(String index) {
-        Polling.waitUntil(index + " is deleted", () -> node.client().get("/" + index).status() == 404);
+        Polling.waitUntil(
+                index + " is deleted", () -> node.client().get("/" + index).status() == 404);
     }
 
     @Test
@@ -71,11 +73,15 @@ class MigrationRequestsIT {
     }
 
     private static String getReplicas(String index) {
-        return node.sendRequest("GET /" + index + "/_settings").findValue("number_of_replicas").asText();
+        return node.sendRequest("GET /" + index + "/_settings")
+                .findValue("number_of_replicas")
+                .asText();
     }
 
     private static void waitForReplicas(String index, String expectedCount) {
-        Polling.waitUntil(index + " has " + expectedCount + " replicas", () -> getReplicas(index).equals(expectedCount));
+        Polling.waitUntil(
+                index + " has " + expectedCount + " replicas",
+                () -> getReplicas(index).equals(expectedCount));
     }
 
     @Test
@@ -89,9 +95,11 @@ class MigrationRequestsIT {
 
     @Test
     void restoresWithOtherSettingsAndWithoutMissingIndices() {
-        node.sendRequest("PUT /saved {'settings':{'lifecycle.name':'absent','refresh_interval':'5s'," + OLD_DATE + "}}");
+        node.sendRequest(
+                "PUT /saved {'settings':{'lifecycle.name':'absent','refresh_interval':'5s'," + OLD_DATE + "}}");
         node.sendRequest("POST /saved/_doc {'a':1}");
-        node.sendRequest("PUT /_snapshot/backup/settings?wait_for_completion=true {'indices':'saved,absent','ignore_unavailable':true}");
+        node.sendRequest(
+                "PUT /_snapshot/backup/settings?wait_for_completion=true {'indices':'saved,absent','ignore_unavailable':true}");
         node.checkResponse("GET /_snapshot/backup/absent,settings?ignore_unavailable=true", 200, "{'total':1}");
         String restore = """
                 POST /_snapshot/backup/settings/_restore?wait_for_completion=true {'indices':'saved,absent','ignore_unavailable':true,
@@ -101,7 +109,8 @@ class MigrationRequestsIT {
 
         assertThat(node.countDocuments("restored")).isEqualTo(1);
         assertThat(getReplicas("restored")).isEqualTo("0");
-        assertThat(node.sendRequest("GET /restored/_settings").toString()).doesNotContain("refresh_interval", "origination_date");
+        assertThat(node.sendRequest("GET /restored/_settings").toString())
+                .doesNotContain("refresh_interval", "origination_date");
     }
 
     @Test
@@ -111,9 +120,13 @@ class MigrationRequestsIT {
         node.sendRequest("""
                 PUT /_index_template/high {'index_patterns':['tried-*'],'priority':1,'composed_of':['part'],
                  'template':{'settings':{'number_of_shards':2},'aliases':{'all':{}}}}""");
-        String template = "'template':{'settings':{'index':{'number_of_shards':'2'}},'mappings':{'properties':{'a':{'type':'ip'}}},'aliases':{'all':{}}}";
+        String template =
+                "'template':{'settings':{'index':{'number_of_shards':'2'}},'mappings':{'properties':{'a':{'type':'ip'}}},'aliases':{'all':{}}}";
 
-        node.checkResponse("POST /_index_template/_simulate_index/tried-1", 200, "{" + template + ",'overlapping':[{'name':'low'}]}");
+        node.checkResponse(
+                "POST /_index_template/_simulate_index/tried-1",
+                200,
+                "{" + template + ",'overlapping':[{'name':'low'}]}");
         node.checkResponse("POST /_index_template/_simulate/high", 200, "{" + template + "}");
         node.checkResponse(
                 "POST /_index_template/_simulate {'index_patterns':['new'],'composed_of':['part']}",
@@ -124,10 +137,49 @@ class MigrationRequestsIT {
 
     @Test
     void sumsClusterStatistics() {
-        long earlierCount = node.sendRequest("GET /_cluster/stats").at("/indices/docs/count").asLong();
+        long earlierCount = node.sendRequest("GET /_cluster/stats")
+                .at("/indices/docs/count")
+                .asLong();
         node.sendRequest("POST /counted/_doc?refresh=true {}");
-        Polling.waitUntil("the document is counted once", () -> node.sendRequest("GET /_cluster/stats").at("/indices/docs/count").asLong() == earlierCount + 1);
-        var nodes = node.checkResponse("GET /_cluster/stats", 200, "{'nodes':{'count':{'total':3,'data':3}}}").path("nodes");
+        Polling.waitUntil(
+                "the document is counted once",
+                () -> node.sendRequest("GET /_cluster/stats")
+                                .at("/indices/docs/count")
+                                .asLong()
+                        == earlierCount + 1);
+        var nodes = node.checkResponse("GET /_cluster/stats", 200, "{'nodes':{'count':{'total':3,'data':3}}}")
+                .path("nodes");
         assertThat(nodes.at("/jvm/mem/heap_max_in_bytes").asLong()).isEqualTo(3L * (256 << 20));
+    }
+
+    @Test
+    void movesIndicesIntoAndOutOfADataStream() {
+        String modification =
+                "POST /_data_stream/_modify {'actions':[{'%s_backing_index':{'data_stream':'stream','index':'%s'}}]}";
+        node.sendRequest(
+                "PUT /_index_template/stream {'index_patterns':['stream'],'data_stream':{},'template':{'lifecycle':{'data_retention':'365d'}}}");
+        String firstIndex =
+                node.sendRequest("POST /stream/_doc {}").path("_index").asText();
+        node.checkError(modification.formatted("remove", firstIndex), 400, "write index");
+        node.sendRequest("POST /stream/_rollover");
+        node.sendRequest("POST /migrated/_doc {}");
+        node.sendRequest(modification.formatted("add", "migrated"));
+        assertThat(node.countDocuments("stream")).isEqualTo(2);
+
+        node.sendRequest("PUT /_snapshot/backup/stream?wait_for_completion=true {'indices':'stream'}");
+        node.sendRequest(modification.formatted("remove", firstIndex));
+        assertThat(node.countDocuments("stream")).isEqualTo(1);
+        node.sendRequest("DELETE /_data_stream/stream");
+        node.checkStatus("HEAD /migrated", 404);
+        assertThat(node.countDocuments(firstIndex)).isEqualTo(1);
+
+        node.sendRequest("DELETE /" + firstIndex);
+        node.sendRequest("POST /_snapshot/backup/stream/_restore?wait_for_completion=true {'indices':'stream'}");
+        assertThat(node.sendRequest("POST /stream/_doc {}").path("_index").asText())
+                .endsWith("-000002");
+        assertThat(node.countDocuments("stream")).isEqualTo(3);
+        node.sendRequest("PUT /migrated/_settings {" + OLD_DATE + "}");
+        waitForDeletion("migrated");
+        assertThat(node.countDocuments("stream")).isEqualTo(2);
     }
 }

@@ -1,0 +1,94 @@
+package io.seqstore.node.catalog;
+
+import io.seqstore.common.Release;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
+import io.seqstore.common.metadata.MetadataChange;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** {@code _data_stream/_modify}. The name of a backing index states its data stream, unless {@link #STREAM_KEY} does. */
+public final class DataStreamMembers {
+    /** The data stream to which an index was added, or {@link #NO_STREAM} after its removal. The group still decides on membership. */
+    static final String STREAM_KEY = "index.lifecycle.data_stream";
+
+    private static final String NO_STREAM = "_none";
+
+    /** Added indices come first. The name of any other has its creation date and its generation. */
+    public static final Comparator<IndexGroup.Member> ORDER = Comparator.comparing(
+                    (IndexGroup.Member member) -> member.indexName().startsWith(IndexNames.BACKING_INDEX_PREFIX))
+            .thenComparing(IndexGroup.Member::indexName);
+
+    private DataStreamMembers() {}
+
+    /** Returns the data stream that the index can belong to, which need not exist. */
+    public static String getStreamName(String indexName, Map<String, String> settings) {
+        return settings.getOrDefault(STREAM_KEY, IndexNames.getResourceName(indexName));
+    }
+
+    static boolean isRemoved(IndexMetadata index) {
+        return NO_STREAM.equals(index.settings().getValues().get(STREAM_KEY));
+    }
+
+    /** A transaction may name an index once. */
+    public static void planAddition(IndexPlanner planner, String streamName, String indexName) {
+        IndexGroup stream = requireStream(planner, streamName);
+        IndexMetadata index = requireIndex(planner.getMetadata(), indexName);
+        if (stream.findMember(indexName) != null) {
+            return;
+        }
+        boolean hasBackingName = indexName.startsWith(IndexNames.BACKING_INDEX_PREFIX);
+        if (!IndexGroup.findGroups(planner.getMetadata(), indexName).isEmpty()
+                || index.settings().getValues().containsKey(IndexSettings.ROLLOVER_SOURCE_ID_KEY)
+                || (hasBackingName && !IndexNames.getResourceName(indexName).equals(streamName))) {
+            throw StoreException.ofIllegalArgument(
+                    "index [" + indexName + "] cannot be added to [" + streamName
+                            + "]: it has an alias, awaits a rollover, or has the name of a backing index of another data stream");
+        }
+        List<IndexGroup.Member> members = new ArrayList<>(stream.members());
+        members.addFirst(new IndexGroup.Member(indexName, null, null));
+        members.subList(0, members.size() - 1).sort(ORDER);
+        planner.replaceGroup(streamName, new IndexGroup(true, members));
+        // As after a rollover, the age starts now.
+        Map<String, String> settings = new HashMap<>(planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE));
+        if (!hasBackingName) {
+            settings.put(STREAM_KEY, streamName);
+        }
+        planner.addChange(new MetadataChange.UpdateSettings(
+                index.indexId(), settings, hasBackingName ? List.of(STREAM_KEY) : List.of()));
+    }
+
+    public static void planRemoval(IndexPlanner planner, String streamName, String indexName) {
+        IndexGroup stream = requireStream(planner, streamName);
+        IndexMetadata index = requireIndex(planner.getMetadata(), indexName);
+        if (stream.findMember(indexName) == null || stream.hasWriteIndex(indexName)) {
+            throw StoreException.ofIllegalArgument(
+                    "index [" + indexName + "] is not in data stream [" + streamName + "], or is its write index");
+        }
+        planner.replaceGroup(streamName, stream.withoutMember(indexName));
+        planner.addChange(new MetadataChange.UpdateSettings(index.indexId(), Map.of(STREAM_KEY, NO_STREAM), List.of()));
+    }
+
+    private static IndexGroup requireStream(IndexPlanner planner, String name) {
+        FeatureLevels.requireLevel(planner.getMetadata(), Release.FEATURE_LEVEL_0_4_0, "[_data_stream/_modify]");
+        IndexGroup group = planner.getGroup(name);
+        if (!group.isDataStream()) {
+            throw StoreException.ofIndexNotFound(name);
+        }
+        return group;
+    }
+
+    private static IndexMetadata requireIndex(ClusterMetadata metadata, String name) {
+        IndexMetadata index = metadata.findIndex(name);
+        if (index == null) {
+            throw StoreException.ofIndexNotFound(name);
+        }
+        return RestoreBlock.requireRestored(index);
+    }
+}

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Random;
 import java.util.StringJoiner;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +73,23 @@ class HashedTokensTest extends LocalSearchTestBase {
         shard.mergeSegments();
         assertThat(shard.getHistory().takeFieldReadCount()).isPositive();
         assertThat(compareSearches()).isPositive();
+    }
+
+    /** The twin also skips term blocks by their letters, so the expected counts come from the texts. */
+    @ParameterizedTest
+    @ValueSource(strings = {".*zq.*", ".*q[a-z]z.*", ".*(k_1|xy).*", "[0-9].*w.*j", ".*onnect.*", ".*jj?x"})
+    void skipsOnlyTheTermBlocksWithoutAMatch(String pattern) throws IOException {
+        createShard(6, true);
+        int expectedCount = 0;
+        for (int number = 0; number < 5_000; number++) {
+            String text = createText(20_000).replaceAll("[^0-9a-zA-Z_ ]", "").toLowerCase(Locale.ROOT);
+            addDocument("id-" + number, "{'a':{'text':'" + text + "'}}");
+            expectedCount += Pattern.compile(" ").splitAsStream(text).anyMatch(word -> word.matches(pattern)) ? 1 : 0;
+        }
+        assertThat(expectedCount).isPositive();
+        assertThat(runSearch("{" + EXACT_TOTAL + "'query':{'regexp':{'a.text':'" + pattern + "'}}}")
+                        .getTotalHits())
+                .isEqualTo(expectedCount);
     }
 
     @Test

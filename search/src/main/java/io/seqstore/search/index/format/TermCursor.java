@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Iterates and seeks the terms of one field, by bytes or by ordinal. */
 public final class TermCursor extends BaseTermsEnum {
-    private static final int INDEX_ENTRY_BYTES = 16;
+    private static final int LETTERS_OFFSET = 16;
     private static final int COPY_BYTES = 2 * Long.BYTES;
 
     final TermEntry entry = new TermEntry();
@@ -36,6 +36,7 @@ public final class TermCursor extends BaseTermsEnum {
     private final boolean text;
     private final int indexOffset;
     private final int termCount;
+    private final int indexEntryBytes;
     private final int blockShift;
     private final InlineFormat inlineFormat;
     private final BytesRef term = new BytesRef(64);
@@ -47,6 +48,8 @@ public final class TermCursor extends BaseTermsEnum {
     private int dictionaryNumber;
     private int dictionaryOffset;
 
+    private int requiredLetters;
+
     public TermCursor(SegmentData segment, FieldEntry field) {
         this.segment = segment;
         this.field = field;
@@ -57,11 +60,29 @@ public final class TermCursor extends BaseTermsEnum {
         termCount = field.terms().termCount();
         inlineFormat = field.templates().inlineFormat();
         blockShift = getBlockShift(field.layout());
+        indexEntryBytes = LETTERS_OFFSET + (text ? Integer.BYTES : 0);
     }
 
     /** Keywords have smaller blocks, since sorts and aggregations read many of their terms by ordinal. */
     static int getBlockShift(FieldLayout layout) {
         return layout == FieldLayout.TEXT ? 6 : 5;
+    }
+
+    /** Returns a bit for each letter from a to z that the bytes have. */
+    public static int collectLetters(byte[] bytes, int offset, int length) {
+        int letters = 0;
+        for (int index = offset; index < offset + length; index++) {
+            letters |= bytes[index] >= 'a' && bytes[index] <= 'z' ? 1 << (bytes[index] - 'a') : 0;
+        }
+        return letters;
+    }
+
+    /**
+     * Lets {@link #next} and {@link #seekCeil} skip the blocks of a text field that lack one of {@code letters}, as those of numbers do. A
+     * block with a term above {@link TokenHashWriter#MAX_TOKEN_BYTES} is never skipped.
+     */
+    public void requireLetters(int letters) {
+        requiredLetters = letters;
     }
 
     /** Returns the term with {@code ordinal}, which is valid until the cursor moves. */
@@ -81,6 +102,9 @@ public final class TermCursor extends BaseTermsEnum {
 
     @Override
     public @Nullable BytesRef next() {
+        while (requiredLetters != 0 && isBeforeSkippedBlock()) {
+            moveBeforeBlock(((entry.ordinal + 1) >> blockShift) + 1);
+        }
         if (entry.ordinal + 1 >= termCount) {
             return null;
         }
@@ -190,6 +214,10 @@ public final class TermCursor extends BaseTermsEnum {
                         new OrdinalMatches(segment, field, OrdinalSet.ofOrdinal(entry.ordinal), entry.documentCount));
     }
 
+    public boolean isText() {
+        return text;
+    }
+
     /** Returns whether templates have the current term. */
     public boolean hasTemplates() {
         return entry.hasTemplates;
@@ -213,14 +241,21 @@ public final class TermCursor extends BaseTermsEnum {
         return TermBytes.getSortKey(term.bytes, 0, term.length);
     }
 
+    private boolean isBeforeSkippedBlock() {
+        int next = entry.ordinal + 1;
+        return (next & ((1 << blockShift) - 1)) == 0
+                && next < termCount
+                && (requiredLetters & ~data.getInt(getIndexEntryOffset(next >> blockShift) + LETTERS_OFFSET)) != 0;
+    }
+
     private void moveBeforeBlock(int block) {
         entry.ordinal = (block << blockShift) - 1;
         positioned = true;
     }
 
     private int getIndexEntryOffset(int block) {
-        int offset = indexOffset + block * INDEX_ENTRY_BYTES;
-        segment.verifyRange(offset, INDEX_ENTRY_BYTES);
+        int offset = indexOffset + block * indexEntryBytes;
+        segment.verifyRange(offset, indexEntryBytes);
         return offset;
     }
 
@@ -255,7 +290,7 @@ public final class TermCursor extends BaseTermsEnum {
     private void appendReferences() {
         if (dictionaryOffset < 0) {
             int tableOffset = indexOffset
-                    + Math.ceilDiv(termCount, 1 << blockShift) * INDEX_ENTRY_BYTES
+                    + Math.ceilDiv(termCount, 1 << blockShift) * indexEntryBytes
                     + dictionaryNumber * Integer.BYTES;
             segment.verifyRange(tableOffset, Integer.BYTES);
             dictionaryOffset = data.getInt(tableOffset);

@@ -20,9 +20,12 @@ public final class TermsWriter {
     private long occurrenceCount;
     private long termBytes;
     private int blockPostingsOffset;
+    private final boolean isText;
+    private int blockLetters;
 
     public TermsWriter(SegmentWriter writer, FieldLayout layout) {
         blockMask = (1 << TermCursor.getBlockShift(layout)) - 1;
+        isText = layout == FieldLayout.TEXT;
         output = writer.output;
         blockPostingsOffset = output.getOffset();
     }
@@ -39,6 +42,10 @@ public final class TermsWriter {
             blockIndex.writeLong(TermBytes.getSortKey(bytes, offset, length));
         }
         termBytes += length;
+        if (isText) {
+            blockLetters |=
+                    length > TokenHashWriter.MAX_TOKEN_BYTES ? -1 : TermCursor.collectLetters(bytes, offset, length);
+        }
         block.writeTerm(bytes, offset, length);
     }
 
@@ -75,6 +82,10 @@ public final class TermsWriter {
         output.buffer.writeVarInt(dictionaryOffsets.getLength() / Integer.BYTES);
         block.moveTo(output.buffer);
         blockIndex.writeInt(blockOffset).writeInt(output.getOffset() - blockOffset);
+        if (isText) {
+            blockIndex.writeInt(blockLetters);
+            blockLetters = 0;
+        }
         if (dictionary.isFull()) {
             writeDictionary();
         }

@@ -35,7 +35,7 @@
  * sortedList = (packed(low bits) unary(high bits))* (first:i64 dataOffset:i32 lowBitCount:u8)*
  *              Elias-Fano blocks of 128 values, each less the first value and its index
  *
- * terms      = (postings* termBlock dictionary?)* (firstEightBytes:i64 termBlockOffset:i32 termBlockLength:i32)*
+ * terms      = (postings* termBlock dictionary?)* (firstEightBytes:i64 termBlockOffset:i32 termBlockLength:i32 letters:i32?)*
  *              dictionaryOffset:i32*
  * termBlock  = postingsLength:varint dictionaryNumber:varint entry{1..32}            up to 64 for text
  * entry      = prefixLength:4 hex:1 suffixLength:3 varint(each length that did not fit)* suffix reference*
@@ -53,7 +53,7 @@
  *              packed(gap - 1) packed(frequency - 1) packed(position)
  * </pre>
  *
- * <p>A suffix of at least four hexadecimal digits is stored as two digits per byte, with its length less four.
+ * <p>For text, the index has the set of the letters a to z of each term block. A suffix of at least four hexadecimal digits is stored as two digits per byte, with its length less four.
  * The prefix lengths 14 and 15 stand for a varint, and 15 also announces references. Each reference appends a fragment of
  * the next dictionary in the file, which is up to 256 KiB of uncompressed sample terms, and then a literal.
  *

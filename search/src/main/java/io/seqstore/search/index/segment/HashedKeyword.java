@@ -101,6 +101,7 @@ final class HashedKeyword {
         }
         TermSetMatcher matcher = new TermSetMatcher(data, text, column.leaf.maxDoc());
         TermCursor terms = new TermCursor(data, text);
+        terms.requireLetters(word.getLetters());
         for (BytesRef term; (term = terms.next()) != null; ) {
             Cancellation.recordWork(term.length);
             if (term.length >= MIN_SPLIT_TOKEN_BYTES

@@ -7,6 +7,7 @@ import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.search.index.format.ShapeMatcher;
 import io.seqstore.search.index.format.TermBytes;
+import io.seqstore.search.index.format.TermCursor;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -86,6 +87,11 @@ final class RequiredText {
             }
         }
         return longest.isEmpty() ? null : new RequiredText(longest);
+    }
+
+    /** Returns the letters of the text in lowercase, for {@link TermCursor#requireLetters}. */
+    int getLetters() {
+        return TermCursor.collectLetters(text.getBytes(ISO_8859_1), 0, text.length());
     }
 
     /** Returns the longest run of letters and digits, or null if that is too short to be selective. */

@@ -48,6 +48,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ArchivedHistory implements RetainedHistory {
     private static final int COPY_BYTES = 1 << 20;
+    private static final int MAX_WHOLE_BLOCK_COUNT = 4;
+
+    /** In operations. */
+    private static final int MIN_SPARSE_DISTANCE = 256;
 
     /** Only names files in errors. */
     private static final CopyDirectory DIRECTORY =
@@ -139,6 +143,20 @@ public final class ArchivedHistory implements RetainedHistory {
 
     /** Starts to fetch the blocks that hold the ascending {@code seqNos}, after one round of requests for the metadata of their batches. */
     public void prefetchOperations(long[] seqNos) {
+        prefetchBlocks(seqNos, Integer.MAX_VALUE);
+    }
+
+    /** A few values get their whole blocks, which saves a request in sequence. More get the directories. A scan reads ahead by itself. */
+    @Override
+    public void prefetchValues(long[] seqNos) {
+        if (seqNos.length <= MAX_WHOLE_BLOCK_COUNT) {
+            prefetchOperations(seqNos);
+        } else if (seqNos[seqNos.length - 1] - seqNos[0] > (long) MIN_SPARSE_DISTANCE * seqNos.length) {
+            prefetchBlocks(seqNos, /* maxBlockBytes= */ 1);
+        }
+    }
+
+    private void prefetchBlocks(long[] seqNos, int maxBlockBytes) {
         var _ = callRead(history -> {
             long coveredSeqNo = -1;
             List<Long> batchOffsets = new ArrayList<>();
@@ -157,15 +175,14 @@ public final class ArchivedHistory implements RetainedHistory {
                 prefetchBlocks(
                         requireNonNull(
                                 history.findCeilingBatch(locations.get(index).firstSeqNo())),
-                        batchOffsets.get(index),
-                        seqNos);
+                        batchOffsets.get(index), seqNos, maxBlockBytes);
             }
             return true;
         });
     }
 
     /** A row has a page in every column, so one request for its block is faster than one for each. */
-    private void prefetchBlocks(Batch batch, long batchOffset, long[] seqNos) {
+    private void prefetchBlocks(Batch batch, long batchOffset, long[] seqNos, int maxBlockBytes) {
         int position = Arrays.binarySearch(seqNos, batch.getFirstSeqNo());
         int endSourceIndex = 0;
         for (position = position < 0 ? -position - 1 : position;
@@ -176,7 +193,7 @@ public final class ArchivedHistory implements RetainedHistory {
                 endSourceIndex = batch.getSources()
                         .locateBlock(
                                 batch.getSourceIndex(index),
-                                (offset, length) -> blob.prefetchRange(batchOffset + offset, length));
+                                (offset, length) -> blob.prefetchRange(batchOffset + offset, Math.min(length, maxBlockBytes)));
             }
         }
     }

@@ -41,6 +41,9 @@ public interface History {
      */
     <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader);
 
+    /** Announces calls of {@link #readBatch} for one value of each of the ascending {@code seqNos}. */
+    default void prefetchValues(long[] seqNos) {}
+
     /** Returns the operation with {@code seqNo}, or null if the slot is void, compacted or not yet stable. */
     @Nullable
     StoredOperation readOperation(long seqNo);

@@ -8,13 +8,15 @@ import org.jspecify.annotations.Nullable;
  */
 final class ScanDetector {
     /** A few blocks. A block is not read in ascending order, and the metadata of a batch precedes all of its blocks. */
-    static final int MAX_STEP_BYTES = 2 << 20;
+    static final int MAX_STEP_BYTES = 4 << 20;
 
-    /** A lookup stays within a block or two. */
-    static final int MIN_SCAN_BYTES = 1 << 20;
+    
 
     static final int MAX_WINDOW_BYTES = 16 << 20;
-    private static final int MIN_STEP_COUNT = 3;
+    
+/** A lookup misses the metadata of a batch, the directory of a block, and a few pages. */
+    private static final int MIN_MISS_COUNT = 7;
+
     private static final int WINDOW_FACTOR = 2;
 
     record Range(long offset, int length) {}
@@ -22,27 +24,23 @@ final class ScanDetector {
     private long startOffset = -MAX_STEP_BYTES - 1;
     private long furthestOffset = startOffset;
     private long prefetchedOffset;
-    private int stepCount;
-    private boolean hasMissed;
+    private int missCount;
 
     /** Returns what to fetch after a read at {@code offset}, or null. A scan that has found everything in the cache fetches nothing. */
     @Nullable
     Range recordRead(long offset, boolean isCached) {
         if (offset < startOffset - MAX_STEP_BYTES || offset > furthestOffset + MAX_STEP_BYTES) {
             startOffset = furthestOffset = prefetchedOffset = offset;
-            stepCount = 0;
-            hasMissed = false;
+            missCount = 0;
         }
-        hasMissed |= !isCached;
+        
         if (offset < furthestOffset + ChunkedBlob.CHUNK_BYTES) {
             return null;
         }
         furthestOffset = offset;
-        long scannedBytes = offset - startOffset;
-        long windowBytes = Math.min(MAX_WINDOW_BYTES, WINDOW_FACTOR * scannedBytes);
-        if (++stepCount < MIN_STEP_COUNT
-                || !hasMissed
-                || scannedBytes < MIN_SCAN_BYTES
+        missCount += isCached ? 0 : 1;
+        long windowBytes = Math.min(MAX_WINDOW_BYTES, WINDOW_FACTOR * (offset - startOffset));
+        if (missCount < MIN_MISS_COUNT
                 || prefetchedOffset - offset > windowBytes * 3 / 4) {
             return null;
         }

@@ -42,6 +42,11 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
         return history.readBatch(seqNo, reader);
     }
 
+    @Override
+    public void prefetchValues(long[] seqNos) {
+        history.prefetchValues(seqNos);
+    }
+
     /** Returns whether every operation of {@code range} is readable. A replica's checkpoint trails the primary's briefly. */
     boolean waitForOperations(RangeRequest range) {
         for (int millis = 0;

@@ -6,7 +6,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class ScanDetectorTest {
-    private static final int BLOCK_BYTES = 500_000;
+    private static final int BLOCK_BYTES = 1_300_000;
 
     private final ScanDetector detector = new ScanDetector();
 
@@ -27,7 +27,7 @@ class ScanDetectorTest {
                 }
             }
         }
-        assertThat(missCount).isLessThan(10);
+        assertThat(missCount).isLessThan(15);
     }
 
     @Test
@@ -42,7 +42,7 @@ class ScanDetectorTest {
         Random random = new Random(1);
         for (int lookup = 0; lookup < 200; lookup++) {
             long block = random.nextLong(20_000) * BLOCK_BYTES;
-            for (long offset = block; offset < block + BLOCK_BYTES; offset += 70_000) {
+            for (long offset = block; offset < block + BLOCK_BYTES; offset += BLOCK_BYTES / 4) {
                 assertThat(detector.recordRead(offset, false)).isNull();
             }
         }

@@ -131,11 +131,13 @@ public final class ArchivedIndex implements Closeable {
         MappedReads.runGuarded(
                 content.segments, () -> fields.set(verifier.verifySegments(content, source.getCatalog())));
         content.incRef();
-        return new SearchView(
+        SearchView view = new SearchView(
                 content.getSearcher(),
                 requireNonNull(fields.get()),
                 content.maxSeqNo,
                 ids -> source.findSeqNos(ids, content.maxSeqNo));
+        view.setSources(source);
+        return view;
     }
 
     @Override

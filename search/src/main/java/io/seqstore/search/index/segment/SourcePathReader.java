@@ -48,6 +48,9 @@ final class SourcePathReader {
      * operation that compaction has removed has none.
      */
     int readValues(long[] seqNos, int start) {
+        if (start == 0) {
+            store.prefetchValues(seqNos);
+        }
         return store.readBatch(seqNos[start], batch -> {
             values.clear();
             return batch == null ? seqNos.length : readBatch(batch, seqNos, start);

@@ -14,4 +14,7 @@ public interface SourceStore {
      * during the call. {@code reader} can run twice, and must not read a segment: an I/O error or corruption in it fails the copy.
      */
     <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader);
+
+    /** Announces reads of one value of each of the ascending {@code seqNos}. A remote store starts them in parallel. */
+    default void prefetchValues(long[] seqNos) {}
 }

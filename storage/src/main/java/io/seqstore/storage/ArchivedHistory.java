@@ -175,7 +175,9 @@ public final class ArchivedHistory implements RetainedHistory {
                 prefetchBlocks(
                         requireNonNull(
                                 history.findCeilingBatch(locations.get(index).firstSeqNo())),
-                        batchOffsets.get(index), seqNos, maxBlockBytes);
+                        batchOffsets.get(index),
+                        seqNos,
+                        maxBlockBytes);
             }
             return true;
         });
@@ -193,7 +195,8 @@ public final class ArchivedHistory implements RetainedHistory {
                 endSourceIndex = batch.getSources()
                         .locateBlock(
                                 batch.getSourceIndex(index),
-                                (offset, length) -> blob.prefetchRange(batchOffset + offset, Math.min(length, maxBlockBytes)));
+                                (offset, length) ->
+                                        blob.prefetchRange(batchOffset + offset, Math.min(length, maxBlockBytes)));
             }
         }
     }

@@ -10,11 +10,9 @@ final class ScanDetector {
     /** A few blocks. A block is not read in ascending order, and the metadata of a batch precedes all of its blocks. */
     static final int MAX_STEP_BYTES = 4 << 20;
 
-    
-
     static final int MAX_WINDOW_BYTES = 16 << 20;
-    
-/** A lookup misses the metadata of a batch, the directory of a block, and a few pages. */
+
+    /** A lookup misses the metadata of a batch, the directory of a block, and a few pages. */
     private static final int MIN_MISS_COUNT = 7;
 
     private static final int WINDOW_FACTOR = 2;
@@ -33,15 +31,14 @@ final class ScanDetector {
             startOffset = furthestOffset = prefetchedOffset = offset;
             missCount = 0;
         }
-        
+
         if (offset < furthestOffset + ChunkedBlob.CHUNK_BYTES) {
             return null;
         }
         furthestOffset = offset;
         missCount += isCached ? 0 : 1;
         long windowBytes = Math.min(MAX_WINDOW_BYTES, WINDOW_FACTOR * (offset - startOffset));
-        if (missCount < MIN_MISS_COUNT
-                || prefetchedOffset - offset > windowBytes * 3 / 4) {
+        if (missCount < MIN_MISS_COUNT || prefetchedOffset - offset > windowBytes * 3 / 4) {
             return null;
         }
         long start = Math.max(offset, prefetchedOffset);

@@ -161,7 +161,7 @@ public final class ArchivePlanner {
                             archive.repositoryName(),
                             archive.snapshotName(),
                             index.indexId(),
-                            deletesArchive && archive.ownsSnapshot())
+                            deletesArchive, archive.ownsSnapshot())
                     .createChange());
         }
     }
@@ -197,7 +197,7 @@ public final class ArchivePlanner {
                             request.repositoryName(),
                             request.attempt().snapshotName(),
                             index.indexId(),
-                            deletesSnapshot)
+                            deletesSnapshot, /* ownsSnapshot= */ true)
                     .createChange());
         }
     }

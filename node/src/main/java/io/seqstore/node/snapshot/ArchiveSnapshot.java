@@ -30,6 +30,8 @@ record ArchiveSnapshot(Repository repository, String name) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSnapshot.class);
     private static final String PIN_SUFFIX = ".mount";
     private static final String MARKER_SUFFIX = ".deletion";
+    private static final String EXPIRY_NAME = "expired";
+    private static final String IN_USE_ERROR_TYPE = "snapshot_in_use_deletion_exception";
 
     /** Returns null unless the snapshot is complete. */
     @Nullable
@@ -107,10 +109,38 @@ record ArchiveSnapshot(Repository repository, String name) {
                 getStore().deleteBlobs(getDirectory(), List.of(pinName));
             }
             boolean isDescribed = getStore().findSize(Repository.getSnapshotKey(name)) >= 0;
-            if (isDescribed ? release.deletesSnapshot() : getStore().hasDirectory(getDirectory())) {
-                deleteContent(confirmedMetadata, /* ignoresOtherClusters= */ false);
+            if (!isDescribed) {
+                if (getStore().hasDirectory(getDirectory())) {
+                    deleteContent(confirmedMetadata, /* ignoresOtherClusters= */ false);
+                }
+            } else if (release.deletesSnapshot() && (release.ownsSnapshot() || isExpired())) {
+                expireSnapshot(confirmedMetadata);
             }
         });
+    }
+
+    /**
+     * Deletes the snapshot, or leaves that to the policy that deletes its last mount. A retry would instead delete it right after
+     * a client has deleted that mount in order to restore it.
+     */
+    private void expireSnapshot(Supplier<ClusterMetadata> confirmedMetadata) throws IOException {
+        // Before the check for mounts, so that one which is released meanwhile finds it.
+        getStore().createDirectory(getDirectory());
+        writeEmptyBlob(EXPIRY_NAME);
+        try {
+            deleteContent(confirmedMetadata, /* ignoresOtherClusters= */ false);
+        } catch (StoreException failure) {
+            if (!failure.getType().equals(IN_USE_ERROR_TYPE)) {
+                throw failure;
+            }
+            LOGGER.info("an expired archive is kept: {}", failure.getReason());
+        }
+    }
+
+    /** An interrupted deletion can have emptied the directory. */
+    private boolean isExpired() throws IOException {
+        List<String> names = listNames();
+        return names.isEmpty() || names.contains(EXPIRY_NAME);
     }
 
     /** Throws status 400 while an index needs the snapshot, and 503 while it is being restored. */
@@ -172,7 +202,7 @@ record ArchiveSnapshot(Repository repository, String name) {
 
     private StoreException createInUseError(String user) {
         return new StoreException(
-                400, "snapshot_in_use_deletion_exception", "snapshot [" + name + "] is mounted by " + user);
+                400, IN_USE_ERROR_TYPE, "snapshot [" + name + "] is mounted by " + user);
     }
 
     private void writeEmptyBlob(String blobName) throws IOException {

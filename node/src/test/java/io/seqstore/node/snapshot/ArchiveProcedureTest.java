@@ -142,6 +142,45 @@ class ArchiveProcedureTest {
         assertThat(world.listFiles()).hasSize(2 + 2 * SHARD_COUNT).noneMatch(name -> name.endsWith(".mount"));
     }
 
+    @Test
+    void keepsAnExpiredSnapshotWhoseLastMountAClientDeletes() {
+        World world = new World();
+        world.replaceExpiredIndexWithMount();
+        world.catalog.commitPlan(null, planner -> planner.deleteIndex(world.findIndex()));
+        world.applyReleases();
+
+        assertThat(world.listFiles()).filteredOn(ArchiveKeys::isBlobName).hasSize(2 * SHARD_COUNT);
+    }
+
+    @Test
+    void deletesAnExpiredSnapshotWithItsLastMountAfterACrashAtEachStep() {
+        interruptEachStep(
+                world -> {
+                    world.replaceExpiredIndexWithMount();
+                    world.expireIndex();
+                },
+                World::applyReleases,
+                World::crash,
+                world -> {
+                    world.applyReleases();
+                    assertThat(world.listFiles()).isEmpty();
+                });
+    }
+
+    @Test
+    void keepsTheSnapshotOfAMountThatAPolicyDeletes() {
+        World world = new World();
+        world.completeArchive();
+        IndexArchive archive = world.findIndex().settings().getArchive();
+        world.catalog.commitPlan(null, planner -> planner.deleteIndex(world.findIndex()));
+        world.mountArchive(archive);
+        world.expireIndex();
+        world.applyReleases();
+
+        assertThat(world.findIndex()).isNull();
+        assertThat(world.listFiles()).filteredOn(ArchiveKeys::isBlobName).hasSize(2 * SHARD_COUNT);
+    }
+
     /** Returns the number of steps that {@code work} has. */
     private int interruptEachStep(
             Consumer<World> setup, Consumer<World> work, Consumer<World> interruption, Consumer<World> check) {
@@ -212,6 +251,31 @@ class ArchiveProcedureTest {
             if (findIndex() != null) {
                 catalog.deleteIfExpired(findIndex());
             }
+        }
+
+        /** The mount precedes the release of the expired index. */
+        void replaceExpiredIndexWithMount() {
+            completeArchive();
+            IndexArchive archive = findIndex().settings().getArchive();
+            expireIndex();
+            mountArchive(archive);
+            applyReleases();
+            checkArchive();
+        }
+
+        void mountArchive(IndexArchive archive) {
+            IndexArchive mounted =
+                    new IndexArchive(REPOSITORY, archive.snapshotName(), /* ownsSnapshot= */ false, archive.shards());
+            commitChange(new MetadataChange.CreateIndex(
+                    INDEX,
+                    Map.of(
+                            "index.number_of_shards",
+                            "" + SHARD_COUNT,
+                            LifecyclePolicy.POLICY_NAME_KEY,
+                            "policy",
+                            IndexArchive.SETTING_KEY,
+                            mounted.formatSetting()),
+                    "{}"));
         }
 
         void applyReleases() {

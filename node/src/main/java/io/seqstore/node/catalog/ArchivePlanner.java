@@ -89,11 +89,16 @@ public final class ArchivePlanner {
         }
     }
 
-    /** Replaces the attempt {@code expected}, which has no usable snapshot, or begins the first if that is null. */
+    /**
+     * Replaces the attempt {@code expected}, which has no usable snapshot, or begins the first if that is null.
+     *
+     * @param describedShards of the snapshot of {@code expected}, or empty unless that is complete
+     */
     public static void planAttempt(
             IndexPlanner planner,
             long indexId,
             ArchiveRequest.@Nullable Attempt expected,
+            List<IndexArchive.Shard> describedShards,
             ArchiveRequest.Attempt next) {
         IndexMetadata index = planner.getMetadata().findIndex(indexId);
         ArchiveRequest request = index == null ? null : index.settings().getArchiveRequest();
@@ -101,7 +106,8 @@ public final class ArchivePlanner {
                 && request != null
                 && Objects.equals(request.attempt(), expected)
                 && RestoreBlock.findSource(index) == null) {
-            releaseAttempt(planner, index, /* deletesSnapshot= */ true);
+            // The snapshot of a replaced history can be the only copy of acknowledged writes.
+            releaseAttempt(planner, index, describedShards.isEmpty() || hasSameHistories(planner.getMetadata(), index, describedShards));
             putRequest(planner, index, request.withAttempt(next));
         }
     }
@@ -143,8 +149,11 @@ public final class ArchivePlanner {
             IndexMetadata index,
             ArchiveRequest.Attempt attempt,
             List<IndexArchive.Shard> shards) {
-        return attempt.mappingVersion() == index.getMappingVersion()
-                && shards.stream()
+        return attempt.mappingVersion() == index.getMappingVersion() && hasSameHistories(metadata, index, shards);
+    }
+
+    private static boolean hasSameHistories(ClusterMetadata metadata, IndexMetadata index, List<IndexArchive.Shard> shards) {
+        return shards.stream()
                         .map(IndexArchive.Shard::historyId)
                         .toList()
                         .equals(metadata.getShards(index).stream()
@@ -154,7 +163,7 @@ public final class ArchivePlanner {
 
     /** Is part of every deletion of an index. */
     static void planRelease(IndexPlanner planner, IndexMetadata index, boolean deletesArchive) {
-        releaseAttempt(planner, index, /* deletesSnapshot= */ true);
+        releaseAttempt(planner, index, deletesArchive);
         IndexArchive archive = index.settings().getArchive();
         if (archive != null) {
             planner.addChange(new ArchiveRelease(

@@ -79,11 +79,9 @@ final class ArchiveProcedure {
         ArchiveRequest.Attempt attempt = request.attempt();
         Snapshot described =
                 attempt == null ? null : new ArchiveSnapshot(repository, attempt.snapshotName()).findDescription();
-        if (attempt != null && described != null) {
-            List<IndexArchive.Shard> shards = described.indices().getFirst().listArchivedShards();
-            if (ArchivePlanner.isCurrent(metadata, index, attempt, shards)) {
-                return switchIndex(attempt, shards);
-            }
+        List<IndexArchive.Shard> shards = described == null ? List.of() : described.indices().getFirst().listArchivedShards();
+        if (attempt != null && described != null && ArchivePlanner.isCurrent(metadata, index, attempt, shards)) {
+            return switchIndex(attempt, shards);
         }
         if (attempt == null
                 || described != null
@@ -97,7 +95,7 @@ final class ArchiveProcedure {
             ownAttempt = next;
             uploadedShards.clear();
             metadata =
-                    ports.commitPlan(indexId, planner -> ArchivePlanner.planAttempt(planner, indexId, attempt, next));
+                    ports.commitPlan(indexId, planner -> ArchivePlanner.planAttempt(planner, indexId, attempt, shards, next));
         }
         return runAttempt(metadata, requireNonNull(ownAttempt), repository);
     }

@@ -181,6 +181,26 @@ class ArchiveProcedureTest {
         assertThat(world.listFiles()).filteredOn(ArchiveKeys::isBlobName).hasSize(2 * SHARD_COUNT);
     }
 
+    @Test
+    void keepsACompleteSnapshotOfAnotherHistory() {
+        World world = new World();
+        world.describeSnapshotOfAnotherHistory();
+        world.completeArchive();
+        world.applyReleases();
+
+        assertThat(world.listFiles()).filteredOn(ArchiveKeys::isBlobName).hasSize(2 * 2 * SHARD_COUNT);
+    }
+
+    @Test
+    void keepsACompleteSnapshotWhenAClientDeletesTheIndexBeforeTheSwitch() {
+        World world = new World();
+        world.describeSnapshotOfAnotherHistory();
+        world.catalog.commitPlan(null, planner -> planner.deleteIndex(world.findIndex()));
+        world.applyReleases();
+
+        assertThat(world.listFiles()).filteredOn(ArchiveKeys::isBlobName).hasSize(2 * SHARD_COUNT);
+    }
+
     /** Returns the number of steps that {@code work} has. */
     private int interruptEachStep(
             Consumer<World> setup, Consumer<World> work, Consumer<World> interruption, Consumer<World> check) {
@@ -214,6 +234,7 @@ class ArchiveProcedureTest {
         boolean hasCrashed;
         boolean isMountedElsewhere;
         long checkpoint = 10;
+        long uploadedHistoryId = 1;
 
         World() {
             catalog.applyCommands(List.of(
@@ -244,6 +265,16 @@ class ArchiveProcedureTest {
                         null, planner -> ArchivePlanner.planRequest(planner, indexId, catalog.getNowMillis()));
                 runTolerantly(procedure::advanceIndex);
             }
+        }
+
+        /** As after a loss of metadata that undoes the switch, and makes a stale copy the primary. */
+        void describeSnapshotOfAnotherHistory() {
+            long indexId = findIndex().indexId();
+            catalog.commitPlan(null, planner -> ArchivePlanner.planRequest(planner, indexId, catalog.getNowMillis()));
+            uploadedHistoryId = 2;
+            assertThat(runTolerantly(new ArchiveProcedure(this, indexId, "n", 1)::advanceIndex)).isTrue();
+            assertThat(findIndex().settings().getArchive()).isNull();
+            uploadedHistoryId = 1;
         }
 
         void expireIndex() {
@@ -396,7 +427,7 @@ class ArchiveProcedureTest {
                     .isTrue();
             snapshotNames.add(snapshotName);
             IndexArchive.Shard shard = new IndexArchive.Shard(
-                    UUID.randomUUID(), 0, 0, 1, 1, 1, checkpoint, 1, 1, 1, TimeBounds.ALL, false);
+                    UUID.randomUUID(), 0, 0, 1, 1, uploadedHistoryId, checkpoint, 1, 1, 1, TimeBounds.ALL, false);
             return CompletableFuture.supplyAsync(
                     () -> SnapshotService.callRepository(() -> {
                         for (String name : ArchiveKeys.listBlobNames(shard)) {

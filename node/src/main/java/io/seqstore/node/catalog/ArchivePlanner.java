@@ -107,7 +107,10 @@ public final class ArchivePlanner {
                 && Objects.equals(request.attempt(), expected)
                 && RestoreBlock.findSource(index) == null) {
             // The snapshot of a replaced history can be the only copy of acknowledged writes.
-            releaseAttempt(planner, index, describedShards.isEmpty() || hasSameHistories(planner.getMetadata(), index, describedShards));
+            releaseAttempt(
+                    planner,
+                    index,
+                    describedShards.isEmpty() || hasSameHistories(planner.getMetadata(), index, describedShards));
             putRequest(planner, index, request.withAttempt(next));
         }
     }
@@ -152,13 +155,14 @@ public final class ArchivePlanner {
         return attempt.mappingVersion() == index.getMappingVersion() && hasSameHistories(metadata, index, shards);
     }
 
-    private static boolean hasSameHistories(ClusterMetadata metadata, IndexMetadata index, List<IndexArchive.Shard> shards) {
+    private static boolean hasSameHistories(
+            ClusterMetadata metadata, IndexMetadata index, List<IndexArchive.Shard> shards) {
         return shards.stream()
-                        .map(IndexArchive.Shard::historyId)
-                        .toList()
-                        .equals(metadata.getShards(index).stream()
-                                .map(ShardMetadata::historyId)
-                                .toList());
+                .map(IndexArchive.Shard::historyId)
+                .toList()
+                .equals(metadata.getShards(index).stream()
+                        .map(ShardMetadata::historyId)
+                        .toList());
     }
 
     /** Is part of every deletion of an index. */
@@ -170,7 +174,8 @@ public final class ArchivePlanner {
                             archive.repositoryName(),
                             archive.snapshotName(),
                             index.indexId(),
-                            deletesArchive, archive.ownsSnapshot())
+                            deletesArchive,
+                            archive.ownsSnapshot())
                     .createChange());
         }
     }
@@ -206,7 +211,8 @@ public final class ArchivePlanner {
                             request.repositoryName(),
                             request.attempt().snapshotName(),
                             index.indexId(),
-                            deletesSnapshot, /* ownsSnapshot= */ true)
+                            deletesSnapshot,
+                            /* ownsSnapshot= */ true)
                     .createChange());
         }
     }

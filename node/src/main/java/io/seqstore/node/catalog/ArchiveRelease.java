@@ -11,7 +11,8 @@ import io.seqstore.common.metadata.MetadataEntry;
  * @param deletesSnapshot if false, only an upload that never completed is deleted
  * @param ownsSnapshot if false, the index was a mount, and deletes the snapshot only if the owner's deletion had to leave it
  */
-public record ArchiveRelease(String repositoryName, String snapshotName, long indexId, boolean deletesSnapshot, boolean ownsSnapshot) {
+public record ArchiveRelease(
+        String repositoryName, String snapshotName, long indexId, boolean deletesSnapshot, boolean ownsSnapshot) {
     public static final EntryType<ArchiveRelease> ENTRIES = new EntryType<>("archive_release", ArchiveRelease.class);
 
     public String formatEntryName() {

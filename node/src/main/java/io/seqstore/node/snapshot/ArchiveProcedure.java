@@ -79,7 +79,8 @@ final class ArchiveProcedure {
         ArchiveRequest.Attempt attempt = request.attempt();
         Snapshot described =
                 attempt == null ? null : new ArchiveSnapshot(repository, attempt.snapshotName()).findDescription();
-        List<IndexArchive.Shard> shards = described == null ? List.of() : described.indices().getFirst().listArchivedShards();
+        List<IndexArchive.Shard> shards =
+                described == null ? List.of() : described.indices().getFirst().listArchivedShards();
         if (attempt != null && described != null && ArchivePlanner.isCurrent(metadata, index, attempt, shards)) {
             return switchIndex(attempt, shards);
         }
@@ -94,8 +95,8 @@ final class ArchiveProcedure {
                     index.getMappingVersion());
             ownAttempt = next;
             uploadedShards.clear();
-            metadata =
-                    ports.commitPlan(indexId, planner -> ArchivePlanner.planAttempt(planner, indexId, attempt, shards, next));
+            metadata = ports.commitPlan(
+                    indexId, planner -> ArchivePlanner.planAttempt(planner, indexId, attempt, shards, next));
         }
         return runAttempt(metadata, requireNonNull(ownAttempt), repository);
     }

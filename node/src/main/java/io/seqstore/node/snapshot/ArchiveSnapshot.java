@@ -201,8 +201,7 @@ record ArchiveSnapshot(Repository repository, String name) {
     }
 
     private StoreException createInUseError(String user) {
-        return new StoreException(
-                400, IN_USE_ERROR_TYPE, "snapshot [" + name + "] is mounted by " + user);
+        return new StoreException(400, IN_USE_ERROR_TYPE, "snapshot [" + name + "] is mounted by " + user);
     }
 
     private void writeEmptyBlob(String blobName) throws IOException {

@@ -272,7 +272,8 @@ class ArchiveProcedureTest {
             long indexId = findIndex().indexId();
             catalog.commitPlan(null, planner -> ArchivePlanner.planRequest(planner, indexId, catalog.getNowMillis()));
             uploadedHistoryId = 2;
-            assertThat(runTolerantly(new ArchiveProcedure(this, indexId, "n", 1)::advanceIndex)).isTrue();
+            assertThat(runTolerantly(new ArchiveProcedure(this, indexId, "n", 1)::advanceIndex))
+                    .isTrue();
             assertThat(findIndex().settings().getArchive()).isNull();
             uploadedHistoryId = 1;
         }

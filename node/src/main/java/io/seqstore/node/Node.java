@@ -87,6 +87,7 @@ public final class Node implements AutoCloseable {
     private final GetService getService;
     private final AdminService adminService;
     private final SearchService searchService;
+    private final IndexingService indexingService;
     private final SuccessorWarmup successorWarmup;
     private volatile boolean joined;
     private volatile boolean leaving;
@@ -117,7 +118,7 @@ public final class Node implements AutoCloseable {
         resources.push(new SilenceMonitor(peers));
         shards = new ShardRuntime(settings, peers, controller, levelFile::getRecordedLevel);
         resources.push(shards);
-        IndexingService indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
+        indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
@@ -199,6 +200,11 @@ public final class Node implements AutoCloseable {
     /** Returns whether a load balancer should send requests to this node. */
     public boolean isReady() {
         return joined && !leaving;
+    }
+
+    /** See {@link IndexingService#hasHadPrimaryRole}. */
+    public boolean hasHadPrimaryRole() {
+        return indexingService.hasHadPrimaryRole();
     }
 
     /** Completes with the cause if the node cannot continue, in which case the process must exit. */

@@ -48,7 +48,6 @@ import io.seqstore.rest.security.Revocations;
 import io.seqstore.rest.security.SecurityEndpoints;
 import io.seqstore.rest.snapshot.SnapshotEndpoints;
 import io.seqstore.storage.NodeStorage;
-import io.seqstore.storage.StoredCopy;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -76,7 +75,7 @@ public final class Server implements AutoCloseable {
     private static final Duration JOIN_TIMEOUT = Duration.ofSeconds(3);
 
     private final Node node;
-    private final BulkWarmup bulkWarmup = new BulkWarmup();
+    private final BulkWarmup bulkWarmup;
     private final HttpServices services;
     private final LifecycleService lifecycle;
     private final SnapshotService snapshots;
@@ -100,9 +99,7 @@ public final class Server implements AutoCloseable {
 
     private Server(Node node, NodeSecurity security) throws IOException {
         this.node = node;
-        bulkWarmup.startWarmup(node.getStorage().getRecoveredCopies().values().stream()
-                .map(StoredCopy::getHistory)
-                .toList());
+        bulkWarmup = new BulkWarmup(node);
         Settings settings = node.getSettings();
         int processorCount = settings.get(NodeSettings.NODE_PROCESSORS);
         Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
@@ -129,6 +126,7 @@ public final class Server implements AutoCloseable {
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
         lifecycle = new LifecycleService(settings, catalog, rollover, snapshots.getScheduler()::findEvidence);
+        bulkWarmup.startWarmup();
         node.joinCluster(getHttpEndpoint()).thenRun(() -> {
             revocations.startAnswering();
             membership.complete(true);
@@ -177,7 +175,8 @@ public final class Server implements AutoCloseable {
         statistics.register(router);
         new TaskEndpoints(node, statistics, router.getRunningTasks(), router.getBackgroundTasks()).register(router);
         new CatEndpoints(node, catalog, health, nodeStatistics).register(router);
-        MonitoringHandlers.register(router, node, metadataAccess, services.statistics(), certificates);
+        MonitoringHandlers.register(
+                router, node, metadataAccess, services.statistics(), certificates, bulkWarmup::isPending);
     }
 
     /** Holds back requests on indices until the node has joined, because its metadata may be older than its process. */
@@ -229,6 +228,7 @@ public final class Server implements AutoCloseable {
     /** Hands off the node's primaries, finishes the requests in progress, and stops. */
     @Override
     public void close() {
+        bulkWarmup.stopWarmup();
         lifecycle.close();
         certificates.close();
         node.leaveCluster();

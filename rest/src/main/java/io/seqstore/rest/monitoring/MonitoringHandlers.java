@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.BooleanSupplier;
 
 /** Prometheus metrics, liveness and readiness probes, and the web pages, which hold no data themselves. */
 public final class MonitoringHandlers {
@@ -32,7 +33,8 @@ public final class MonitoringHandlers {
             Node node,
             MetadataAccess metadataAccess,
             HttpStatistics statistics,
-            CertificateMonitor certificates) {
+            CertificateMonitor certificates,
+            BooleanSupplier isWarmingUp) {
         CounterWithCallback.builder()
                 .name("seqstore_http_rejections_total")
                 .help("HTTP responses with status 429")
@@ -48,7 +50,7 @@ public final class MonitoringHandlers {
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/live")
                 .handleBlocking(request -> RestResponse.ofText(200, "live\n"));
         router.addRoute(Privilege.ANONYMOUS, "GET", "/_health/ready")
-                .handleBlocking(request -> checkReadiness(node, metadataAccess, certificates));
+                .handleBlocking(request -> checkReadiness(node, metadataAccess, certificates, isWarmingUp));
         addResource(router, "/_ui", "status.html", "text/html");
         addResource(router, "/_ui/logs", "logs.html", "text/html");
         addResource(router, "/_ui/page.css", "page.css", "text/css");
@@ -58,7 +60,7 @@ public final class MonitoringHandlers {
     }
 
     private static RestResponse checkReadiness(
-            Node node, MetadataAccess metadataAccess, CertificateMonitor certificates) {
+            Node node, MetadataAccess metadataAccess, CertificateMonitor certificates, BooleanSupplier isWarmingUp) {
         if (certificates.isExpired()) {
             return RestResponse.ofText(503, "not ready: the certificate has expired\n");
         }
@@ -73,6 +75,9 @@ public final class MonitoringHandlers {
         }
         String obstacle =
                 NodeReadiness.findObstacle(metadataAccess.getMetadata(), node.getName(), System.currentTimeMillis());
+        if (obstacle == null && isWarmingUp.getAsBoolean()) {
+            obstacle = "it is warming up";
+        }
         return obstacle == null
                 ? RestResponse.ofText(200, "ready\n")
                 : RestResponse.ofText(503, "not ready: " + obstacle + "\n");

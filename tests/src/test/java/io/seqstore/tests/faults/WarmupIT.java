@@ -70,6 +70,9 @@ class WarmupIT {
                             .asLong())
                     .isPositive();
             writer.join();
+            waitUntil(
+                    "the node is ready",
+                    () -> cluster.getClient(restarted).get("/_health/ready").isSuccessful());
             assertThat(cluster.readLog(restarted)).doesNotContain("a step of the warm-up failed");
 
             client.post("/logs/_refresh").requireSuccess();

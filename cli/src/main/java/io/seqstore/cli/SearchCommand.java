@@ -266,7 +266,7 @@ final class SearchCommand implements Callable<Integer> {
         }
         Map<String, JsonNode> fields = SourceFields.flattenSource(hit);
         StringJoiner line = new StringJoiner("  ");
-        Stream.of(timeField, "log.level", "level", "message")
+        Stream.of(timeField, "log.level", "level", "severity_text", "message", "body.text")
                 .map(fields::remove)
                 .filter(Objects::nonNull)
                 .forEach(value -> line.add(SourceFields.formatValue(value)));

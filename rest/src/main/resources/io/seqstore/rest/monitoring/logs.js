@@ -56,7 +56,8 @@ async function renderHistogram(search, startMillis, endMillis) {
 /** @param {{_source: object, fields?: object}} hit @param {string} timeField @returns {HTMLElement} */
 function createLine(hit, timeField) {
   const time = hit.fields?.[timeField]?.[0] ?? "";
-  const message = typeof hit._source.message === "string" ? hit._source.message : JSON.stringify(hit._source);
+  const text = hit._source.message ?? hit._source.body?.text;
+  const message = typeof text === "string" ? text : JSON.stringify(hit._source);
   return createElement("details", {}, [
     createElement("summary", {}, [createElement("time", {}, [String(time.rawJSON ?? time)]), message]),
     createElement("pre", {}, [JSON.stringify(hit._source, null, 2)]),

@@ -109,6 +109,17 @@ class CommandLineIT {
     }
 
     @Test
+    void searchPrintsTheSeverityAndBodyOfAnOpenTelemetryRecordFirst() throws Exception {
+        client.post("/v1/logs?refresh=true", """
+                {"resourceLogs": [{"scopeLogs": [{"logRecords": [{"timeUnixNano": "1577836800000000000",
+                  "severityText": "ERROR", "body": {"stringValue": "payment failed"}}]}]}]}""").requireSuccess();
+
+        assertThat(runSeqstore("search", urlOption, "--index=logs-generic.otel-default", "payment")
+                        .requireStatus(0))
+                .contains("Z  ERROR  payment failed  ");
+    }
+
+    @Test
     void searchPrintsTheLastLinesOfOneTimestampInOrder() throws Exception {
         for (String message : List.of("first", "second", "third")) {
             client.post("/tied/_doc?refresh=true", Map.of("@timestamp", "2020-01-01", "message", message))

@@ -10,6 +10,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.idle.IdleShardChanges.Change;
 import io.seqstore.replication.idle.IdleShardChanges.Cursor;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -53,22 +54,30 @@ public final class IdleShardTable {
 
     /** The answers that one search has received since it began. */
     public static final class Evidence {
-        private final Set<LogReplica> answeredLogs;
+        /** It is read once per shard, and other sets make two virtual calls. */
+        private final IdentityHashMap<LogReplica, Boolean> answeredLogs = new IdentityHashMap<>();
 
-        private Evidence(Set<LogReplica> answeredLogs) {
-            this.answeredLogs = answeredLogs;
+        private Evidence(Set<LogReplica> logs) {
+            logs.forEach(log -> answeredLogs.put(log, true));
         }
 
-        /** Returns bounds that cover every write to the shard that was acknowledged before the search began. */
-        public TimeBounds getBounds(Entry entry) {
-            TimeBounds archivedBounds = entry.archivedBounds;
-            if (archivedBounds != null) {
-                return archivedBounds;
+        /** Returns, for each shard, bounds that cover every write that was acknowledged before the search began. */
+        public TimeBounds[] getBounds(Entry[] shards) {
+            // Each read misses the processor's cache. In short loops, the misses of many shards overlap.
+            @Nullable Declaration[] declarations = new Declaration[shards.length];
+            @Nullable TimeBounds[] archivedBounds = new TimeBounds[shards.length];
+            for (int index = 0; index < shards.length; index++) {
+                declarations[index] = shards[index].declaration;
+                archivedBounds[index] = shards[index].archivedBounds;
             }
-            Declaration declaration = entry.declaration;
-            return declaration != null && answeredLogs.contains(declaration.source)
-                    ? new TimeBounds(declaration.minMillis, declaration.maxMillis)
-                    : TimeBounds.ALL;
+            TimeBounds[] bounds = new TimeBounds[shards.length];
+            for (int index = 0; index < shards.length; index++) {
+                Declaration declaration = declarations[index];
+                bounds[index] = declaration != null && answeredLogs.containsKey(declaration.source)
+                        ? new TimeBounds(declaration.minMillis, declaration.maxMillis)
+                        : Objects.requireNonNullElse(archivedBounds[index], TimeBounds.ALL);
+            }
+            return bounds;
         }
     }
 
@@ -154,6 +163,6 @@ public final class IdleShardTable {
      * @param confirmedVersion a metadata version that the controllers confirmed after the search began
      */
     public synchronized Evidence createEvidence(Set<LogReplica> answeredLogs, long confirmedVersion) {
-        return new Evidence(metadata.getVersion() >= confirmedVersion ? Set.copyOf(answeredLogs) : Set.of());
+        return new Evidence(metadata.getVersion() >= confirmedVersion ? answeredLogs : Set.of());
     }
 }

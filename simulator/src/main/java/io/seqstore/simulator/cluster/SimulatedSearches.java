@@ -81,8 +81,8 @@ public final class SimulatedSearches {
             if (tableMetadata.findShard(shardId) == null) {
                 return;
             }
-            TimeBounds bounds =
-                    table.createEvidence(answeredLogs, confirmed.getVersion()).getBounds(table.getEntry(shardId));
+            TimeBounds bounds = table.createEvidence(answeredLogs, confirmed.getVersion())
+                    .getBounds(new IdleShardTable.Entry[] {table.getEntry(shardId)})[0];
             if (!bounds.equals(TimeBounds.ALL) && acknowledgedSeqNo >= 0 && !model.isAbandoned()) {
                 cluster.getCoverage().countState(Coverage.State.IDLE_SHARD_OMITTED);
                 checkRule(

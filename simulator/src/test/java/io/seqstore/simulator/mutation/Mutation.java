@@ -524,7 +524,7 @@ enum Mutation {
     IDLE_CURSOR_BELOW_COMPACTION("idle/IdleShardLog", "|| cursor.position() < compactedPosition", ""),
     IDLE_LOG_OF_EARLIER_PROCESS("idle/IdleShardTable", "log.cursor.logId() != answer.end().logId()", "false"),
     IDLE_ANSWERS_OUT_OF_ORDER("idle/IdleShardTable", "log.cursor.position() >= answer.end().position()", "false"),
-    IDLE_WITHOUT_ANSWER("idle/IdleShardTable", "&& answeredLogs.contains(declaration.source)", ""),
+    IDLE_WITHOUT_ANSWER("idle/IdleShardTable", "&& answeredLogs.containsKey(declaration.source)", ""),
     IDLE_WITHOUT_CONFIRMATION("idle/IdleShardTable", "metadata.getVersion() >= confirmedVersion", "true"),
     IDLE_AFTER_FAILOVER("idle/IdleShardTable", "entry.discardObsoleteDeclaration();", ""),
     IDLE_DEPOSED_PRIMARY("idle/IdleShardTable", "previous == null ? entry.inSyncVersion :", "previous == null ? 0 :"),

@@ -57,6 +57,28 @@ public final class IdleIndexFilter {
         }
     }
 
+    /** The states of a list of indices, with the shards of all in one array. */
+    private static final class ListState {
+        final IndexState[] indices;
+        final Entry[] shards;
+
+        /** By position in the list, where the shards of that index start. The last element is the number of shards. */
+        final int[] shardOffsets;
+
+        ListState(IndexState[] indices) {
+            this.indices = indices;
+            shardOffsets = new int[indices.length + 1];
+            for (int position = 0; position < indices.length; position++) {
+                shardOffsets[position + 1] = shardOffsets[position] + indices[position].shards.length;
+            }
+            shards = new Entry[shardOffsets[indices.length]];
+            for (int position = 0; position < indices.length; position++) {
+                Entry[] indexShards = indices[position].shards;
+                System.arraycopy(indexShards, 0, shards, shardOffsets[position], indexShards.length);
+            }
+        }
+    }
+
     /** The indices of one {@link TypeClass} in one search. */
     private static final class ClassState {
         final TimeBounds[] ranges;
@@ -86,7 +108,7 @@ public final class IdleIndexFilter {
     private final Map<Long, IndexState> statesByIndexId = new HashMap<>();
 
     /** Keyed by identity. */
-    private final Cache<List<IndexMetadata>, IndexState[]> statesByList =
+    private final Cache<List<IndexMetadata>, ListState> statesByList =
             Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
 
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
@@ -125,13 +147,11 @@ public final class IdleIndexFilter {
                 .filter(node -> node.isReachable() && node.descriptor().hasDataRole())
                 .count();
         Set<String> nodeNames = new HashSet<>();
-        IndexState[] states = getStates(indices);
-        for (int position = 0; position < states.length && nodeNames.size() < dataNodeCount; position++) {
-            for (Entry shard : states[position].shards) {
-                String nodeName = shard.getPrimaryNode();
-                if (nodeName != null && !nodeNames.contains(nodeName) && peers.isReachable(nodeName)) {
-                    nodeNames.add(nodeName);
-                }
+        Entry[] shards = getListState(indices).shards;
+        for (int index = 0; index < shards.length && nodeNames.size() < dataNodeCount; index++) {
+            String nodeName = shards[index].getPrimaryNode();
+            if (nodeName != null && !nodeNames.contains(nodeName) && peers.isReachable(nodeName)) {
+                nodeNames.add(nodeName);
             }
         }
         nodeNames.removeIf(peers::isSilent);
@@ -161,15 +181,15 @@ public final class IdleIndexFilter {
             List<IndexMetadata> indices, TimeFilter filter, Set<LogReplica> answeredLogs, long confirmedVersion) {
         Evidence evidence = table.createEvidence(answeredLogs, confirmedVersion);
         List<String> fields = IndexSchemas.internFields(filter.listTypedFields());
-        IndexState[] states = getStates(indices);
+        ListState list = getListState(indices);
+        IndexState[] states = list.indices;
+        TimeBounds[] shardBounds = evidence.getBounds(list.shards);
         IdentityHashMap<TypeClass, ClassState> classes = new IdentityHashMap<>();
         BitSet searched = new BitSet(states.length);
         TypeClass previousClass = null;
         ClassState classState = null;
-        int shardCount = 0;
         for (int position = 0; position < states.length; position++) {
             IndexState state = states[position];
-            shardCount += state.shards.length;
             Schema schema = state.schema;
             TypeClass typeClass = schema == null ? null : schema.findClass(fields);
             if (typeClass == null) {
@@ -185,7 +205,8 @@ public final class IdleIndexFilter {
             }
             if (classState == null) {
                 searched.set(position);
-            } else if (mayMatch(state, classState, evidence)) {
+            } else if (mayMatch(
+                    classState, shardBounds, list.shardOffsets[position], list.shardOffsets[position + 1])) {
                 searched.set(position);
                 classState.isSearched = true;
             }
@@ -198,15 +219,15 @@ public final class IdleIndexFilter {
         }
         return new Selection(
                 searched.stream().mapToObj(indices::get).toList(),
-                shardCount
+                list.shards.length
                         - searched.stream()
                                 .map(position -> states[position].shards.length)
                                 .sum());
     }
 
-    private static boolean mayMatch(IndexState state, ClassState classState, Evidence evidence) {
-        for (Entry shard : state.shards) {
-            if (classState.mayMatch(evidence.getBounds(shard))) {
+    private static boolean mayMatch(ClassState classState, TimeBounds[] shardBounds, int startIndex, int endIndex) {
+        for (int index = startIndex; index < endIndex; index++) {
+            if (classState.mayMatch(shardBounds[index])) {
                 return true;
             }
         }
@@ -254,18 +275,22 @@ public final class IdleIndexFilter {
         return cached != null ? cached : IndexSchemas.computeClass(current, index, fields);
     }
 
-    private IndexState[] getStates(List<IndexMetadata> indices) {
-        IndexState[] states = statesByList.getIfPresent(indices);
-        if (states == null) {
-            states = indices.stream().map(this::getState).toArray(IndexState[]::new);
-            if (!List.of(states).contains(IndexState.UNKNOWN)) {
-                statesByList.put(indices, states);
+    private ListState getListState(List<IndexMetadata> indices) {
+        ListState list = statesByList.getIfPresent(indices);
+        if (list == null) {
+            list = new ListState(getStates(indices));
+            if (!List.of(list.indices).contains(IndexState.UNKNOWN)) {
+                statesByList.put(indices, list);
             }
         }
-        return states;
+        return list;
     }
 
-    private synchronized IndexState getState(IndexMetadata index) {
+    private synchronized IndexState[] getStates(List<IndexMetadata> indices) {
+        return indices.stream().map(this::getState).toArray(IndexState[]::new);
+    }
+
+    private IndexState getState(IndexMetadata index) {
         IndexState state = statesByIndexId.get(index.indexId());
         if (state == null && metadata.findIndex(index.indexId()) != null) {
             state = new IndexState(

@@ -1,5 +1,7 @@
 package io.seqstore.node.search;
 
+import java.util.concurrent.CompletionException;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.node.shard.LocalCopy;
@@ -42,7 +44,14 @@ final class ViewSources implements SourceStore {
     private @Nullable Batch loadRemoteBatch(long seqNo) {
         Batch batch = lastRemoteBatch.get();
         if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
-            batch = remoteSources.loadBatch(copy, seqNo, compactedSeqNo);
+            try {
+                batch = remoteSources.loadBatch(copy, seqNo, compactedSeqNo);
+            } catch (CompletionException e) {
+                // With status 503, a search that has no open view is repeated on another copy.
+                throw StoreException.ofUnavailableShard("the copy of shard " + copy.shardId()
+                        + " has failed, and no other has the sources of its view: "
+                        + StoreException.from(e).getReason());
+            }
             lastRemoteBatch = new SoftReference<>(batch);
         }
         return batch;

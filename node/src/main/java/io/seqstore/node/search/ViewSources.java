@@ -1,12 +1,12 @@
 package io.seqstore.node.search;
 
-import java.util.concurrent.CompletionException;
-import io.seqstore.common.StoreException;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.index.segment.SourceStore;
 import java.lang.ref.SoftReference;
+import java.util.concurrent.CompletionException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 

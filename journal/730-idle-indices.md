@@ -12,7 +12,7 @@ the rejected options and the first design, and [scaling](../docs/scaling.md#many
 | Polls run beside the query phase, and revoked shards get a second round | Polls run beside the confirmation, before the query phase | It costs one round trip and has one round. With thousands of streams some wake up all the time, so the second round would have been common. |
 | A log belongs to an incarnation | A log has a random id | A process learns its incarnation after it starts to answer. With the one from its metadata, a new process would have vouched for the log of the old. |
 | Shards are omitted | Indices are | A request with fewer indices needs no change to the fan-out, the numbering of shards or the sort values. |
-| The idle copies are sorted by their upper bound | A scan of one array per pattern | It was 6% of the CPU while such searches ran at 20,000 streams. Sorting would pay from some 100,000 indices. |
+| The idle copies are sorted by their upper bound | A scan of one array per pattern | See [below](#the-scan). Sorting would pay from some 100,000 indices. |
 | One shard per distinct mapping is searched | One index per combination of the types that the request reads | Tenants have fields of their own, so each would have been its own mapping. |
 
 The last changes one thing: an error or warning that only an omitted index would cause is no longer reported. The reverse, a request that only an omitted index makes valid,
@@ -27,6 +27,11 @@ A cache per metadata version, as first designed, would rarely hit: 20,000 daily 
 
 Its first version treated an index that belongs to no stream as a reason to start over, and the successor of a rollover is such an index until the switch.
 The random test against the plain resolver passed, because the answers were right. Only the measurement showed it: 186 ms after each rollover, against 15 ms.
+
+## The scan
+
+The guess was 5 ns per index. At 20,000 streams a search of all took 4.5 and 6.6 ms longer than one of the ten, up to 330 ns per index, which fits four dependent cache misses.
+With the shards in one array, read in short loops whose misses overlap, and an identity map of the answered logs, the difference was 2.5 ms. That is one run on a loaded machine, and the two changes were not measured apart.
 
 ## Proof
 

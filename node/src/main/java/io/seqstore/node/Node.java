@@ -122,6 +122,8 @@ public final class Node implements AutoCloseable {
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
+        indexingService.setPauseSource(
+                () -> shards.getPressureMonitor().getLocalPressure().load().paused());
 
         writeService = new WriteService(
                 peers,

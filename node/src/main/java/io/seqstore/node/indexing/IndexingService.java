@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
@@ -35,6 +36,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final IndexingPipeline pipeline;
     private final FieldTypeService fieldTypes;
     private final Map<ShardId, CopyPipeline> copiesByShard = new ConcurrentHashMap<>();
+    private volatile BooleanSupplier isProcessPausing = () -> false;
 
     public IndexingService(Settings nodeSettings, Peers peers, ControllerClient controller, LocalCopies copies) {
         this.peers = peers;
@@ -98,7 +100,9 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     /** Returns whether the copy is search-ready, and this node has extended an index within the last {@code period}. */
     public boolean isIndexingProgressing(ShardId shardId, Duration period) {
-        return isSearchReady(shardId) && System.nanoTime() - pipeline.lastExtensionNanos < period.toNanos();
+        return !isProcessPausing.getAsBoolean()
+                && isSearchReady(shardId)
+                && System.nanoTime() - pipeline.lastExtensionNanos < period.toNanos();
     }
 
     /** Returns the shards whose primary is here, has been searched recently, and has operations that no segment covers. */
@@ -124,6 +128,11 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     /** See {@link ShardIndex#indexAndDiscard}. Blocks. */
     public void indexAndDiscard(ShardId shardId, long fromSeqNo, long toSeqNo) throws IOException {
         getCopy(shardId).getWorker().getOpenIndex().index().indexAndDiscard(fromSeqNo, toSeqNo);
+    }
+
+    /** A process that keeps being paused makes progress too, but far less than another copy would. */
+    public void setPauseSource(BooleanSupplier source) {
+        isProcessPausing = source;
     }
 
     public FieldTypeService getFieldTypes() {

@@ -46,6 +46,8 @@ Wrong guesses: the ahead-of-time cache gains nothing here, and neither does wait
 
 ## Next
 
+[721](721-warm-up-before-primaries.md) follows up on these.
+
 1. **Warm up the indexer before a returning node is search-ready,** from its own documents, as `BulkWarmup` does. The last row shows that this is most of the gain, and that search code needs no warm-up for it. `safe_to_stop` then waits, which needs a bound.
 2. **Promote by capacity.** Give a node that started recently a smaller part of a stopping node's primaries, while the warm one had 60 to 100% of a core free. The remaining 7 s probably need this.
 3. **The view timeout of 3 s adds load.** It sends a search from a busy primary to replicas, which then index too; nodes without primaries spent 40 to 50% of a core on tails. Its failure also waits in the search queue before it is reported. A timeout on progress would avoid both.

@@ -12,11 +12,11 @@ The machine was overloaded throughout, so the shares of the CPU say more than th
 | Each transaction announced its version to all nodes, and sampled eight clocks | Up to 15% with 13 nodes | Concurrent transactions share both. |
 | Rollovers of aliases took the exclusive lock | Not measured | See below. |
 
-Together, a creation at 20,000 streams went from 8.7 to 7.7 ms of CPU and a rollover from 13.9 to 9.1, where the first pair has a profiler and the first two changes. The rest is flat: a copy's two manifests take 12%, and compilation 19%.
+Together, a creation at 20,000 streams went from 8.7 to 7.7 ms of CPU and a rollover from 13.9 to 9.1, where the first pair has a profiler, a sample of 3,000 instead of 1,000, and the first two changes. The rest is flat: a copy's two manifests take 12%, and compilation 19%.
 
 ## Rollovers of aliases
 
-[685](685-catalog-for-many-streams.md) kept them exclusive because aliases can share an index. The only value that two such switches read and write is that index's alias epoch, and a delayed switch could lower it.
+[685](685-catalog-scale.md) kept them exclusive because aliases can share an index. The only value that two such switches read and write is that index's alias epoch, and a delayed switch could lower it.
 A scan for the index's other aliases would cost as much as the rollover. A switch therefore commutes only if it raises the epoch from 0, which is the case for an index that a policy rolls over once.
 
 ## Request memory

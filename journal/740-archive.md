@@ -22,5 +22,5 @@ An index moves to a repository as the files of one copy, under its own index id,
 
 ## Open
 
-A cold search makes 7 to 9 requests in sequence, where the goal was 6: the directory, a field's header, its terms, postings, a column in growing ranges, a batch's metadata and a block.
+A cold search for hits or a histogram makes 7 to 9 requests in sequence, where the goal was 6: the directory, a field's header, its terms, postings, a column in growing ranges, a batch's metadata and a block.
 Each segment's time bounds in the directory would save three requests for each segment outside the time range.

@@ -27,7 +27,7 @@ final class RangeFetcher {
     /** Bounds the responses in progress of one repository. */
     private static final int MAX_HEAP_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 64, 4 << 20, 128 << 20);
 
-    private record Pool(ThreadPoolExecutor threads, Semaphore heapBytes) {}
+    private record Pool(ThreadPoolExecutor threads, Semaphore heapBytes, ReadTimeout timeout) {}
 
     private final BlobStores stores;
     private final Supplier<ClusterMetadata> metadata;
@@ -53,12 +53,14 @@ final class RangeFetcher {
             String repositoryName, int byteCount, IOFunction<BlobStore, T> read, Runnable cleanup) {
         String location = Objects.requireNonNullElse(
                 RepositoryLocations.ENTRIES.findValue(metadata.get(), repositoryName), repositoryName);
-        CompletableFuture<T> result = new CompletableFuture<T>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+        
         Pool pool = poolsByLocation.computeIfAbsent(
                 location,
                 _ -> new Pool(
                         BoundedExecutors.createExecutor("archive-read", THREAD_COUNT),
-                        new Semaphore(MAX_HEAP_BYTES, true)));
+                        new Semaphore(MAX_HEAP_BYTES, true), new ReadTimeout(timeout)));
+        ReadTimeout.Attempt attempt = pool.timeout.startAttempt();
+        CompletableFuture<T> result = new CompletableFuture<T>().orTimeout(attempt.timeout().toMillis(), TimeUnit.MILLISECONDS);
         int permitCount = Math.min(byteCount, MAX_HEAP_BYTES);
         try {
             pool.threads.execute(() -> {
@@ -69,6 +71,7 @@ final class RangeFetcher {
                         result.complete(read.apply(
                                 stores.openStore(RepositoryLocations.getLocation(metadata.get(), repositoryName))));
                         fetchedBytes.add(byteCount);
+ pool.timeout.recordResponse();
                     }
                 } catch (IOException | RuntimeException e) {
                     result.completeExceptionally(e);
@@ -83,11 +86,14 @@ final class RangeFetcher {
         }
         return result.exceptionally(failure -> {
             failureCount.increment();
+            if (failure instanceof TimeoutException) {
+                pool.timeout.recordTimeout(attempt);
+            }
             throw StoreReads.createError(
                     location,
                     switch (failure) {
                         case TimeoutException _ ->
-                            "no answer within " + ArchiveSettings.READ_TIMEOUT.key() + "=" + timeout.toMillis() + "ms";
+                            "no answer within " + attempt.timeout().toMillis() + "ms, with " + ArchiveSettings.READ_TIMEOUT.key() + "=" + timeout.toMillis() + "ms";
                         case StoreException error -> error.getReason();
                         default -> failure.toString();
                     });

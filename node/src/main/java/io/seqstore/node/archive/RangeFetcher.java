@@ -53,14 +53,16 @@ final class RangeFetcher {
             String repositoryName, int byteCount, IOFunction<BlobStore, T> read, Runnable cleanup) {
         String location = Objects.requireNonNullElse(
                 RepositoryLocations.ENTRIES.findValue(metadata.get(), repositoryName), repositoryName);
-        
+
         Pool pool = poolsByLocation.computeIfAbsent(
                 location,
                 _ -> new Pool(
                         BoundedExecutors.createExecutor("archive-read", THREAD_COUNT),
-                        new Semaphore(MAX_HEAP_BYTES, true), new ReadTimeout(timeout)));
+                        new Semaphore(MAX_HEAP_BYTES, true),
+                        new ReadTimeout(timeout)));
         ReadTimeout.Attempt attempt = pool.timeout.startAttempt();
-        CompletableFuture<T> result = new CompletableFuture<T>().orTimeout(attempt.timeout().toMillis(), TimeUnit.MILLISECONDS);
+        CompletableFuture<T> result =
+                new CompletableFuture<T>().orTimeout(attempt.timeout().toMillis(), TimeUnit.MILLISECONDS);
         int permitCount = Math.min(byteCount, MAX_HEAP_BYTES);
         try {
             pool.threads.execute(() -> {
@@ -71,7 +73,7 @@ final class RangeFetcher {
                         result.complete(read.apply(
                                 stores.openStore(RepositoryLocations.getLocation(metadata.get(), repositoryName))));
                         fetchedBytes.add(byteCount);
- pool.timeout.recordResponse();
+                        pool.timeout.recordResponse();
                     }
                 } catch (IOException | RuntimeException e) {
                     result.completeExceptionally(e);
@@ -93,7 +95,8 @@ final class RangeFetcher {
                     location,
                     switch (failure) {
                         case TimeoutException _ ->
-                            "no answer within " + attempt.timeout().toMillis() + "ms, with " + ArchiveSettings.READ_TIMEOUT.key() + "=" + timeout.toMillis() + "ms";
+                            "no answer within " + attempt.timeout().toMillis() + "ms, with "
+                                    + ArchiveSettings.READ_TIMEOUT.key() + "=" + timeout.toMillis() + "ms";
                         case StoreException error -> error.getReason();
                         default -> failure.toString();
                     });

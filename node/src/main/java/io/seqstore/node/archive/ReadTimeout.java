@@ -1,6 +1,7 @@
 package io.seqstore.node.archive;
 
 import java.time.Duration;
+
 /**
  * The timeout of the reads from one store. It is a tenth while the store answers nothing, since every queued search would otherwise wait the
  * whole time in turn. Thread-safe.
@@ -20,7 +21,8 @@ final class ReadTimeout {
     }
 
     synchronized Attempt startAttempt() {
-        return new Attempt(isStoreSilent ? configuredTimeout.dividedBy(SILENT_STORE_DIVISOR) : configuredTimeout, responseCount);
+        return new Attempt(
+                isStoreSilent ? configuredTimeout.dividedBy(SILENT_STORE_DIVISOR) : configuredTimeout, responseCount);
     }
 
     /** Call it also for a response that follows its timeout, so that a slow store gets the whole time again. */

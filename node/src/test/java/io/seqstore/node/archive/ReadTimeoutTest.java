@@ -1,7 +1,8 @@
 package io.seqstore.node.archive;
 
-import java.time.Duration;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
 class ReadTimeoutTest {

@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * served, and opening a segment does not read all of it.
  */
 public final class SegmentData {
+    /** Archives keep segments, so every change to their bytes needs a new version. */
     public static final int FORMAT_VERSION = 11;
 
     static final int MAGIC = 0x47455351;

@@ -174,7 +174,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [635 Sealed batches](635-sealed-batches.md) | A stored document takes 45 bytes on the reference corpus and 9 on container logs, where rows take 126 and 82. |
 | [636 Gets and overwrites on columns](636-gets-and-overwrites-on-columns.md) | With [column blocks](630-column-blocks.md) and [sealed batches](635-sealed-batches.md), `overwrite` ran at half the rate of release 0.3.0, and a get took two to ten times its decoding time. |
 | [640 Templates for a column of messages](640-message-templates.md) | Messages take 14.5 bytes on the reference corpus and 6.1 on container logs, where zstd pages take 39 and 21. |
-| [641 Percentiles: a hash table of bins, filled in batches](641-percentile-kernel.md) | Percentiles by service on 3M reference documents take 309 ms of CPU (301–323) instead of 1,037 (997–1,098) in release 0.3.0, and 246 instead of 321 on container logs, in three alternating runs of `scripts/measure-searches`. |
+| [641 Percentiles](641-percentile-kernel.md) | Sorted bins, merged with radix-sorted batches. |
 | [643 Sealing expanded repeated text until the heap ran out](643-repeated-text-in-sealing.md) | A node with a heap of 256 MB exited with `OutOfMemoryError` after 15,000 documents, and again after its restart, because it sealed the same batches again. |
 | [645 Porting the index encodings and the indexing pipeline](645-port-of-the-indexing-pipeline.md) | The encodings and the pipeline of entries 520 to 531 replace `CopyIndexer`, offers and heap segments, whose last commit is e8392bad. |
 | [646 Search segments are built once](646-segments-built-once.md) | A turn of 200,000 generated ids becomes one segment, and full segments are not merged until a shard has 128. |
@@ -186,7 +186,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [655 CPU of the write path](655-write-path-cpu.md) | Fewer visits of each copy, and fewer wake-ups, make the shard loops about a fifth cheaper in `500-indices`, and a tenth in `scattered-ids`. |
 | [660 Profile of the column engine](660-profile-of-the-column-engine.md) | With column blocks, sealing and column indexing together, `dense` takes about as much CPU as in release 0.3.0, and container logs a fifth less. |
 | [665 Choice of a copy for a search](665-choice-of-a-copy.md) | Forty clients on one shard with three copies get 3.6 to 3.9 times the searches per second. |
-| [666 Omitting idle shards from a time range](666-omitting-idle-shards.md) | A design; nothing of it is built or measured. |
+| [666 Omitting idle shards from a time range](666-omitting-idle-shards.md) | The first design; see 730. |
 | [675 One health policy, second attempt](675-one-health-policy.md) | Health is judged by `replication.health` from plain samples, and the load of a node now excuses only that node. |
 | [676 Primaries leave slow nodes](676-primaries-leave-slow-nodes.md) | The leader hands off the primaries of a node that two healthy peers find slow. |
 | [677 Clients and a returning node](677-returning-nodes.md) | A returning node is not ready until its copies are in sync, and compiles the encoding of bulks meanwhile. |
@@ -197,6 +197,24 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [688 Backpressure on those who cause it](688-backlog-charges.md) | A write is delayed for a node's indexing backlog only if its index holds that backlog, and the parser threads serve indices equally. |
 | [689 Exact usage](689-usage.md) | Each copy counts the index operations and source bytes that become stable, as it counts live documents. |
 | [679 Restarts on the column engine](679-restarts-on-the-column-engine.md) | A restarted JVM only pulls segments, so its indexer is not compiled when it gets primaries. |
+| [700 Rare tokens as hashes](700-hashed-tokens.md) | The index of `message` halves; indexing is no cheaper, and patterns of digits are slower. |
+| [701 Patterns on hashed fields](701-patterns-on-hashed-fields.md) | Patterns of words read neither numbers nor sources. |
+| [705 Storing each value once](705-values-stored-once.md) | Wide numbers are read from the sources; keyword ordinals and dates stay in the index. |
+| [706 Verifying a sealed block by columns](706-verifying-by-columns.md) | Sealing takes a tenth to a third less CPU. |
+| [710 A fixed heap](710-fixed-heap.md) | The long pauses were page faults of a growing heap. |
+| [711 The fixed cost of a small shard request](711-small-shard-requests.md) | Replicas answer on the primary's connection. |
+| [712 Bounding the heap of an overloaded replica](712-bounding-the-heap-of-an-overloaded-replica.md) | A node bounds the batches that it holds from all primaries together. |
+| [720 A primary resigns only to a better successor](720-resignation-needs-a-better-successor.md) | If all links are slow, nothing moves. |
+| [721 A restarted node warms up before it gets primaries](721-warm-up-before-primaries.md) | Search p99 in a rolling restart fell from about 25 s to 2 s. |
+| [730 Omitting idle indices](730-idle-indices.md) | Primaries declare time bounds, and a search polls the nodes. |
+| [731 Costs of many tenants](731-costs-of-many-tenants.md) | Scans and requests per transaction are gone; the tails beside floods remain. |
+| [740 Archived indices](740-archive.md) | One transaction switches an index to files in a repository, which the local search code reads through a cache. |
+| [750 OTLP as a transcoder](750-otlp.md) | Records become JSON documents in front of the bulk path. |
+| [751 An interpreter for a part of Painless](751-ingest-scripts.md) | Real integrations need scripts in their pipelines. |
+| [752 Background tasks](752-background-tasks.md) | Results stay in one node's memory. |
+| [755 ES\|QL as one search](755-esql.md) | The plan runs as a collector of the query phase. |
+| [760 The column engine on 400 nodes](760-column-engine-on-400-nodes.md) | On the same machines it answers faster than 0.3.0, for about as much CPU. |
+| [761 A live tail by sequence numbers](761-live-tail.md) | A search after a cursor replaces the time window. |
 
 ## Bugs of 0.3.0 and later
 

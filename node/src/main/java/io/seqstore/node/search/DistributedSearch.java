@@ -146,7 +146,7 @@ public final class DistributedSearch implements AutoCloseable {
     }
 
     private SearchResult executePhases(SearchTask task) throws IOException, InterruptedException {
-        SearchSource source = PlannedSearch.parseLocalBody(request.body(), nowMillis);
+        SearchSource source = TailSearch.parseLocalBody(request.body(), nowMillis);
         validateSource(source);
         AggregationExecutor aggregationExecutor = createAggregationExecutor(task);
         SearchResult result = new SearchResult(
@@ -336,7 +336,7 @@ public final class DistributedSearch implements AutoCloseable {
             boolean usesOneNode =
                     targets.size() == 1 || peers.getMetadata().getNodes().size() == 1;
             this.query = new QueryRequest(
-                    Json.MAPPER.writeValueAsBytes(body),
+                    Json.MAPPER.writeValueAsBytes(TailSearch.createRemoteBody(body, positions.shards())),
                     nowMillis,
                     new SearchState(knownTypes, lastHit, lastShardIndex),
                     scrollKeepAlive != null,

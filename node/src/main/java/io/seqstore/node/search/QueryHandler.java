@@ -163,7 +163,7 @@ final class QueryHandler {
             task.reserveBytes((long) PARSED_BYTES_PER_BODY_BYTE * request.body().length);
             try {
                 this.source =
-                        PlannedSearch.parseRemoteBody(Json.MAPPER.readTree(request.body()), request.nowMillis(), task);
+                        TailSearch.parseRemoteBody(Json.MAPPER.readTree(request.body()), request.nowMillis(), task);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }

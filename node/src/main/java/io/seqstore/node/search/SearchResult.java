@@ -69,7 +69,10 @@ public final class SearchResult {
         return this;
     }
 
-    public long getTotalHits() {
+    /** Returns the searched shards by shard index. */
+ List<ShardId> getShards() { return positions.shards(); }
+
+ public long getTotalHits() {
         return queryResult.getTotalHits();
     }
 

@@ -5,6 +5,7 @@ public enum TaskAction {
     SEARCH("indices:data/read/search", true),
     MULTI_SEARCH("indices:data/read/msearch", true),
     ESQL("indices:data/read/esql", true),
+    TAIL("indices:data/read/tail", true),
     SCROLL("indices:data/read/scroll", false),
     TERMS_ENUM("indices:data/read/xpack/termsenum/list", true),
     OPEN_POINT_IN_TIME("indices:data/read/open_point_in_time", true),

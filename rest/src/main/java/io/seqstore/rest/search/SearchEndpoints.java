@@ -50,7 +50,8 @@ public final class SearchEndpoints {
         new MultiSearchEndpoint(service, catalog).register(router);
         new PointInTimeEndpoints(service, catalog).register(router);
         new EsqlEndpoint(service, catalog).register(router);
-        new TermsEnumEndpoint(service, catalog).register(router);
+        new TailEndpoint(service, catalog).register(router);
+ new TermsEnumEndpoint(service, catalog).register(router);
         new ScrollEndpoints(service, service.getScrolls()).register(router);
         new ValidateQueryEndpoint(service, catalog).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);

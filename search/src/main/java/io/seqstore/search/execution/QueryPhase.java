@@ -1,5 +1,6 @@
 package io.seqstore.search.execution;
 
+import io.seqstore.search.query.TailQuery;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -158,18 +159,18 @@ public final class QueryPhase {
             if (hasPreviousRelease) {
                 context.assumePreviousRelease();
             }
-            ShardAggregator aggregator =
-                    new ShardAggregator(source.aggregations(), source.query(), context, shardIndex, documentLoader);
+            QueryDefinition query = source.query() instanceof TailQuery tail ? tail.restrictToShard(shardIndex) : source.query();
+ ShardAggregator aggregator = new ShardAggregator(source.aggregations(), query, context, shardIndex, documentLoader);
             HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
             TopHits topHits = source.size() == 0
                     ? null
                     : createTopHits(new BatchHits(source.order(), shardIndex, context, documentLoader));
             QueryDefinition limitedQuery = source.terminateAfter() == 0
                     ? null
-                    : MatchLimit.limitQuery(source.query(), source.terminateAfter(), context);
+                    : MatchLimit.limitQuery(query, source.terminateAfter(), context);
             ShardSearch search = new ShardSearch(
                     source,
-                    Objects.requireNonNullElse(limitedQuery, source.query()),
+                    Objects.requireNonNullElse(limitedQuery, query),
                     context,
                     aggregator,
                     counter,
@@ -185,6 +186,7 @@ public final class QueryPhase {
             result.totalHits = counter.getShardCount();
             result.isTerminatedEarly = limitedQuery != null;
             result.maxScore = search.getMaxScore();
+ result.viewSeqNos.put(shardIndex, context.getView().getMaxSeqNo());
             result.skippedShardCount = isFirstSlice && search.isSkipped() ? 1 : 0;
             return result;
         }

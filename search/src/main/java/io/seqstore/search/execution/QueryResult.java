@@ -1,5 +1,6 @@
 package io.seqstore.search.execution;
 
+import io.seqstore.search.query.TailQuery;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.AggregationResults;
@@ -8,7 +9,9 @@ import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /** The outcome of the query phase on one shard, or merged over several. Not thread-safe. */
 public final class QueryResult {
@@ -19,7 +22,8 @@ public final class QueryResult {
     float maxScore;
     int skippedShardCount;
     boolean isTerminatedEarly;
-    private final FieldErrors fieldErrors;
+ final Map<Integer, Long> viewSeqNos = new HashMap<>();
+ private final FieldErrors fieldErrors;
     private final FieldTypes fieldTypes;
 
     public QueryResult(SearchSource source) {
@@ -59,7 +63,10 @@ public final class QueryResult {
         return isTerminatedEarly;
     }
 
-    public AggregationResults getAggregations() {
+    /** Returns the last sequence number of each view by its shard index, if the query is a {@link TailQuery}. */
+ public Map<Integer, Long> getViewSeqNos() { return viewSeqNos; }
+
+ public AggregationResults getAggregations() {
         return aggregations;
     }
 
@@ -78,6 +85,9 @@ public final class QueryResult {
                 .writeBoolean(isTerminatedEarly);
         fieldErrors.writeTo(writer);
         fieldTypes.writeTo(writer);
+ if (source.query() instanceof TailQuery) {
+ writer.writeCollection(viewSeqNos.entrySet(), (entry, output) -> output.writeVarInt(entry.getKey()).writeLong(entry.getValue()));
+ }
         aggregations.writeTo(writer.writeCollection(hits, Hit::writeTo));
     }
 
@@ -89,6 +99,9 @@ public final class QueryResult {
         fieldErrors.mergeFrom(reader);
         fieldTypes.mergeFrom(reader);
         fieldTypes.reserveMergedBytes(task);
+ if (source.query() instanceof TailQuery) {
+ for (int count = reader.readVarInt(); count > 0; count--) { viewSeqNos.put(reader.readVarInt(), reader.readLong()); }
+ }
         List<Hit> mergedHits = HitList.mergeHits(
                 hits, reader.readList(Hit::readFrom).iterator(), source.order(), source.getWindowSize());
         if (mergedHits.size() > hits.size()) {

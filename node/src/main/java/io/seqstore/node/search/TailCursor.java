@@ -1,0 +1,92 @@
+package io.seqstore.node.search;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+
+/**
+ * The position of a live tail in each shard. A sequence number names the same operation on every copy for as long as the history
+ * lasts, so the cursor is valid on any node. A client can forge one, which only selects among the documents that it may read. Pure.
+ *
+ * @param positions a shard without one is read from its beginning
+ */
+record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
+    private static final int FORMAT_VERSION = 1;
+
+    /** @param seqNo every match up to it has been delivered */
+    record Position(long historyId, long seqNo) {}
+
+    record Delivery(ShardId shardId, long seqNo) {}
+
+    /** Throws status 400 if {@code text} is malformed. */
+    static TailCursor parse(String text) {
+        try {
+            WireReader reader = new WireReader(Base64.getUrlDecoder().decode(text));
+            int version = reader.readVarInt();
+            if (version != FORMAT_VERSION) {
+                throw new IllegalArgumentException("version=" + version);
+            }
+            String clusterUuid = reader.readString();
+            Map<ShardId, Position> positions = new HashMap<>();
+            for (int count = reader.readVarInt(); count > 0; count--) {
+                positions.put(
+                        new ShardId(reader.readVarLong(), reader.readVarInt()),
+                        new Position(reader.readVarLong(), reader.readVarLong() - 1));
+            }
+            return new TailCursor(clusterUuid, positions);
+        } catch (RuntimeException e) {
+            throw new StoreException(
+                    400, "illegal_argument_exception", "[cursor] is not the cursor of a [_tail] response", e);
+        }
+    }
+
+    String encode() {
+        WireWriter writer = new WireWriter()
+                .writeVarInt(FORMAT_VERSION)
+                .writeString(clusterUuid)
+                .writeVarInt(positions.size());
+        positions.forEach((shardId, position) -> writer.writeVarLong(shardId.indexId())
+                .writeVarInt(shardId.shardNumber())
+                .writeVarLong(position.historyId)
+                .writeVarLong(position.seqNo + 1));
+        return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+    }
+
+    long getSeqNo(ShardId shardId) {
+        Position position = positions.get(shardId);
+        return position == null ? -1 : position.seqNo;
+    }
+
+    /**
+     * Returns the cursor after a page.
+     *
+     * @param viewEnds of the searched shards. A view can be older than this cursor.
+     * @param deliveries if {@code isTruncated}, the matches with the lowest sequence numbers, in ascending order
+     */
+    TailCursor advance(Map<ShardId, Position> viewEnds, List<Delivery> deliveries, boolean isTruncated) {
+        // Another shard can have an undelivered match with the sequence number of the last delivery.
+        long completeSeqNo = isTruncated ? deliveries.getLast().seqNo - 1 : Long.MAX_VALUE;
+        Map<ShardId, Long> deliveredSeqNos = new HashMap<>();
+        deliveries.forEach(delivery -> deliveredSeqNos.merge(delivery.shardId, delivery.seqNo, Math::max));
+        Map<ShardId, Position> advanced = new HashMap<>(positions);
+        viewEnds.forEach((shardId, end) -> advanced.merge(
+                shardId,
+                new Position(
+                        end.historyId,
+                        Math.max(Math.min(end.seqNo, completeSeqNo), deliveredSeqNos.getOrDefault(shardId, -1L))),
+                (previous, next) -> new Position(previous.historyId, Math.max(previous.seqNo, next.seqNo))));
+        return new TailCursor(clusterUuid, advanced);
+    }
+
+    TailCursor withoutShards(Predicate<ShardId> isDeleted) {
+        Map<ShardId, Position> remaining = new HashMap<>(positions);
+        remaining.keySet().removeIf(isDeleted);
+        return new TailCursor(clusterUuid, remaining);
+    }
+}

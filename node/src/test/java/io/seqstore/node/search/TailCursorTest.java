@@ -1,0 +1,71 @@
+package io.seqstore.node.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.StoreException;
+import io.seqstore.node.search.TailCursor.Delivery;
+import io.seqstore.node.search.TailCursor.Position;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class TailCursorTest {
+    /** Shards appear and grow, each page reads views of any age, and many shards have matches at equal sequence numbers. */
+    @Test
+    void deliversEachMatchOnce() {
+        for (int seed = 0; seed < 300; seed++) {
+            Random random = new Random(seed);
+            long[] operationCounts = new long[6];
+            List<Delivery> matches = new ArrayList<>();
+            List<Delivery> delivered = new ArrayList<>();
+            TailCursor cursor = new TailCursor("cluster", Map.of());
+            boolean isTruncated = true;
+            for (int round = 0; round < 40 || isTruncated; round++) {
+                boolean isWriting = round < 39;
+                Map<ShardId, Position> viewEnds = new HashMap<>();
+                for (int shard = 0; shard < Math.min(operationCounts.length, 1 + round / 3); shard++) {
+                    ShardId shardId = new ShardId(1 + shard / 2, shard % 2);
+                    for (int count = isWriting ? random.nextInt(8) : 0; count > 0; count--) {
+                        Delivery operation = new Delivery(shardId, operationCounts[shard]++);
+                        if (random.nextBoolean()) {
+                            matches.add(operation);
+                        }
+                    }
+                    long lag = isWriting ? random.nextInt(20) : 0;
+                    viewEnds.put(shardId, new Position(1, Math.max(-1, operationCounts[shard] - 1 - lag)));
+                }
+                int size = 1 + random.nextInt(8);
+                TailCursor previous = cursor;
+                Collections.shuffle(matches, random);
+                List<Delivery> page = matches.stream()
+                        .filter(match -> match.seqNo() > previous.getSeqNo(match.shardId())
+                                && match.seqNo() <= viewEnds.get(match.shardId()).seqNo())
+                        .sorted(Comparator.comparingLong(Delivery::seqNo))
+                        .limit(size)
+                        .toList();
+                delivered.addAll(page);
+                isTruncated = page.size() == size;
+                cursor = TailCursor.parse(cursor.advance(viewEnds, page, isTruncated).encode());
+            }
+            assertThat(delivered).as("seed=%d", seed).containsExactlyInAnyOrderElementsOf(matches);
+        }
+    }
+
+    @Test
+    void refusesEveryTruncatedCursor() {
+        String text = new TailCursor("cluster", Map.of(new ShardId(7, 1), new Position(1, 1L << 40))).encode();
+        for (int length = 0; length < text.length(); length++) {
+            String prefix = text.substring(0, length);
+            assertThatThrownBy(() -> TailCursor.parse(prefix))
+                    .isInstanceOf(StoreException.class)
+                    .hasMessageContaining("[cursor]");
+        }
+    }
+}

@@ -6,4 +6,4 @@ Found by the independent test of clients. Up to 18,599 of 216,000 lines of an or
 
 **Fix.** The window moves one poll later, and the poll that hides older matches precedes the first printed search.
 
-**Test.** `SearchCommandTest`.
+**Test.** `TailCursorTest` and `TailIT`, since [a cursor](761-live-tail.md) replaced the time window.

@@ -8,6 +8,10 @@ import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.IdentityHashMap;
+import org.jspecify.annotations.Nullable;
+import static java.util.Objects.requireNonNull;
 
 /** Orders hits by their full timestamps. The server sorts a {@code date} by milliseconds, so finer digits come from the source. */
 record HitTimes(String timeField) {
@@ -30,11 +34,28 @@ record HitTimes(String timeField) {
                 .toList();
     }
 
+    /** Refines the server's order of {@code hits}, which have no sort values, unless a source has a format of its own. */
+    List<JsonNode> sortBySource(List<JsonNode> hits) {
+        Map<JsonNode, Instant> times = new IdentityHashMap<>();
+        for (JsonNode hit : hits) {
+            Instant time = parseTime(hit);
+            if (time == null) {
+                return hits;
+            }
+            times.put(hit, time);
+        }
+        return hits.stream().sorted(Comparator.comparing(hit -> requireNonNull(times.get(hit)))).toList();
+    }
+
     int parseSubmillisecondNanos(JsonNode hit) {
+        Instant instant = parseTime(hit);
+        return instant == null ? 0 : instant.get(ChronoField.NANO_OF_SECOND) % 1_000_000;
+    }
+
+    private @Nullable Instant parseTime(JsonNode hit) {
         JsonNode value = SourceFields.flattenSource(hit).get(timeField);
-        Instant instant = value == null
+        return value == null
                 ? null
                 : DateFormat.DEFAULT_TIMESTAMP.tryParse(SourceFields.formatValue(value), ZoneOffset.UTC, false);
-        return instant == null ? 0 : instant.get(ChronoField.NANO_OF_SECOND) % 1_000_000;
     }
 }

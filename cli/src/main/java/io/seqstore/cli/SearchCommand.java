@@ -64,11 +64,7 @@ final class SearchCommand implements Callable<Integer> {
             description = "Continue to print new matches until interrupted.")
     boolean follow;
 
-    @Option(
-            names = "--lookback",
-            paramLabel = "DURATION",
-            description = "With --follow, how far behind the newest timestamp a late document is still printed.")
-    String lookback = "30s";
+    
 
     @Parameters(
             paramLabel = "QUERY",
@@ -76,50 +72,54 @@ final class SearchCommand implements Callable<Integer> {
             description = "Query string, such as 'log.level:ERROR AND timeout'.")
     String queryString = "*";
 
-    /** The hits since the start of the latest poll. A document that a poll omits has left the window. */
-    private Set<String> seenDocuments = new HashSet<>();
-
-    private long newestMillis;
-
     @Override
     public Integer call() throws IOException, InterruptedException {
-        long lookbackMillis = Quantities.parseDuration(lookback).toMillis();
         try (PollingClient poller = new PollingClient(connection)) {
-            RestClient client = poller.getClient();
-            long windowMillis = 0;
             if (follow) {
-                // Marks the older matches, which --size excludes, before the search whose hits are printed.
-                searchNewest(client).at("/hits/hits").forEach(this::markSeen);
-                windowMillis = newestMillis;
-                pollMatches(client, windowMillis - lookbackMillis, _ -> {});
-            }
-            JsonNode response = searchNewest(client);
-            response.path("warnings").forEach(warning -> System.err.println(Terminal.escapeText(warning.asText())));
-            List<JsonNode> newestHits = orderNewestHits(client, response.required("hits"));
-            if (newestHits.stream().anyMatch(hit -> HitTimes.getMillis(hit) == Long.MIN_VALUE)) {
-                System.err.println("documents without a date in [" + timeField
-                        + "] have no order and cannot be followed; name the field with --time-field");
-            }
-            newestHits.forEach(this::printHit);
-            if (!follow) {
-                if (System.out.checkError()) {
-                    throw new IOException("cannot write to standard output");
-                }
-                System.err.println(
-                        newestHits.size() + " of " + response.at("/hits/total/value") + " matching documents");
-                return 0;
-            }
-            while (!System.out.checkError()) {
-                Thread.sleep(1000);
-                // The views of one poll differ in age by up to 1 s, so only the next poll has all that precedes its
-                // newest hit.
-                long previousNewestMillis = newestMillis;
-                long fromMillis = windowMillis - lookbackMillis;
-                poller.retryPoll(current -> pollMatches(current, fromMillis, this::printHit));
-                windowMillis = previousNewestMillis;
+                followMatches(poller);
+            } else {
+                printNewestMatches(poller.getClient());
             }
             return 0;
         }
+    }
+
+    private void printNewestMatches(RestClient client) throws IOException {
+        JsonNode response = searchNewest(client);
+        printWarnings(response);
+        List<JsonNode> newestHits = orderNewestHits(client, response.required("hits"));
+        if (newestHits.stream().anyMatch(hit -> HitTimes.getMillis(hit) == Long.MIN_VALUE)) {
+            System.err.println(
+                    "documents without a date in [" + timeField + "] have no order; name the field with --time-field");
+        }
+        newestHits.forEach(this::printHit);
+        if (System.out.checkError()) {
+            throw new IOException("cannot write to standard output");
+        }
+        System.err.println(newestHits.size() + " of " + response.at("/hits/total/value") + " matching documents");
+    }
+
+    /** A poll that fails is repeated with the same cursor, so no document is lost or printed twice. */
+    private void followMatches(PollingClient poller) throws IOException, InterruptedException {
+        String path = "/" + RestClient.encodeComponent(index) + "/_tail";
+        ObjectNode body = createQueryBody(size).put("time_field", timeField);
+        JsonNode page = requestPage(poller.getClient(), path, body);
+        printWarnings(page);
+        body.put("size", PAGE_SIZE).put("wait", "10s");
+        while (true) {
+            new HitTimes(timeField)
+                    .sortBySource(page.required("hits").valueStream().toList())
+                    .forEach(this::printHit);
+            if (System.out.checkError()) {
+                return;
+            }
+            body.set("cursor", page.required("cursor"));
+            page = poller.retryPoll(client -> requestPage(client, path, body));
+        }
+    }
+
+    private static void printWarnings(JsonNode response) {
+        response.path("warnings").forEach(warning -> System.err.println(Terminal.escapeText(warning.asText())));
     }
 
     private JsonNode searchNewest(RestClient client) throws IOException {
@@ -129,7 +129,7 @@ final class SearchCommand implements Callable<Integer> {
                 createBody("desc", Math.max(size, MIN_HIT_COUNT)).put("track_total_hits", true));
     }
 
-    /** Marks the descending {@code hits} as seen, and returns the newest {@link #size} matches in ascending order. */
+    /** Returns the newest {@link #size} matches in ascending order, given the descending {@code hits}. */
     private List<JsonNode> orderNewestHits(RestClient client, JsonNode hits) throws IOException {
         HitTimes times = new HitTimes(timeField);
         List<JsonNode> newestHits =
@@ -149,7 +149,7 @@ final class SearchCommand implements Callable<Integer> {
                 scrollMatches(client, body, newestHits::add);
             }
         }
-        newestHits.forEach(this::markSeen);
+        
         return times.sortHits(newestHits).reversed().stream()
                 .limit(size)
                 .toList()
@@ -165,34 +165,7 @@ final class SearchCommand implements Callable<Integer> {
         }
     }
 
-    private static JsonNode requestNextPage(RestClient client, ObjectNode scroll) throws IOException {
-        try {
-            return requestPage(client, "/_search/scroll", scroll.put("scroll", "1m"));
-        } catch (ResponseException failure) {
-            // A node has restarted or an index was deleted. Without a status or a cause, the poll is repeated.
-            throw failure.getStatus() == 404 ? new IOException(failure.getMessage()) : failure;
-        }
-    }
-
-    /** Returns the number of hits. After a failure, {@link #seenDocuments} has lost nothing. */
-    private int pollMatches(RestClient client, long fromMillis, Consumer<JsonNode> newHitConsumer) throws IOException {
-        Set<String> polledDocuments = new HashSet<>();
-        ObjectNode body = createBody("asc", PAGE_SIZE);
-        addTimeRange(body).put("gte", Math.max(0, fromMillis)).put("format", "epoch_millis");
-        scrollMatches(client, body, hit -> {
-            polledDocuments.add(getKey(hit));
-            if (markSeen(hit)) {
-                newHitConsumer.accept(hit);
-            }
-        });
-        seenDocuments = polledDocuments;
-        return polledDocuments.size();
-    }
-
-    /** Passes the hits of an ascending search in the order of their full timestamps. */
     private void scrollMatches(RestClient client, ObjectNode body, Consumer<JsonNode> consumer) throws IOException {
-        HitTimes times = new HitTimes(timeField);
-        List<JsonNode> tiedHits = new ArrayList<>();
         JsonNode page = requestPage(client, getSearchPath() + "?scroll=1m", body);
         while (page.has("_scroll_id")) {
             ObjectNode scroll = RestClient.MAPPER
@@ -202,27 +175,9 @@ final class SearchCommand implements Callable<Integer> {
                 client.sendRequest("DELETE", "/_search/scroll", scroll);
                 break;
             }
-            for (JsonNode hit : page.at("/hits/hits")) {
-                if (!tiedHits.isEmpty() && HitTimes.getMillis(hit) != HitTimes.getMillis(tiedHits.getFirst())) {
-                    times.sortHits(tiedHits).forEach(consumer);
-                    tiedHits.clear();
-                }
-                tiedHits.add(hit);
-            }
-            page = requestNextPage(client, scroll);
+            page.at("/hits/hits").forEach(consumer);
+            page = requestPage(client, "/_search/scroll", scroll.put("scroll", "1m"));
         }
-        times.sortHits(tiedHits).forEach(consumer);
-    }
-
-    /** Returns whether the document is new. A timestamp in the future does not move the window. */
-    private boolean markSeen(JsonNode hit) {
-        newestMillis = Math.max(newestMillis, Math.min(HitTimes.getMillis(hit), System.currentTimeMillis()));
-        return seenDocuments.add(getKey(hit));
-    }
-
-    private static String getKey(JsonNode hit) {
-        return hit.path("_index").asText() + "/" + hit.path("_id").asText() + "/"
-                + hit.path("_routing").asText();
     }
 
     private String getSearchPath() {
@@ -230,7 +185,7 @@ final class SearchCommand implements Callable<Integer> {
     }
 
     private ObjectNode createBody(String order, int hitCount) {
-        ObjectNode body = RestClient.MAPPER.createObjectNode().put("size", hitCount);
+        ObjectNode body = createQueryBody(hitCount);
         body.putArray("sort")
                 .addObject()
                 .putObject(timeField)
@@ -239,8 +194,12 @@ final class SearchCommand implements Callable<Integer> {
                 .put("format", "epoch_millis");
         if (order.equals("desc")) {
             // Ties otherwise come in the order of their writes.
-            body.withArray("/sort").addObject().put("_doc", order);
-        }
+            body.withArray("/sort").addObject().put("_doc", order); }
+        return body;
+    }
+
+    private ObjectNode createQueryBody(int hitCount) {
+        ObjectNode body = RestClient.MAPPER.createObjectNode().put("size", hitCount);
         body.withArray("/query/bool/filter")
                 .addObject()
                 .putObject("query_string")

@@ -177,8 +177,7 @@ class LostResponseIT {
         client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:10Z"))
                 .requireSuccess();
         Path output = directory.resolve("output");
-        String url = startProxy(request -> request.equals("POST /_search/scroll")
-                && contentOf(output.toFile()).contains("20Z"));
+        String url = startProxy(request -> request.endsWith("/_tail") && contentOf(output.toFile()).contains("10Z"));
         Process process = new ProcessBuilder(CommandResult.createSeqstoreCommand(
                         "search", url + "," + client.getBaseUrl(), "--index=followed", "--follow"))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)
@@ -205,9 +204,9 @@ class LostResponseIT {
         }
     }
 
-    /** The fault follows the first page of a poll. */
+    /** The fault follows the first page. */
     @ParameterizedTest
-    @ValueSource(strings = {"context", "deletion", "pause"})
+    @ValueSource(strings = {"deletion", "pause"})
     void followContinuesAfterAFaultWithinAPoll(String fault) throws Exception {
         for (String suffix : List.of("-old", "-new")) {
             client.post(
@@ -218,11 +217,9 @@ class LostResponseIT {
         Path output = directory.resolve("output");
         CompletableFuture<Boolean> resumption = new CompletableFuture<>();
         String url = startProxy(request -> {
-            if (request.endsWith("scroll=1m") && contentOf(output.toFile()).contains("10Z")) {
-                switch (fault) {
-                    case "context" -> client.delete("/_search/scroll/_all");
-                    case "deletion" -> client.delete("/deletion-old");
-                    default -> {}
+            if (request.endsWith("/_tail") && contentOf(output.toFile()).contains("10Z")) {
+                if (fault.equals("deletion")) {
+                    client.delete("/deletion-old");
                 }
                 isResponseLost.set(true);
                 return fault.equals("pause") && resumption.join();

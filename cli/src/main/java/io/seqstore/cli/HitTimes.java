@@ -1,5 +1,7 @@
 package io.seqstore.cli;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.search.mapping.DateFormat;
@@ -7,11 +9,10 @@ import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
 import java.util.Comparator;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.IdentityHashMap;
 import org.jspecify.annotations.Nullable;
-import static java.util.Objects.requireNonNull;
 
 /** Orders hits by their full timestamps. The server sorts a {@code date} by milliseconds, so finer digits come from the source. */
 record HitTimes(String timeField) {
@@ -44,7 +45,9 @@ record HitTimes(String timeField) {
             }
             times.put(hit, time);
         }
-        return hits.stream().sorted(Comparator.comparing(hit -> requireNonNull(times.get(hit)))).toList();
+        return hits.stream()
+                .sorted(Comparator.comparing(hit -> requireNonNull(times.get(hit))))
+                .toList();
     }
 
     int parseSubmillisecondNanos(JsonNode hit) {

@@ -6,17 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.cli.console.ConnectionOptions;
 import io.seqstore.cli.console.PollingClient;
 import io.seqstore.cli.console.Terminal;
-import io.seqstore.client.ResponseException;
 import io.seqstore.client.RestClient;
 import io.seqstore.common.Json;
-import io.seqstore.common.settings.Quantities;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -63,8 +59,6 @@ final class SearchCommand implements Callable<Integer> {
             names = {"-f", "--follow"},
             description = "Continue to print new matches until interrupted.")
     boolean follow;
-
-    
 
     @Parameters(
             paramLabel = "QUERY",
@@ -149,7 +143,7 @@ final class SearchCommand implements Callable<Integer> {
                 scrollMatches(client, body, newestHits::add);
             }
         }
-        
+
         return times.sortHits(newestHits).reversed().stream()
                 .limit(size)
                 .toList()
@@ -194,7 +188,8 @@ final class SearchCommand implements Callable<Integer> {
                 .put("format", "epoch_millis");
         if (order.equals("desc")) {
             // Ties otherwise come in the order of their writes.
-            body.withArray("/sort").addObject().put("_doc", order); }
+            body.withArray("/sort").addObject().put("_doc", order);
+        }
         return body;
     }
 

@@ -16,7 +16,6 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
 import io.seqstore.node.shard.Peers;

@@ -70,9 +70,11 @@ public final class SearchResult {
     }
 
     /** Returns the searched shards by shard index. */
- List<ShardId> getShards() { return positions.shards(); }
+    List<ShardId> getShards() {
+        return positions.shards();
+    }
 
- public long getTotalHits() {
+    public long getTotalHits() {
         return queryResult.getTotalHits();
     }
 

@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.search.query.SearchTask;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.search.execution.SearchSource;
+import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TailQuery;
 import io.seqstore.search.query.sort.Hit;
 import java.util.Comparator;
@@ -41,7 +41,8 @@ public final class TailSearch {
     public TailSearch(@Nullable String cursorText, ClusterMetadata metadata) {
         this.metadata = metadata;
         isFirstPage = cursorText == null;
-        cursor = cursorText == null ? new TailCursor(metadata.getClusterUuid(), Map.of()) : TailCursor.parse(cursorText);
+        cursor =
+                cursorText == null ? new TailCursor(metadata.getClusterUuid(), Map.of()) : TailCursor.parse(cursorText);
         if (!cursor.clusterUuid().equals(metadata.getClusterUuid())) {
             throw createLostPositionError("it is from another cluster");
         }
@@ -82,7 +83,8 @@ public final class TailSearch {
                                 requireNonNull(hit.sortValues()[0]).number()))
                         .toList();
         boolean hasMore = !isFirstPage && hits.size() == size;
-        // Index ids ascend, so an unknown index below a known one was deleted. A later one can be unknown only to this node.
+        // Index ids ascend, so an unknown index below a known one was deleted. A later one can be unknown only to this
+        // node.
         long knownIndexId = shards.stream()
                 .mapToLong(ShardId::indexId)
                 .filter(indexId -> currentMetadata.findIndex(indexId) != null)
@@ -109,8 +111,9 @@ public final class TailSearch {
     private void requireSameHistory(ShardId shardId, ClusterMetadata currentMetadata) {
         TailCursor.Position position = cursor.positions().get(shardId);
         if (position != null && getHistoryId(shardId, currentMetadata) > position.historyId()) {
-            throw createLostPositionError("a forced promotion has replaced the history of shard [" + shardId.shardNumber()
-                    + "] of index [" + currentMetadata.getIndex(shardId.indexId()).name() + "]");
+            throw createLostPositionError(
+                    "a forced promotion has replaced the history of shard [" + shardId.shardNumber() + "] of index ["
+                            + currentMetadata.getIndex(shardId.indexId()).name() + "]");
         }
     }
 
@@ -122,7 +125,9 @@ public final class TailSearch {
 
     private static StoreException createLostPositionError(String cause) {
         return new StoreException(
-                409, "tail_cursor_exception", "[cursor] cannot continue, because " + cause + "; start without a cursor");
+                409,
+                "tail_cursor_exception",
+                "[cursor] cannot continue, because " + cause + "; start without a cursor");
     }
 
     /** Parses the body of any search on its coordinator. A client cannot send a tail's cursor, which is an object and not JSON. */
@@ -161,7 +166,8 @@ public final class TailSearch {
     }
 
     private static SearchSource createSource(ObjectNode body, List<Long> afterSeqNos, long nowMillis) {
-        SearchSource source = SearchSource.parse(body.objectNode().<ObjectNode>setAll(body).without(BODY_KEY), nowMillis);
+        SearchSource source =
+                SearchSource.parse(body.objectNode().<ObjectNode>setAll(body).without(BODY_KEY), nowMillis);
         return source.withQueryAndAggregations(new TailQuery(source.query(), afterSeqNos), source.aggregations());
     }
 }

@@ -46,13 +46,15 @@ class TailCursorTest {
                 Collections.shuffle(matches, random);
                 List<Delivery> page = matches.stream()
                         .filter(match -> match.seqNo() > previous.getSeqNo(match.shardId())
-                                && match.seqNo() <= viewEnds.get(match.shardId()).seqNo())
+                                && match.seqNo()
+                                        <= viewEnds.get(match.shardId()).seqNo())
                         .sorted(Comparator.comparingLong(Delivery::seqNo))
                         .limit(size)
                         .toList();
                 delivered.addAll(page);
                 isTruncated = page.size() == size;
-                cursor = TailCursor.parse(cursor.advance(viewEnds, page, isTruncated).encode());
+                cursor = TailCursor.parse(
+                        cursor.advance(viewEnds, page, isTruncated).encode());
             }
             assertThat(delivered).as("seed=%d", seed).containsExactlyInAnyOrderElementsOf(matches);
         }

@@ -24,7 +24,7 @@ import java.util.function.BooleanSupplier;
 
 /** Prometheus metrics, liveness and readiness probes, and the web pages, which hold no data themselves. */
 public final class MonitoringHandlers {
-    private static final List<String> LOG_FORM_FIELDS = List.of("index", "query", "from", "to", "time_field");
+    private static final List<String> LOG_FORM_FIELDS = List.of("index", "query", "from", "to", "time_field", "follow");
 
     private MonitoringHandlers() {}
 

@@ -51,7 +51,7 @@ public final class SearchEndpoints {
         new PointInTimeEndpoints(service, catalog).register(router);
         new EsqlEndpoint(service, catalog).register(router);
         new TailEndpoint(service, catalog).register(router);
- new TermsEnumEndpoint(service, catalog).register(router);
+        new TermsEnumEndpoint(service, catalog).register(router);
         new ScrollEndpoints(service, service.getScrolls()).register(router);
         new ValidateQueryEndpoint(service, catalog).register(router);
         new FieldCapabilitiesEndpoint(service, catalog).register(router);

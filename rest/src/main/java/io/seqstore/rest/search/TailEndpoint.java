@@ -1,24 +1,24 @@
 package io.seqstore.rest.search;
 
-import io.seqstore.node.catalog.Catalog;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Release;
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
-import io.seqstore.node.catalog.IndexOptions;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.rest.http.Privilege;
 import io.seqstore.common.settings.Quantities;
-import io.seqstore.search.fetch.RawJson;
-import io.seqstore.common.Release;
+import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.search.SearchResult;
+import io.seqstore.node.search.SearchService;
+import io.seqstore.node.search.TailSearch;
+import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
-import io.seqstore.node.search.SearchResult;
-import io.seqstore.node.search.SearchService;
-import io.seqstore.search.query.SearchTask;
-import io.seqstore.common.StoreException;
-import io.seqstore.node.search.TailSearch;
 import io.seqstore.rest.http.TaskAction;
-import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.search.fetch.RawJson;
+import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.query.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -50,8 +50,8 @@ record TailEndpoint(SearchService service, Catalog catalog) {
         String timeField = fields.getString("time_field", "@timestamp");
         Duration wait = fields.getParsed("wait", Duration.ZERO, Quantities::parseDuration);
         if (wait.isNegative() || wait.compareTo(MAX_WAIT) > 0) {
-            throw StoreException.ofIllegalArgument(
-                    "[wait] must be from [0s] to [" + MAX_WAIT.toSeconds() + "s], but is [" + body.get("wait").asText() + "]");
+            throw StoreException.ofIllegalArgument("[wait] must be from [0s] to [" + MAX_WAIT.toSeconds()
+                    + "s], but is [" + body.get("wait").asText() + "]");
         }
         SEARCH_KEYS.forEach(fields::ignoreKeys);
         fields.rejectUnreadKeys();

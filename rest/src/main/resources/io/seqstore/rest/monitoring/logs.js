@@ -1,10 +1,15 @@
 // Searches through the public API, so the viewer's own privileges apply. The form's values are the page's query string.
 import { createElement, fetchJson, formatNumber, getElement, keepNumberText, updateText } from "./page.js";
 
-/** @typedef {{index: string, query: string, from: string, to: string, time_field: string}} Search */
+/** @typedef {{index: string, query: string, from: string, to: string, time_field: string, follow?: string}} Search */
+/** @typedef {{_index: string, _id: string, _source: object, fields?: object}} Hit */
 /** @typedef {{key: number, doc_count: number}} Bucket */
 
 const LINE_COUNT = 200;
+const MAX_FOLLOWED_LINE_COUNT = 2000;
+const CONTEXT_LINE_COUNT = 10;
+/** A query that starts with a pipe continues "FROM index". */
+const PIPED_QUERY = /^\s*(\||FROM\s|ROW\s)/;
 const MAX_BUCKET_COUNT = 100;
 const REQUEST_TIMEOUT_MILLIS = 60_000;
 const INTERVALS_SECONDS = [1, 5, 10, 30, 60, 300, 600, 1800, 3600, 10_800, 43_200, 86_400];
@@ -53,15 +58,93 @@ async function renderHistogram(search, startMillis, endMillis) {
     .map((text) => createElement("span", {}, [text])));
 }
 
-/** @param {{_source: object, fields?: object}} hit @param {string} timeField @returns {HTMLElement} */
-function createLine(hit, timeField) {
-  const time = hit.fields?.[timeField]?.[0] ?? "";
+/** @param {Hit} hit @param {Search} search @returns {(Node|string)[]} */
+function describeHit(hit, search) {
+  const time = hit.fields?.[search.time_field]?.[0] ?? "";
   const text = hit._source.message ?? hit._source.body?.text;
   const message = typeof text === "string" ? text : JSON.stringify(hit._source);
+  return [createElement("time", {}, [String(time.rawJSON ?? time)]), message];
+}
+
+/** @param {Hit} hit @param {Search} search @returns {HTMLElement} */
+function createLine(hit, search) {
+  const button = createElement("button", { type: "button" }, ["Show surrounding lines"]);
+  button.addEventListener("click", async () => {
+    try {
+      const [older, newer] = await Promise.all(["desc", "asc"].map((order) => fetchNeighbors(hit, search, order)));
+      button.replaceWith(createElement("div", { className: "context" }, [...newer.reverse(), hit, ...older]
+        .map((line) => createElement("div", { className: line === hit ? "selected" : "" }, describeHit(line, search)))));
+    } catch (error) {
+      updateText("error", error.message);
+    }
+  });
   return createElement("details", {}, [
-    createElement("summary", {}, [createElement("time", {}, [String(time.rawJSON ?? time)]), message]),
+    createElement("summary", {}, describeHit(hit, search)),
     createElement("pre", {}, [JSON.stringify(hit._source, null, 2)]),
+    button,
   ]);
+}
+
+/** @param {Hit} hit @param {Search} search @param {string} order @returns {Promise<Hit[]>} the next lines of its index */
+async function fetchNeighbors(hit, search, order) {
+  const filter = [{ term: { _index: hit._index } }];
+  const sort = [{ [search.time_field]: { order, unmapped_type: "date" } }, { _doc: order }];
+  const query = { bool: { filter: [...filter, { ids: { values: [hit._id] } }] } };
+  const [position] = (await sendSearch(search, { query, sort, _source: false }, keepNumberText)).hits.hits;
+  if (!position) {
+    throw new Error("The line has been deleted.");
+  }
+  const body = { query: { bool: { filter } }, size: CONTEXT_LINE_COUNT, sort, search_after: position.sort, fields: [search.time_field] };
+  return (await sendSearch(search, body, keepNumberText)).hits.hits;
+}
+
+/** A failed poll is repeated with the same cursor. @param {Search} search @returns {Promise<void>} */
+async function followLines(search) {
+  const path = `/${encodeURIComponent(search.index)}/_tail`;
+  const body = { query: createQuery(search), time_field: search.time_field, fields: [search.time_field], size: LINE_COUNT };
+  let page = await fetchJson(path, REQUEST_TIMEOUT_MILLIS, body, keepNumberText);
+  let lineCount = 0;
+  let failure = "";
+  while (search === currentSearch) {
+    const lines = getElement("lines");
+    lines.prepend(...page.hits.map((hit) => createLine(hit, search)).reverse());
+    [...lines.children].slice(MAX_FOLLOWED_LINE_COUNT).forEach((line) => line.remove());
+    lineCount += page.hits.length;
+    updateText("error", failure);
+    updateText("summary", `Following: ${formatNumber(lineCount)} lines`
+      + (lineCount > MAX_FOLLOWED_LINE_COUNT ? `, the last ${formatNumber(MAX_FOLLOWED_LINE_COUNT)} shown` : ""));
+    await new Promise((resolve) => setTimeout(resolve, page.has_more ? 0 : 500));
+    try {
+      page = await fetchJson(path, REQUEST_TIMEOUT_MILLIS, { ...body, size: 1000, wait: "5s", cursor: page.cursor }, keepNumberText);
+      failure = "";
+    } catch (error) {
+      failure = error.message;
+      page = { hits: [], cursor: page.cursor };
+    }
+  }
+}
+
+/** @param {string} heading @param {any} value @returns {HTMLElement} */
+function createCell(heading, value) {
+  const cell = createElement("td", {}, [typeof value === "string" ? value : JSON.stringify(value)]);
+  cell.dataset.heading = heading;
+  return cell;
+}
+
+/** @param {Search} search @returns {Promise<void>} */
+async function renderTable(search) {
+  const source = `FROM ${search.index.split(",").map((name) => JSON.stringify(name.trim())).join(", ")} `;
+  const query = (search.query.trim().startsWith("|") ? source : "") + search.query;
+  const filter = createQuery({ ...search, query: "" });
+  const { columns, values } = await fetchJson("/_query", REQUEST_TIMEOUT_MILLIS, { query, filter }, keepNumberText);
+  if (search !== currentSearch) {
+    return;
+  }
+  updateText("summary", `${formatNumber(values.length)} rows`);
+  getElement("table").append(createElement("table", {}, [
+    createElement("tr", {}, columns.map((column) => createElement("th", {}, [column.name]))),
+    ...values.map((row) => createElement("tr", {}, row.map((value, index) => createCell(columns[index].name, value)))),
+  ]));
 }
 
 /** @param {number|{rawJSON: string}} value @returns {number} */
@@ -97,7 +180,7 @@ async function renderResults(search) {
   updateText("summary", `${formatNumber(total.value)} lines` + (total.value > hits.length ? `, ${selection} shown` : ""));
   updateText("undated", undatedCount === 0 ? "" : `${formatNumber(undatedCount)} lines have no ${field}. `
     + (search.from || search.to ? "Clear From and To to see them." : "They are listed last."));
-  getElement("lines").append(...hits.map((hit) => createLine(hit, field)));
+  getElement("lines").append(...hits.map((hit) => createLine(hit, search)));
   const times = response.aggregations?.times;
   if (times?.count) {
     await renderHistogram(search, parseNumber(times.min), parseNumber(times.max));
@@ -108,16 +191,21 @@ async function renderResults(search) {
 function loadSearch() {
   const parameters = new URLSearchParams(location.search);
   for (const input of form.querySelectorAll("input")) {
-    input.value = parameters.get(input.name) ?? input.defaultValue;
+    if (input.type === "checkbox") {
+      input.checked = parameters.has(input.name);
+    } else {
+      input.value = parameters.get(input.name) ?? input.defaultValue;
+    }
   }
-  ["error", "undated", "histogram", "histogram-axis", "lines"].forEach((id) => updateText(id, ""));
+  ["error", "undated", "histogram", "histogram-axis", "lines", "table"].forEach((id) => updateText(id, ""));
   updateText("summary", "Searching");
   getElement("histogram").hidden = true;
   getElement("results").hidden = !parameters.has("index");
   const search = /** @type {Search} */ (Object.fromEntries(new FormData(form)));
   currentSearch = search;
   if (parameters.has("index")) {
-    renderResults(search).catch((error) => {
+    const render = PIPED_QUERY.test(search.query) ? renderTable : search.follow ? followLines : renderResults;
+    render(search).catch((error) => {
       if (search === currentSearch) {
         getElement("results").hidden = !getElement("lines").hasChildNodes();
         updateText("error", error.message);

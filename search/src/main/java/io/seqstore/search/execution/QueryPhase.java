@@ -1,6 +1,5 @@
 package io.seqstore.search.execution;
 
-import io.seqstore.search.query.TailQuery;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -13,6 +12,7 @@ import io.seqstore.search.query.MatchLimit;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TailQuery;
 import io.seqstore.search.query.sort.BatchHits;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitCounter;
@@ -159,8 +159,10 @@ public final class QueryPhase {
             if (hasPreviousRelease) {
                 context.assumePreviousRelease();
             }
-            QueryDefinition query = source.query() instanceof TailQuery tail ? tail.restrictToShard(shardIndex) : source.query();
- ShardAggregator aggregator = new ShardAggregator(source.aggregations(), query, context, shardIndex, documentLoader);
+            QueryDefinition query =
+                    source.query() instanceof TailQuery tail ? tail.restrictToShard(shardIndex) : source.query();
+            ShardAggregator aggregator =
+                    new ShardAggregator(source.aggregations(), query, context, shardIndex, documentLoader);
             HitCounter counter = new HitCounter(source.totalHitsLimit(), nodeHitCount);
             TopHits topHits = source.size() == 0
                     ? null
@@ -169,12 +171,7 @@ public final class QueryPhase {
                     ? null
                     : MatchLimit.limitQuery(query, source.terminateAfter(), context);
             ShardSearch search = new ShardSearch(
-                    source,
-                    Objects.requireNonNullElse(limitedQuery, query),
-                    context,
-                    aggregator,
-                    counter,
-                    topHits);
+                    source, Objects.requireNonNullElse(limitedQuery, query), context, aggregator, counter, topHits);
             boolean isFirstSlice = segments == null;
             if (segments == null) {
                 segments = new SegmentQueue(search.listSegments());
@@ -186,7 +183,7 @@ public final class QueryPhase {
             result.totalHits = counter.getShardCount();
             result.isTerminatedEarly = limitedQuery != null;
             result.maxScore = search.getMaxScore();
- result.viewSeqNos.put(shardIndex, context.getView().getMaxSeqNo());
+            result.viewSeqNos.put(shardIndex, context.getView().getMaxSeqNo());
             result.skippedShardCount = isFirstSlice && search.isSkipped() ? 1 : 0;
             return result;
         }

@@ -1,12 +1,12 @@
 package io.seqstore.search.execution;
 
-import io.seqstore.search.query.TailQuery;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.AggregationResults;
 import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.query.TailQuery;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.query.sort.HitList;
 import java.util.HashMap;
@@ -22,8 +22,8 @@ public final class QueryResult {
     float maxScore;
     int skippedShardCount;
     boolean isTerminatedEarly;
- final Map<Integer, Long> viewSeqNos = new HashMap<>();
- private final FieldErrors fieldErrors;
+    final Map<Integer, Long> viewSeqNos = new HashMap<>();
+    private final FieldErrors fieldErrors;
     private final FieldTypes fieldTypes;
 
     public QueryResult(SearchSource source) {
@@ -64,9 +64,11 @@ public final class QueryResult {
     }
 
     /** Returns the last sequence number of each view by its shard index, if the query is a {@link TailQuery}. */
- public Map<Integer, Long> getViewSeqNos() { return viewSeqNos; }
+    public Map<Integer, Long> getViewSeqNos() {
+        return viewSeqNos;
+    }
 
- public AggregationResults getAggregations() {
+    public AggregationResults getAggregations() {
         return aggregations;
     }
 
@@ -85,9 +87,11 @@ public final class QueryResult {
                 .writeBoolean(isTerminatedEarly);
         fieldErrors.writeTo(writer);
         fieldTypes.writeTo(writer);
- if (source.query() instanceof TailQuery) {
- writer.writeCollection(viewSeqNos.entrySet(), (entry, output) -> output.writeVarInt(entry.getKey()).writeLong(entry.getValue()));
- }
+        if (source.query() instanceof TailQuery) {
+            writer.writeCollection(
+                    viewSeqNos.entrySet(),
+                    (entry, output) -> output.writeVarInt(entry.getKey()).writeLong(entry.getValue()));
+        }
         aggregations.writeTo(writer.writeCollection(hits, Hit::writeTo));
     }
 
@@ -99,9 +103,11 @@ public final class QueryResult {
         fieldErrors.mergeFrom(reader);
         fieldTypes.mergeFrom(reader);
         fieldTypes.reserveMergedBytes(task);
- if (source.query() instanceof TailQuery) {
- for (int count = reader.readVarInt(); count > 0; count--) { viewSeqNos.put(reader.readVarInt(), reader.readLong()); }
- }
+        if (source.query() instanceof TailQuery) {
+            for (int count = reader.readVarInt(); count > 0; count--) {
+                viewSeqNos.put(reader.readVarInt(), reader.readLong());
+            }
+        }
         List<Hit> mergedHits = HitList.mergeHits(
                 hits, reader.readList(Hit::readFrom).iterator(), source.order(), source.getWindowSize());
         if (mergedHits.size() > hits.size()) {

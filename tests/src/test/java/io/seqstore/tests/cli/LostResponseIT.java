@@ -177,7 +177,8 @@ class LostResponseIT {
         client.post("/followed/_doc?refresh", Map.of("@timestamp", "2020-01-01T00:00:10Z"))
                 .requireSuccess();
         Path output = directory.resolve("output");
-        String url = startProxy(request -> request.endsWith("/_tail") && contentOf(output.toFile()).contains("10Z"));
+        String url = startProxy(request ->
+                request.endsWith("/_tail") && contentOf(output.toFile()).contains("10Z"));
         Process process = new ProcessBuilder(CommandResult.createSeqstoreCommand(
                         "search", url + "," + client.getBaseUrl(), "--index=followed", "--follow"))
                 .redirectError(ProcessBuilder.Redirect.DISCARD)

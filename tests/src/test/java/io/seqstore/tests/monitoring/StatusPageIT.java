@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -131,6 +132,32 @@ class StatusPageIT {
 
         browser.openPage(client.getBaseUrl() + "/_ui/logs?index=missing", PHONE_WIDTH);
         browser.waitForText("#error", "no such index [missing]");
+    }
+
+    @Test
+    void followsLinesAndShowsSurroundingLinesAndPipedQueries() throws Exception {
+        writeLines(100);
+        browser.openPage(client.getBaseUrl() + "/_ui/logs?index=logs&query=message:failed&follow=on", PHONE_WIDTH);
+        browser.waitForText("#summary", "Following: 10 lines");
+        browser.runScript("const line = document.querySelectorAll('#lines details')[2];"
+                + " line.open = true; line.querySelector('button').click()");
+        browser.waitForText(".context .selected", "<img src=x> request 20 failed");
+        assertThat(browser.getText(".context").lines().map(line -> line.replaceAll(".* request (\\d+) .*", "$1")))
+                .containsExactlyElementsOf(
+                        IntStream.rangeClosed(10, 30).mapToObj(String::valueOf).toList());
+
+        client.post(
+                        "/logs/_doc",
+                        Map.of("@timestamp", Instant.now().minusSeconds(1800).toString(), "message", "late failed"))
+                .requireSuccess();
+        browser.waitForText("#summary", "Following: 11 lines");
+        assertThat(browser.getText("#lines summary")).endsWith("late failed");
+        assertThat(browser.runScript(OVERFLOW_SCRIPT).asInt()).isNotPositive();
+        browser.saveScreenshot(cluster.getOutputDirectory().resolve("follow.png"));
+
+        submitQuery("| STATS lines = COUNT(*) BY start = LEFT(message, 11) | SORT lines DESC");
+        browser.waitForText("#summary", "2 rows");
+        assertThat(browser.getText("#table")).containsSubsequence("100", "<img src=x>", "1", "late failed");
     }
 
     @Test

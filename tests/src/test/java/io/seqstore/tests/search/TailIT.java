@@ -1,12 +1,12 @@
 package io.seqstore.tests.search;
 
-import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.http.JsonResponse;
-import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.TestCluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -57,8 +57,14 @@ class TailIT {
         writeLines("app", 100);
         client.post("/app/_refresh").requireSuccess();
         expectedNumbers.clear();
-        cursor = client.post("/app/_tail", Map.of("size", 0)).requireSuccess().path("cursor").asText();
-        String firstIndex = client.get("/_data_stream/app").requireSuccess().at("/data_streams/0/indices/0/index_name").asText();
+        cursor = client.post("/app/_tail", Map.of("size", 0))
+                .requireSuccess()
+                .path("cursor")
+                .asText();
+        String firstIndex = client.get("/_data_stream/app")
+                .requireSuccess()
+                .at("/data_streams/0/indices/0/index_name")
+                .asText();
 
         for (String node : cluster.getDataNodeNames()) {
             writeLines("app", 600);
@@ -76,7 +82,8 @@ class TailIT {
         List<String> nodes = cluster.getDataNodeNames();
         Polling.waitUntil(
                 "the tail has ended",
-                () -> readPage("app", nodes.get(random.nextInt(nodes.size())), "0s").isEmpty());
+                () -> readPage("app", nodes.get(random.nextInt(nodes.size())), "0s")
+                        .isEmpty());
 
         assertThat(deliveredNumbers).hasSizeGreaterThan(1000).containsExactlyInAnyOrderElementsOf(expectedNumbers);
     }
@@ -98,26 +105,32 @@ class TailIT {
         assertThat(listNumbers(next.join())).containsExactly(5);
 
         writeLine(client, 1, "error");
-        assertThat(listNumbers(client.post("/errors/_tail", body).requireSuccess())).containsExactly(1, 5);
+        assertThat(listNumbers(client.post("/errors/_tail", body).requireSuccess()))
+                .containsExactly(1, 5);
     }
 
     @Test
     void namesWhatItRefuses() {
         JsonClient client = cluster.getClient();
         client.put("/refused", "{}").requireSuccess();
-        Map.of("cursor", "abc", "wait", "2h", "sort", "_doc", "size", "20000")
-                .forEach((key, value) -> {
-                    JsonResponse response = client.post("/refused/_tail", Map.of(key, value));
-                    assertThat(response.status()).as(key).isEqualTo(400);
-                    assertThat(response.text()).contains("[" + key + "]");
-                });
+        Map.of("cursor", "abc", "wait", "2h", "sort", "_doc", "size", "20000").forEach((key, value) -> {
+            JsonResponse response = client.post("/refused/_tail", Map.of(key, value));
+            assertThat(response.status()).as(key).isEqualTo(400);
+            assertThat(response.text()).contains("[" + key + "]");
+        });
         assertThat(client.post("/refused/_search", "{\"_tail\":[0]}").status()).isEqualTo(400);
     }
 
     private static void writeLine(JsonClient client, int second, String level) {
         client.post(
                         "/waited/_doc?refresh",
-                        Map.of("@timestamp", Instant.ofEpochSecond(second).toString(), "number", second, "level", level))
+                        Map.of(
+                                "@timestamp",
+                                Instant.ofEpochSecond(second).toString(),
+                                "number",
+                                second,
+                                "level",
+                                level))
                 .requireSuccess();
     }
 
@@ -130,17 +143,26 @@ class TailIT {
                 expectedNumbers.add(lineCount);
             }
             bulk.append("{\"create\":{\"_id\":\"%d\"}}\n{\"@timestamp\":\"%s\",\"number\":%d,\"level\":\"%s\"}\n"
-                    .formatted(lineCount, Instant.ofEpochSecond(random.nextInt(1 << 30)), lineCount, isError ? "error" : "info"));
+                    .formatted(
+                            lineCount,
+                            Instant.ofEpochSecond(random.nextInt(1 << 30)),
+                            lineCount,
+                            isError ? "error" : "info"));
             lineCount++;
         }
-        assertThat(cluster.getClient().post("/" + target + "/_bulk", bulk.toString()).requireSuccess().path("errors").asBoolean())
+        assertThat(cluster.getClient()
+                        .post("/" + target + "/_bulk", bulk.toString())
+                        .requireSuccess()
+                        .path("errors")
+                        .asBoolean())
                 .isFalse();
     }
 
     private List<Integer> readPage(String target, String node, String wait) {
         Map<String, Object> body = new HashMap<>(Map.of("query", ERRORS, "cursor", cursor, "wait", wait));
         body.put("size", 30 + random.nextInt(50));
-        JsonNode page = cluster.getClient(node).post("/" + target + "/_tail", body).requireSuccess();
+        JsonNode page =
+                cluster.getClient(node).post("/" + target + "/_tail", body).requireSuccess();
         cursor = page.path("cursor").asText();
         List<Integer> numbers = listNumbers(page);
         deliveredNumbers.addAll(numbers);
@@ -148,15 +170,20 @@ class TailIT {
     }
 
     private static List<Integer> listNumbers(JsonNode page) {
-        return page.required("hits").valueStream().map(hit -> hit.at("/_source/number").asInt()).toList();
+        return page.required("hits")
+                .valueStream()
+                .map(hit -> hit.at("/_source/number").asInt())
+                .toList();
     }
 
     private static void archiveIndex(String index) {
         JsonClient client = cluster.getClient();
-        client.put("/_snapshot/cold", "{\"type\":\"fs\",\"settings\":{\"location\":\"cold\"}}").requireSuccess();
+        client.put("/_snapshot/cold", "{\"type\":\"fs\",\"settings\":{\"location\":\"cold\"}}")
+                .requireSuccess();
         client.put("/_ilm/policy/cold", """
                         {"policy":{"phases":{"frozen":{"actions":{"searchable_snapshot":{"snapshot_repository":"cold"}}}}}}""").requireSuccess();
-        client.put("/" + index + "/_settings", Map.of("index.lifecycle.name", "cold")).requireSuccess();
+        client.put("/" + index + "/_settings", Map.of("index.lifecycle.name", "cold"))
+                .requireSuccess();
         Polling.waitUntil(
                 index + " is archived",
                 Duration.ofMinutes(2),

@@ -11,7 +11,6 @@ import java.time.temporal.ChronoField;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Orders hits by their full timestamps. The server sorts a {@code date} by milliseconds, so finer digits come from the source. */
@@ -37,7 +36,7 @@ record HitTimes(String timeField) {
 
     /** Refines the server's order of {@code hits}, which have no sort values, unless a source has a format of its own. */
     List<JsonNode> sortBySource(List<JsonNode> hits) {
-        Map<JsonNode, Instant> times = new IdentityHashMap<>();
+        IdentityHashMap<JsonNode, Instant> times = new IdentityHashMap<>();
         for (JsonNode hit : hits) {
             Instant time = parseTime(hit);
             if (time == null) {

@@ -36,6 +36,13 @@ public final class DataStreamMembers {
         return NO_STREAM.equals(index.settings().getValues().get(STREAM_KEY));
     }
 
+    static boolean isAdded(ClusterMetadata metadata, String indexName) {
+        IndexMetadata index = metadata.findIndex(indexName);
+        String streamName = index == null ? null : index.settings().getValues().get(STREAM_KEY);
+        IndexGroup group = streamName == null ? null : IndexGroup.ENTRIES.findValue(metadata, streamName);
+        return group != null && group.isDataStream() && group.findMember(indexName) != null;
+    }
+
     /** A transaction may name an index once. */
     public static void planAddition(IndexPlanner planner, String streamName, String indexName) {
         IndexGroup stream = requireStream(planner, streamName);

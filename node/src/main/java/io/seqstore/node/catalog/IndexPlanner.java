@@ -220,7 +220,8 @@ public final class IndexPlanner {
         if (alias.equals(indexName) || getGroup(alias).isDataStream()) {
             throw createAliasNameConflict(alias);
         }
-        if (indexName.startsWith(IndexNames.BACKING_INDEX_PREFIX)) {
+        if (indexName.startsWith(IndexNames.BACKING_INDEX_PREFIX)
+                || DataStreamMembers.isAdded(getMetadata(), indexName)) {
             throw StoreException.ofIllegalArgument(
                     "aliases are not supported on data streams or on backing index [" + indexName + "]");
         }

@@ -164,6 +164,7 @@ class MigrationRequestsIT {
         node.sendRequest("POST /stream/_rollover");
         node.sendRequest("POST /migrated/_doc {}");
         node.sendRequest(modification.formatted("add", "migrated"));
+        node.checkError("PUT /migrated/_alias/other", 400, "backing index [migrated]");
         assertThat(node.countDocuments("stream")).isEqualTo(2);
 
         node.sendRequest("PUT /_snapshot/backup/stream?wait_for_completion=true {'indices':'stream'}");

@@ -110,6 +110,57 @@ class TailIT {
     }
 
     @Test
+    void refusesACursorOfAReplacedHistoryEvenInTheArchive() throws Exception {
+        cluster.getClient()
+                .put("/replaced", "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":0}}")
+                .requireSuccess();
+        writeLines("replaced", 10);
+        Map<String, String> staleBody = startTail("replaced");
+        String lostNode =
+                cluster.getClient().get("/_cat/shards/replaced?h=node").text().strip();
+        String otherNode = lostNode.equals("node-1") ? "node-2" : "node-1";
+        JsonClient client = cluster.getClient(otherNode);
+        cluster.killNodes(lostNode);
+        Map<String, Object> command = Map.of(
+                "allocate_empty_primary",
+                Map.of(
+                        "index",
+                        "replaced",
+                        "shard",
+                        0,
+                        "node",
+                        otherNode,
+                        "accept_data_loss",
+                        true,
+                        "lost_nodes",
+                        List.of(lostNode)));
+        Polling.retryUntilSuccess(
+                "the empty copy is promoted",
+                () -> client.post("/_cluster/reroute", Map.of("commands", List.of(command)))
+                        .requireSuccess());
+        cluster.startNodes(lostNode);
+        cluster.waitForGreen();
+        writeLines("replaced", 5);
+        Map<String, String> currentBody = startTail("replaced");
+        assertThat(client.post("/replaced/_tail", staleBody).status()).isEqualTo(409);
+
+        archiveIndex("replaced");
+
+        assertThat(cluster.getClient().post("/replaced/_tail", staleBody).status())
+                .isEqualTo(409);
+        assertThat(listNumbers(client.post("/replaced/_tail", currentBody).requireSuccess()))
+                .isEmpty();
+    }
+
+    /** Returns the body of a request for the lines that are written from now on. */
+    private static Map<String, String> startTail(String target) {
+        JsonClient client = cluster.getClient();
+        client.post("/" + target + "/_refresh").requireSuccess();
+        JsonNode page = client.post("/" + target + "/_tail", "{}").requireSuccess();
+        return Map.of("cursor", page.path("cursor").asText());
+    }
+
+    @Test
     void namesWhatItRefuses() {
         JsonClient client = cluster.getClient();
         client.put("/refused", "{}").requireSuccess();

@@ -70,6 +70,7 @@ record TailEndpoint(SearchService service, Catalog catalog) {
                 cursor = page.cursor();
             }
             Thread.sleep(Duration.ofNanos(Math.clamp(deadlineNanos - System.nanoTime(), 0, POLL_INTERVAL.toNanos())));
+            request.renewAuthorization().join();
         }
     }
 

@@ -220,6 +220,26 @@ class SecuredClusterIT {
     }
 
     @Test
+    void revocationEndsAWaitingTail() {
+        admin.put("/followed", null).requireSuccess();
+        JsonClient key = createApiKey(
+                "follower", "1d", "{\"indices\": [{\"names\": [\"followed\"], \"privileges\": [\"read\"]}]}");
+        String cursor = key.post("/followed/_tail", "{}")
+                .requireSuccess()
+                .path("cursor")
+                .asText();
+        CompletableFuture<JsonResponse> response = CompletableFuture.supplyAsync(
+                () -> key.post("/followed/_tail", Map.of("cursor", cursor, "wait", "30s")), Thread::startVirtualThread);
+        Polling.waitUntil(
+                "the tail waits",
+                () -> admin.get("/_tasks?actions=*tail").text().contains("indices:data/read/tail"));
+
+        admin.send("DELETE", "/_security/api_key", "{\"name\": \"follower\"}").requireSuccess();
+
+        assertThat(response.join().status()).isEqualTo(401);
+    }
+
+    @Test
     void showsAnAsyncSearchOnlyToItsCaller() {
         JsonClient owner = createIndexKey("logs-*", "read");
         String parameters = "/_async_search?keep_on_completion=true&wait_for_completion_timeout=1m";

@@ -12,6 +12,7 @@ import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -32,6 +33,8 @@ final class CredentialVersions {
 
     private static final Logger LOGGER = LoggerFactory.getLogger(CredentialVersions.class);
     private static final String API_KEY_NAME_KIND = "security_api_key_name";
+    private static final String API_KEY_OWNER_KIND = "security_api_key_owner";
+    private static final String API_KEY_DELETION_KIND = "security_api_key_deletion";
 
     private final Disk disk;
     private final Path path;
@@ -61,6 +64,14 @@ final class CredentialVersions {
     /** Stands for all API keys with {@code name}, whose ids a repeated deletion no longer finds. */
     static EntryKey getApiKeyNameKey(String name) {
         return new EntryKey(API_KEY_NAME_KIND, name);
+    }
+
+    /**
+     * Stand for a deletion of some API keys of {@code owner}. The first outdates the keys that are older than all remaining ones, even
+     * after a loss of metadata. The second outdates all of them on a node whose metadata precedes the deletion.
+     */
+    static List<EntryKey> listApiKeyOwnerKeys(String owner) {
+        return List.of(new EntryKey(API_KEY_OWNER_KIND, owner), new EntryKey(API_KEY_DELETION_KIND, owner));
     }
 
     /** Returns for each key the version below which an entry differs from that in {@code metadata}. */
@@ -93,15 +104,20 @@ final class CredentialVersions {
     }
 
     private static Stream<MetadataEntry> listEntries(ClusterMetadata metadata, EntryKey key) {
-        return key.kind().equals(API_KEY_NAME_KIND)
+        return key.kind().equals(API_KEY_NAME_KIND) || key.kind().equals(API_KEY_OWNER_KIND)
                 ? metadata.getEntries(SecurityEntries.API_KEYS.getKind()).stream()
-                        .filter(entry -> getNameKey(metadata, entry).equals(key))
+                        .filter(entry -> listGroupKeys(metadata, entry).contains(key))
                 : Stream.ofNullable(metadata.findEntry(key.kind(), key.name()));
     }
 
-    private static EntryKey getNameKey(ClusterMetadata metadata, MetadataEntry apiKey) {
-        return getApiKeyNameKey(requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, apiKey.name()))
-                .name());
+    /** Returns the keys that stand for {@code entry} together with other API keys. */
+    private static List<EntryKey> listGroupKeys(ClusterMetadata metadata, MetadataEntry entry) {
+        SecurityEntries.ApiKey apiKey = requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, entry.name()));
+        List<EntryKey> keys = new ArrayList<>(List.of(getApiKeyNameKey(apiKey.name())));
+        if (apiKey.owner() != null) {
+            keys.addAll(listApiKeyOwnerKeys(apiKey.owner()));
+        }
+        return keys;
     }
 
     /** Forgets the changes of another cluster. */
@@ -126,12 +142,16 @@ final class CredentialVersions {
     /** Returns whether {@code metadata} lacks an announced change of the entry {@code key}. */
     boolean isOutdated(ClusterMetadata metadata, EntryKey key) {
         MetadataEntry entry = metadata.findEntry(key.kind(), key.name());
-        long minimumVersion = minimumVersions.getOrDefault(key, 0L);
         if (entry != null && key.kind().equals(SecurityEntries.API_KEYS.getKind())) {
 
-            minimumVersion = Math.max(minimumVersion, minimumVersions.getOrDefault(getNameKey(metadata, entry), 0L));
+            for (EntryKey group : listGroupKeys(metadata, entry)) {
+                long version = group.kind().equals(API_KEY_DELETION_KIND) ? metadata.getVersion() : entry.version();
+                if (version < minimumVersions.getOrDefault(group, 0L)) {
+                    return true;
+                }
+            }
         }
-        return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersion
+        return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersions.getOrDefault(key, 0L)
                 || getPartVersions(metadata, key).entrySet().stream()
                         .anyMatch(part -> part.getValue() < minimumVersions.getOrDefault(part.getKey(), 0L));
     }

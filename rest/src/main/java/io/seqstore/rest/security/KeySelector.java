@@ -3,12 +3,15 @@ package io.seqstore.rest.security;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.security.SecurityEntries.ApiKey;
 import io.seqstore.search.query.JsonFields;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,29 @@ record KeySelector(
             throw StoreException.ofIllegalArgument("[ids] and [name] cannot be combined");
         }
         return selector;
+    }
+
+    /**
+     * Returns what a deletion announces besides the keys that it finds, since a repeated one finds none. Every node stores it, so it has
+     * no text that a tenant chose.
+     */
+    Set<EntryKey> listAnnouncedKeys() {
+        boolean managesAllKeys = caller.hasPrivilege(Privilege.CLUSTER_MANAGE_SECURITY);
+        Set<EntryKey> keys = new HashSet<>();
+        if (managesAllKeys) {
+            ids.forEach(id -> keys.add(SecurityEntries.API_KEYS.getKey(id)));
+            if (name != null) {
+                keys.add(CredentialVersions.getApiKeyNameKey(name));
+            }
+            if (username != null) {
+                keys.addAll(CredentialVersions.listApiKeyOwnerKeys(username));
+            }
+        }
+        // A key that has deleted itself cannot repeat the request.
+        if ((selectsOwnKeys || !managesAllKeys) && caller.apiKeyId() == null) {
+            keys.addAll(CredentialVersions.listApiKeyOwnerKeys(caller.name()));
+        }
+        return keys;
     }
 
     Map<String, ApiKey> selectKeys(ClusterMetadata metadata) {

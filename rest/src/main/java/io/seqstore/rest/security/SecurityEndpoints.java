@@ -30,7 +30,6 @@ import io.seqstore.rest.security.SecurityEntries.User;
 import io.seqstore.search.query.JsonFields;
 import java.util.Base64;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +48,7 @@ public final class SecurityEndpoints {
     private static final int MIN_PASSWORD_LENGTH = 8;
     private static final int MAX_PASSWORD_LENGTH = 1024;
     private static final int MAX_OWNED_KEY_COUNT = 100;
+    private static final int MAX_OWNED_KEY_BYTES = 64 * 1024;
     private static final String USER_PATH = "/_security/user/{name}";
     private static final String ROLE_PATH = "/_security/role/{name}";
     private static final String API_KEY_PATH = "/_security/api_key";
@@ -179,6 +179,11 @@ public final class SecurityEndpoints {
             // The new key could outlive this one.
             caller.authorizeRoute(Privilege.CLUSTER_MANAGE_SECURITY);
         }
+        if (isLimited && request.getBody().getLength() > MAX_OWNED_KEY_BYTES) {
+            throw StoreException.ofIllegalArgument(
+                    "the body of a key that is created with [manage_own_api_key] exceeds " + MAX_OWNED_KEY_BYTES
+                            + " bytes");
+        }
         if (roles.isEmpty() && !isLimited) {
             throw StoreException.ofIllegalArgument(
                     "[role_descriptors] requires at least one role; a key does not inherit the privileges of an administrator");
@@ -256,14 +261,9 @@ public final class SecurityEndpoints {
 
     private RestResponse invalidateApiKeys(RestRequest request) {
         KeySelector selector = KeySelector.parseBody(getCaller(request), request.parseJsonBody());
-        String name = selector.name();
         ObjectNode response = Json.MAPPER.createObjectNode().put("error_count", 0);
         response.putArray("previously_invalidated_api_keys");
-        Set<EntryKey> revokedKeys =
-                new HashSet<>(selector.ids().stream().map(API_KEYS::getKey).toList());
-        if (name != null) {
-            revokedKeys.add(CredentialVersions.getApiKeyNameKey(name));
-        }
+        Set<EntryKey> revokedKeys = selector.listAnnouncedKeys();
         metadataAccess.commitChanges(metadata -> {
             Map<String, ApiKey> keys = selector.selectKeys(metadata);
             keys.keySet().forEach(id -> revokedKeys.add(API_KEYS.getKey(id)));

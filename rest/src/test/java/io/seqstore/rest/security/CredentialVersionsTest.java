@@ -86,6 +86,28 @@ class CredentialVersionsTest {
     }
 
     @Test
+    void revokesByOwnerWithoutKnowingTheDeletedIds() {
+        MetadataEntry older = createOwnedKey("older", 4, "tenant");
+        MetadataEntry kept = createOwnedKey("kept", 5, "tenant");
+        MetadataEntry newer = createOwnedKey("newer", 6, "tenant");
+        MetadataEntry foreign = createOwnedKey("foreign", 3, "other");
+        ClusterMetadata current = createMetadata("uuid", 13, kept, foreign);
+
+        versions.recordVersions(
+                CredentialVersions.computeMinimumVersions(current, CredentialVersions.listApiKeyOwnerKeys("tenant")));
+
+        ClusterMetadata stale = createMetadata("uuid", 10, older, kept, newer, foreign);
+        ClusterMetadata recovered = createMetadata("uuid", 10_000, older, kept, foreign);
+        assertThat(List.of(older, kept, newer, foreign))
+                .filteredOn(key -> versions.isOutdated(stale, key.key()))
+                .containsExactly(older, kept, newer);
+        assertThat(List.of(older, kept, foreign))
+                .filteredOn(key -> versions.isOutdated(recovered, key.key()))
+                .containsExactly(older);
+        assertThat(List.of(kept, foreign)).noneMatch(key -> versions.isOutdated(current, key.key()));
+    }
+
+    @Test
     void findsALostChangeBehindAPartialUpdate() {
         versions.recordVersions(CredentialVersions.computeMinimumVersions(
                 createMetadata("uuid", 11, new MetadataEntry(USER, 11, "{}")), List.of(USER)));
@@ -105,6 +127,11 @@ class CredentialVersionsTest {
 
     private static MetadataEntry createApiKey(String id, long version) {
         return new MetadataEntry(SecurityEntries.API_KEYS.getKey(id), version, "{\"name\":\"shipper\"}");
+    }
+
+    private static MetadataEntry createOwnedKey(String id, long version, String owner) {
+        return new MetadataEntry(
+                SecurityEntries.API_KEYS.getKey(id), version, "{\"name\":\"shipper\",\"owner\":\"" + owner + "\"}");
     }
 
     private static ClusterMetadata createMetadata(String uuid, long version, MetadataEntry... entries) {

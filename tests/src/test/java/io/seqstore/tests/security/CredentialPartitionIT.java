@@ -82,6 +82,37 @@ class CredentialPartitionIT {
     }
 
     @Test
+    void repeatedDeletionRevokesTheKeysOfAnOwner(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = createCluster(3, directory);
+                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
+            cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2", "node-3");
+            SecuredClients clients = new SecuredClients(cluster, directory.resolve("security"));
+            JsonClient admin = clients.connectAdmin("node-1");
+            Polling.waitUntil(
+                    "all nodes have joined",
+                    () -> admin.get("/_cluster/health?wait_for_nodes=6").isSuccessful());
+            String encoded = admin.post("/_security/api_key", "{\"name\":\"key\",\"role_descriptors\":{\"role\":{}}}")
+                    .requireSuccess()
+                    .path("encoded")
+                    .asText();
+            JsonClient key = clients.connectAnonymously("node-2").withHeader("Authorization", "ApiKey " + encoded);
+            Polling.waitUntil("node-2 has the key", () -> key.get("/").isSuccessful());
+            List.of("controller-1", "controller-2", "controller-3", "node-1")
+                    .forEach(name -> network.blockOneWay(name, "node-2"));
+            network.blockOneWay("node-1", "node-3");
+
+            String selector = "{\"username\":\"admin\"}";
+            assertThat(admin.send("DELETE", "/_security/api_key", selector).text())
+                    .contains("the change is stored, but nodes");
+            clients.connectAdmin("node-3")
+                    .send("DELETE", "/_security/api_key", selector)
+                    .requireSuccess();
+
+            assertThat(key.get("/").status()).isEqualTo(503);
+        }
+    }
+
+    @Test
     void endsTheLeaseOfARemovedNodeThatReachesTheOtherDataNodes(@TempDir Path directory) throws Exception {
         try (TestCluster cluster = createCluster(2, directory);
                 ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {

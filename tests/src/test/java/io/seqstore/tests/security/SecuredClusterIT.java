@@ -220,6 +220,28 @@ class SecuredClusterIT {
     }
 
     @Test
+    void boundsWhatATenantMakesEveryNodeStore() throws IOException {
+        admin.put("/_security/role/bounded", "{\"cluster\": [\"manage_own_api_key\"]}")
+                .requireSuccess();
+        admin.put("/_security/user/bounded", "{\"password\": \"password\", \"roles\": [\"bounded\"]}")
+                .requireSuccess();
+        JsonClient tenant = connectUser("node-1", "bounded:password");
+        String text = "x".repeat(100_000);
+
+        for (String key : List.of("id", "name", "username")) {
+            tenant.send("DELETE", "/_security/api_key", "{\"%s\": \"%s\"}".formatted(key, text))
+                    .requireSuccess();
+        }
+        assertThat(Files.size(cluster.getNode("node-1").getDataDirectory().resolve("credential.versions")))
+                .isLessThan(text.length());
+        for (Map<String, ?> body : List.of(
+                Map.of("name", text),
+                Map.of("name", "key", "role_descriptors", Map.of("role", Map.of("description", text))))) {
+            assertThat(tenant.post("/_security/api_key", body).status()).isEqualTo(400);
+        }
+    }
+
+    @Test
     void revocationEndsAWaitingTail() {
         admin.put("/followed", null).requireSuccess();
         JsonClient key = createApiKey(

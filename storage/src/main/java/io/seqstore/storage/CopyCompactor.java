@@ -133,7 +133,7 @@ final class CopyCompactor {
             long previousBytes;
             do {
                 previousBytes = history.getFiles().getSizeBytes();
-                runMutation(() -> runCompaction(nowMillis, /* waitsForOthers= */ true));
+                runMutation(() -> runCompaction(nowMillis, /* isForced= */ true));
             } while (history.getFiles().hasUnfinishedCompaction()
                     && history.getFiles().getSizeBytes() < previousBytes);
             if (lacksSpace || history.getFiles().hasUnfinishedCompaction()) {
@@ -185,7 +185,7 @@ final class CopyCompactor {
                     || canDropOperations(files, limitSeqNo, threshold)
                     || (planDue
                             && canReleaseBytes(files, limitSeqNo, files.getSizeBytes() * thirdCount / 3, nowMillis))) {
-                sealer.runExclusively(() -> runCompaction(nowMillis, /* waitsForOthers= */ false));
+                sealer.runExclusively(() -> runCompaction(nowMillis, /* isForced= */ false));
             }
         });
     }
@@ -242,7 +242,7 @@ final class CopyCompactor {
         return directory.disk().getUsableBytes(directory.path()) >= requiredFreeBytes;
     }
 
-    private void runCompaction(long nowMillis, boolean waitsForOthers) throws IOException {
+    private void runCompaction(long nowMillis, boolean isForced) throws IOException {
         resetScan();
         planMillis = nowMillis;
         lacksSpace = false;
@@ -252,7 +252,7 @@ final class CopyCompactor {
         }
         long maxOutputBytes = history.getFiles().getSizeBytes() + history.getHeapBytes();
         while (!reservation.tryReserve(maxOutputBytes, getMaxOutputBytes())) {
-            if (!waitsForOthers) {
+            if (!isForced) {
                 return;
             }
             guard.checkNotCancelled();
@@ -297,6 +297,9 @@ final class CopyCompactor {
         if (!plan.isPartial()) {
             lastCompactionMillis = nowMillis;
             context.compactionCount.increment();
+            if (!isForced) {
+                sealer.recordCompaction();
+            }
         }
     }
 

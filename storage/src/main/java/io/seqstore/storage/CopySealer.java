@@ -33,6 +33,7 @@ final class CopySealer {
     private static final long NOT_WAITING = Long.MIN_VALUE;
     private static final long NOT_SETTLED = Long.MIN_VALUE;
     private static final long NOT_MARKED = Long.MIN_VALUE;
+    private static final long NOT_COMPACTED = Long.MIN_VALUE;
 
     private final CopyDirectory directory;
     private final StorageContext context;
@@ -61,6 +62,10 @@ final class CopySealer {
     private long observedCheckpoint = Long.MIN_VALUE;
     private long activeMillis;
     private long waitStartMillis = NOT_WAITING;
+    private long compactionMillis = NOT_COMPACTED;
+
+    /** The next step sets {@link #compactionMillis}, because compactions use another clock. */
+    private boolean hasNewCompaction;
 
     CopySealer(
             CopyDirectory directory,
@@ -90,6 +95,11 @@ final class CopySealer {
         }
     }
 
+    /** Starts the {@link SealingPolicy#compactionPauseMillis}. The caller is in {@link #runExclusively}. */
+    void recordCompaction() {
+        hasNewCompaction = true;
+    }
+
     /** Makes the copy idle until its next write. It does not wait for the step that this can make due. Thread-safe. */
     void markIdle() {
         if (context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
@@ -116,6 +126,10 @@ final class CopySealer {
             if (observedCheckpoint != log.getGlobalCheckpoint()) {
                 observedCheckpoint = log.getGlobalCheckpoint();
                 activeMillis = nowMillis;
+            }
+            if (hasNewCompaction) {
+                hasNewCompaction = false;
+                compactionMillis = nowMillis;
             }
             return runGuardedStep(nowMillis, /* isForced= */ false);
         } finally {
@@ -229,7 +243,10 @@ final class CopySealer {
                 activeMillis = nowMillis;
             }
             boolean isIdle = (isQuiet || markedCheckpoint == observedCheckpoint) && isHeldByAllCopies;
-            Action action = first == null ? Action.WAIT : policy.selectAction(first, isIdle, isForced);
+            long compactionAgeMillis =
+                    compactionMillis == NOT_COMPACTED ? Long.MAX_VALUE : Math.abs(nowMillis - compactionMillis);
+            Action action =
+                    first == null ? Action.WAIT : policy.selectAction(first, isIdle, isForced, compactionAgeMillis);
             if (first == null || action == Action.WAIT) {
                 hasDueGroup = false;
                 waitStartMillis = NOT_WAITING;

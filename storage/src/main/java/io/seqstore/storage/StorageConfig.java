@@ -61,7 +61,7 @@ public record StorageConfig(
                 8192,
                 4096,
                 2048,
-                new SealingPolicy(new SealingPolicy.Size(24, 32_768, 8192, 4096), 2_000, 1_000),
+                new SealingPolicy(new SealingPolicy.Size(24, 32_768, 8192, 4096), 2_000, 1_000, 0),
                 4,
                 false,
                 Duration.ZERO,

@@ -356,6 +356,50 @@ class SealingTest {
         assertThat(getFiles(primary).getSizeBytes()).isLessThan(40_000);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void sealingPausesAfterACompactionUnlessTheCopyIsIdle(boolean isIdle) throws IOException {
+        long pauseMillis = POLICY.idleMillis() / 2;
+        TestStorage node = new TestStorage(1, withCompactionPause(pauseMillis));
+        for (int version = 0; version < 10; version++) {
+            node.writeDocuments(20, "a", "b");
+        }
+        node.copy.flush();
+        node.storage.runCompactions(System.currentTimeMillis()); // Sealing has a monotonic clock.
+        sealAt(node, 0);
+        assertThat(listOperationCounts(node)).containsExactly(2);
+
+        for (int request = 0; request < GROUP_OPERATION_COUNT / 2; request++) {
+            node.writeDocuments(20, "c-" + request, "d-" + request);
+        }
+        sealAt(node, pauseMillis - 1);
+        assertThat(getFiles(node).sealedSeqNo()).isEqualTo(-1);
+        assertThat(node.copy.isSealing()).isFalse();
+
+        if (isIdle) {
+            node.copy.markIdle();
+        }
+        sealAt(node, isIdle ? pauseMillis - 1 : pauseMillis);
+        assertThat(listOperationCounts(node)).containsExactly(GROUP_OPERATION_COUNT, 2);
+    }
+
+    private static StorageConfig withCompactionPause(long pauseMillis) {
+        StorageConfig tiny = StorageConfig.ofTiny();
+        return new StorageConfig(
+                tiny.walBytes(),
+                tiny.walSalt(),
+                tiny.heapBytes(),
+                tiny.cacheBytes(),
+                tiny.segmentWriteBytes(),
+                tiny.segmentBytes(),
+                new SealingPolicy(POLICY.limit(), POLICY.idleMillis(), POLICY.encoderTimeoutMillis(), pauseMillis),
+                tiny.minCompactionOperationCount(),
+                tiny.requiresDerivedData(),
+                tiny.walSyncInterval(),
+                tiny.scrubInterval(),
+                tiny.scrubBytesPerSecond());
+    }
+
     /** Writes requests of two new documents to both copies. */
     private void writeRequests(int requestCount) throws IOException {
         for (int index = 0; index < requestCount; index++, documentCount += 2) {

@@ -22,15 +22,28 @@ final class TestStorage {
     final SplittableRandom random;
     final CopyModel model = new CopyModel();
     MemoryDisk disk = new MemoryDisk();
-    NodeStorage storage = openStorage(disk);
-    StoredCopy copy = storage.createCopy(SHARD_ID, CopyModel.createEmptyState());
+    NodeStorage storage;
+    StoredCopy copy;
+
+    private final StorageConfig config;
 
     TestStorage(long seed) throws IOException {
+        this(seed, StorageConfig.ofTiny());
+    }
+
+    TestStorage(long seed, StorageConfig config) throws IOException {
+        this.config = config;
         random = new SplittableRandom(seed);
+        storage = openStorage(disk, config);
+        copy = storage.createCopy(SHARD_ID, CopyModel.createEmptyState());
     }
 
     static NodeStorage openStorage(Disk disk) throws IOException {
-        NodeStorage storage = NodeStorage.open(disk, ROOT, StorageConfig.ofTiny());
+        return openStorage(disk, StorageConfig.ofTiny());
+    }
+
+    private static NodeStorage openStorage(Disk disk, StorageConfig config) throws IOException {
+        NodeStorage storage = NodeStorage.open(disk, ROOT, config);
         storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
         return storage;
     }
@@ -88,7 +101,7 @@ final class TestStorage {
     }
 
     void restartProcess() throws IOException {
-        storage = openStorage(disk);
+        storage = openStorage(disk, config);
         copy = storage.getRecoveredCopies().get(SHARD_ID);
     }
 

@@ -9,8 +9,10 @@ import org.jspecify.annotations.Nullable;
  * @param limit the largest total of the inputs of one sealed batch
  * @param idleMillis a copy whose checkpoint has not advanced for this long merges an incomplete group
  * @param encoderTimeoutMillis how long a replica waits for its primary's sealed batch before it encodes its own
+ * @param compactionPauseMillis how long sealing waits after an automatic compaction, unless the copy is idle. While compactions
+ *     follow each other sooner, they drop most operations, and seal the others.
  */
-public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMillis) {
+public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMillis, long compactionPauseMillis) {
     /**
      * From this share of the limit on, a group is sealed with all that it holds. A coordinator's turn of 200,000 operations thus
      * leaves no remainder, which would wait for the next turn.
@@ -91,6 +93,7 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
                         Math.min(maxHeapBytes / 64, 32L << 20),
                         256 << 10),
                 IDLE_MILLIS,
+                60_000,
                 60_000);
     }
 
@@ -124,8 +127,12 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
      *
      * @param isIdle whether no operation has arrived for {@link #idleMillis}, and every copy holds all of them. The catch-up of
      *     an absent copy would have to cut a batch that spans its checkpoint.
+     * @param compactionAgeMillis the time since the last automatic compaction
      */
-    public Action selectAction(Group group, boolean isIdle, boolean isForced) {
+    public Action selectAction(Group group, boolean isIdle, boolean isForced, long compactionAgeMillis) {
+        if (compactionAgeMillis < compactionPauseMillis && !isIdle && !isForced) {
+            return Action.WAIT;
+        }
         if (group.isClosed()
                 || group.size.computeRatio(limit) >= FULL_RATIO
                 || ((isIdle || isForced) && isLarge(group.size))) {

@@ -11,6 +11,7 @@ import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.storage.SealedBatchSource.Offer;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.SealingPolicy;
@@ -381,6 +382,40 @@ class SealingTest {
         }
         sealAt(node, isIdle ? pauseMillis - 1 : pauseMillis);
         assertThat(listOperationCounts(node)).containsExactly(GROUP_OPERATION_COUNT, 2);
+    }
+
+    /** Sealing would store a batch above its limit on bytes as it is, with the rejected source. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void compactionLeavesTheBatchesAboveItsLimitToSealing(boolean isOversized) throws IOException {
+        for (int version = 0; version < 3; version++) {
+            primary.writeDocuments(20, "a", "b");
+        }
+        primary.copy.flush();
+        try (var _ = primary.copy.compactor.acquireLease(primary.copy.getState().maxSeqNo())) {
+            BatchBuilder withRejectedItem = new BatchBuilder(1, 1);
+            // A flush would gather a smaller batch, which also removes the source.
+            int rejectedBytes = SourceBlocks.MIN_COMPRESSED_BLOCK_BYTES;
+            if (isOversized) {
+                primary.addRandomSource(withRejectedItem, rejectedBytes);
+            } else {
+                withRejectedItem.addSource(new byte[rejectedBytes], 0, rejectedBytes);
+            }
+            primary.writeDocuments(withRejectedItem, 20, "c");
+            Batch request = primary.copy.readBatches(6, 6, Integer.MAX_VALUE).getFirst();
+            primary.copy.flush();
+            primary.copy.compactor.compact(0);
+            assertThat(primary.copy.readBatches(0, Long.MAX_VALUE, Integer.MAX_VALUE))
+                    .satisfiesExactly(
+                            compacted ->
+                                    assertThat(compacted.getOperationCount()).isEqualTo(2),
+                            above -> assertThat(above.getChecksum() == request.getChecksum())
+                                    .isEqualTo(!isOversized));
+
+            primary.copy.compact();
+            assertThat(primary.copy.readBatches(0, Long.MAX_VALUE, Integer.MAX_VALUE))
+                    .allMatch(batch -> batch.getSources().getSourceCount() == batch.getOperationCount());
+        }
     }
 
     private static StorageConfig withCompactionPause(long pauseMillis) {

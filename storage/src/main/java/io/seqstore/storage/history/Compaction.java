@@ -175,7 +175,10 @@ public final class Compaction {
             input.withSegments(segments).visitBatches(0, Long.MAX_VALUE, (segment, location) -> {
                 cancellationCheck.run();
                 Batch batch = segment.readBatch(location);
-                if (sealer != null) {
+                if (sealer != null && plan.leavesBatchToSealing(batch)) {
+                    sealer.writeGroup();
+                    appender.appendUnchanged(batch);
+                } else if (sealer != null) {
                     sealer.addBatch(batch, plan.changesBatch(batch));
                 } else if (plan.changesBatch(batch)) {
                     appender.appendOperations(batch, plan::keepsOperation);

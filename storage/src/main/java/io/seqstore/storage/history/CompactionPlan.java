@@ -27,6 +27,7 @@ public final class CompactionPlan {
     final @Nullable SealingPolicy sealingPolicy;
 
     private final FileSet files;
+    private final long limitSeqNo;
     private final Runnable cancellationCheck;
 
     /** The bytes that each rewritten segment releases, by file number. */
@@ -43,6 +44,7 @@ public final class CompactionPlan {
             Runnable cancellationCheck)
             throws IOException {
         this.files = files;
+        this.limitSeqNo = limitSeqNo;
         this.sealingPolicy = sealingPolicy;
         this.cancellationCheck = cancellationCheck;
         Compaction.findDroppable(files, files.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
@@ -149,8 +151,18 @@ public final class CompactionPlan {
         return releasedBytesByFile.containsKey(segment.getFileNumber());
     }
 
+    /** A batch above the limit has no operation to drop. If sealing will encode it, that removes the sources of rejected items. */
+    boolean leavesBatchToSealing(Batch batch) {
+        return sealingPolicy != null
+                && batch.getFirstSeqNo() > Math.max(limitSeqNo, files.sealedSeqNo())
+                && !sealingPolicy.isFinished(batch);
+    }
+
     /** A batch can also hold the sources of rejected items, to which no operation refers. */
     boolean changesBatch(Batch batch) {
+        if (leavesBatchToSealing(batch)) {
+            return false;
+        }
         long earlierCount = batch.getFirstSeqNo() == 0 ? 0 : droppedSeqNos.rankLong(batch.getFirstSeqNo() - 1);
         // An earlier step may have dropped the operations in the batch's range.
         return (droppedSeqNos.rankLong(batch.getLastSeqNo()) > earlierCount

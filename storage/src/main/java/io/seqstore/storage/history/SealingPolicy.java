@@ -145,7 +145,7 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
     }
 
     /** Encoding a batch above the limit would take too much memory. */
-    private boolean isFinished(Batch batch) {
+    boolean isFinished(Batch batch) {
         return (batch.isSealed() && isLarge(Size.of(batch))) || batch.getEncodedLength() > limit.encodedBytes;
     }
 

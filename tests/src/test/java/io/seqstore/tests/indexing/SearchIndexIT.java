@@ -97,6 +97,16 @@ class SearchIndexIT {
         writeDocuments(3);
 
         cluster.getDataNodeNames().forEach(this::assertSearchResult);
+        // A search verifies only the pages that it reads. This one reads every term of both fields, and so the damaged
+        // half.
+        String search = """
+                {"size":0,"track_total_hits":true,"query":{"query_string":{"query":"message:*7* AND message.keyword:*7*"}}}""";
+        for (String nodeName : cluster.getDataNodeNames()) {
+            assertThat(searchNode(nodeName, search).at("/hits/total/value").asLong())
+                    .isEqualTo(valuesById.keySet().stream()
+                            .filter(id -> id.toString().contains("7"))
+                            .count());
+        }
         assertThat(replicas).allMatch(this::hasReportedDamage);
     }
 

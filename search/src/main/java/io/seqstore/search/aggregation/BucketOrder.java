@@ -74,6 +74,14 @@ final class BucketOrder implements Comparator<Map.Entry<TypedValue, Bucket>> {
         return criteria.getFirst().kind == Kind.COUNT && criteria.getFirst().descending;
     }
 
+    /** Returns whether this is the default order: by descending count, and then by ascending key. */
+    boolean isByDescendingCountOnly() {
+        return isByDescendingCount()
+                && criteria.stream()
+                        .allMatch(criterion ->
+                                criterion.kind == Kind.COUNT || (criterion.kind == Kind.KEY && !criterion.descending));
+    }
+
     boolean isByKey() {
         return criteria.getFirst().kind == Kind.KEY;
     }

@@ -107,6 +107,10 @@ final class KeyDictionary {
         return key;
     }
 
+    boolean containsBytes(BytesRef bytes) {
+        return strings.find(bytes) >= 0;
+    }
+
     TypedValue getValue(int key) {
         if (!values.isEmpty()) {
             return values.get(key);

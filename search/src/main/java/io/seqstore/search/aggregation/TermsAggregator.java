@@ -1,5 +1,7 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.index.format.MergedTermCounts;
+import io.seqstore.search.index.format.TermCursor;
 import io.seqstore.search.query.Column;
 import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
@@ -7,9 +9,11 @@ import io.seqstore.search.query.TypedValue;
 import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.ValueSource;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Set;
@@ -33,6 +37,8 @@ final class TermsAggregator extends BucketAggregator {
     /** Bounds the heap and time of {@link #returnsAllKeys}. */
     private static final int MAX_COMPARED_TERM_COUNT = 1024;
 
+    private static final int TERMS_PER_CANCELLATION_CHECK = 65_536;
+
     private final TermsAggregation aggregation;
     private final ValueSource source;
 
@@ -46,6 +52,12 @@ final class TermsAggregator extends BucketAggregator {
     private int[] keysByOrdinal = new int[0];
 
     private boolean hasAllKeys;
+
+    /** The terms of whole segments that {@link #countPendingTerms} has yet to count. */
+    private final List<TermCursor> pendingTerms = new ArrayList<>();
+
+    /** The sum of the counts of the terms that got no key, because the shard cannot return them. */
+    private long prunedCount;
 
     /** The buckets that the shard may return, and their keys. Empty until a later pass needs them. */
     private final BitSet selectedBuckets = new BitSet(0);
@@ -140,6 +152,10 @@ final class TermsAggregator extends BucketAggregator {
         TermsEnum terms = matches.isWholeSegment() && (column.isDense() || aggregation.options.missing() == null)
                 ? column.getTermCounts()
                 : null;
+        if (terms instanceof TermCursor cursor && canPruneTerms()) {
+            pendingTerms.add(cursor);
+            return;
+        }
         if (terms != null) {
             for (BytesRef term = terms.next(); term != null; term = terms.next()) {
                 countTerm(term, terms.docFreq());
@@ -152,6 +168,47 @@ final class TermsAggregator extends BucketAggregator {
             if (counts[ordinal] > 0) {
                 countTerm(column.lookUpOrdinal(ordinal), counts[ordinal]);
             }
+        }
+    }
+
+    private boolean canPruneTerms() {
+        return column.getOrdinalCount() > Math.max(MAX_UNORDERED_TERM_COUNT, aggregation.shardSize)
+                && pendingTerms.size() < MergedTermCounts.MAX_CURSOR_COUNT
+                && aggregation.order.isByDescendingCountOnly()
+                && aggregation.include == null
+                && aggregation.exclude == null
+                && aggregation.minDocumentCount > 0;
+    }
+
+    /**
+     * Merges the sorted terms of the pending segments, so most terms are never hashed. A term that only these segments have gets no
+     * key if {@code shard_size} lower terms have at least its count.
+     */
+    private void countPendingTerms() {
+        if (pendingTerms.isEmpty()) {
+            return;
+        }
+        MergedTermCounts terms = new MergedTermCounts(pendingTerms);
+        pendingTerms.clear();
+        boolean hasOtherSegments = dictionary.getSize() > 0;
+        PriorityQueue<Long> highestCounts = new PriorityQueue<>();
+        long maxPrunedCount = 0;
+        long termCount = 0;
+        for (long documentCount; (documentCount = terms.readNextCount()) > 0; ) {
+            if (termCount++ % TERMS_PER_CANCELLATION_CHECK == 0) {
+                context.getShard().getTask().checkActive();
+            }
+            if (documentCount > maxPrunedCount) {
+                highestCounts.add(documentCount);
+                if (highestCounts.size() > aggregation.shardSize) {
+                    highestCounts.remove();
+                    maxPrunedCount = highestCounts.element();
+                }
+            } else if (!hasOtherSegments || !dictionary.containsBytes(terms.getTerm())) {
+                prunedCount += documentCount;
+                continue;
+            }
+            countTerm(terms.getTerm(), documentCount);
         }
     }
 
@@ -183,7 +240,7 @@ final class TermsAggregator extends BucketAggregator {
         return applyKeyFilters(dictionary.addBytes(column.lookUpOrdinal(ordinal)));
     }
 
-    private void countTerm(BytesRef term, int documentCount) {
+    private void countTerm(BytesRef term, long documentCount) {
         int key = applyKeyFilters(dictionary.addBytes(term));
         if (!excludedKeys.get(key)) {
             addCount(key, documentCount);
@@ -325,6 +382,7 @@ final class TermsAggregator extends BucketAggregator {
 
     @Override
     public AggregationResult buildResult(int parentBucket) throws IOException {
+        countPendingTerms();
         int[] keys = aggregation.minDocumentCount == 0 ? getAllKeys() : getKeys(parentBucket);
         TermsAggregation.Result result = aggregation.new Result();
         if (keys.length <= aggregation.shardSize) {
@@ -334,7 +392,7 @@ final class TermsAggregator extends BucketAggregator {
             }
             return result;
         }
-        long droppedCount = 0;
+        long droppedCount = prunedCount;
         for (int key : keys) {
             droppedCount += getDocumentCount(parentBucket, key);
         }

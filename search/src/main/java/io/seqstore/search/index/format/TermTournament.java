@@ -9,7 +9,8 @@ import org.apache.lucene.util.BytesRef;
 final class TermTournament {
     private static final int KEY_BYTES = 7;
     private static final int INPUT_BITS = 6;
-    private static final int INPUT_MASK = (1 << INPUT_BITS) - 1;
+    static final int MAX_INPUT_COUNT = 1 << INPUT_BITS;
+    private static final int INPUT_MASK = MAX_INPUT_COUNT - 1;
     private static final long INEXACT_FLAG = 1 << INPUT_BITS;
     private static final long EXHAUSTED = 1L << 62;
 

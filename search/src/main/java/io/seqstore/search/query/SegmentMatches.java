@@ -10,6 +10,7 @@ import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
+import org.apache.lucene.search.TermQuery;
 import org.apache.lucene.search.Weight;
 import org.apache.lucene.util.Bits;
 import org.apache.lucene.util.FixedBitSet;
@@ -72,10 +73,28 @@ public final class SegmentMatches {
     public void materialize() throws IOException {
         if (count != 0 && !isWholeSegment()) {
             FixedBitSet bits = new FixedBitSet(maxDocument);
-            MatchRecorder recorder = new MatchRecorder(bits, 0);
-            scoreRange(recorder, 0, maxDocument);
-            count = recorder.matchCount;
+            if (weight.getQuery() instanceof TermQuery) {
+                copyPostings(bits);
+            } else {
+                scoreRange(new MatchRecorder(bits, 0), 0, maxDocument);
+            }
+            count = bits.cardinality();
             matchBits = bits;
+        }
+    }
+
+    /** A bulk scorer would fill a window of bits, which a collector can read only as an array of documents. */
+    private void copyPostings(FixedBitSet bits) throws IOException {
+        Scorer scorer = weight.scorer(segment);
+        DocIdSetIterator postings = scorer == null ? DocIdSetIterator.empty() : scorer.iterator();
+        postings.nextDoc();
+        while (postings.docID() < maxDocument) {
+            context.getTask().checkActive();
+            postings.intoBitSet((int) Math.min(maxDocument, (long) postings.docID() + WINDOW_SIZE), bits, 0);
+        }
+        Bits liveDocuments = segment.reader().getLiveDocs();
+        if (liveDocuments != null) {
+            liveDocuments.applyMask(bits, 0);
         }
     }
 

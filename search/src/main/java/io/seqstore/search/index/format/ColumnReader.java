@@ -1,8 +1,10 @@
 package io.seqstore.search.index.format;
 
+import io.seqstore.common.wire.LittleEndian;
 import java.util.Arrays;
 import java.util.Objects;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +39,9 @@ public final class ColumnReader {
 
     static final int HEADER_BYTES = 22;
 
+    /** One unaligned load holds four values of up to this width. */
+    private static final int MAX_COMPARED_BIT_WIDTH = 16;
+
     /** For each bit width: the lowest bit of every lane that one unaligned load can fill. */
     private static final long[] LANE_BITS = new long[Long.SIZE + 1];
 
@@ -63,8 +68,8 @@ public final class ColumnReader {
 
     /** Null unless the blocks hold the ordinals of a key column. */
     final @Nullable KeyMapping mapping;
-    /** A copy of the group that is being matched with a set of ordinals. */
-    private byte @Nullable [] packedGroup;
+
+    private byte[] packedValues = BytesRef.EMPTY_BYTES;
 
     private int blockIndex = -1;
     private long minimum;
@@ -299,6 +304,67 @@ public final class ColumnReader {
         return matches & SegmentInput.getMask(count);
     }
 
+    /** As {@link #matchGroup}, for the groups from {@code startGroup} to before {@code endGroup}, which are in one block. */
+    void matchGroups(int startGroup, int endGroup, OrdinalSet ordinals, long[] target) {
+        moveToBlock(startGroup << GROUP_SHIFT);
+        int group = startGroup;
+        long delta = ordinals.minimum() - minimum;
+        if (ordinals.size() == 1
+                && encoding == PLAIN_ENCODING
+                && shift == 0
+                && delta >= 0
+                && delta <= mask
+                && bitWidth > 0
+                && bitWidth <= MAX_COMPARED_BIT_WIDTH) {
+            group = Math.max(startGroup, Math.min(endGroup, valueCount >>> GROUP_SHIFT));
+            matchEqualValues(startGroup, group - startGroup, delta, target);
+        }
+        for (; group < endGroup; group++) {
+            target[group - startGroup] = matchGroup(group, ordinals);
+        }
+    }
+
+    /** Compares the lanes of full groups with {@code packedValue}. One load has eight values, or four above 8 bits. */
+    private void matchEqualValues(int startGroup, int groupCount, long packedValue, long[] target) {
+        int width = bitWidth;
+        byte[] packed = copyPackedValues((startGroup << GROUP_SHIFT) & (BLOCK_SIZE - 1), groupCount << GROUP_SHIFT);
+        long lowBits = 0;
+        for (int lane = 0; lane < (width <= Byte.SIZE ? 8 : 4); lane++) {
+            lowBits |= 1L << (lane * width);
+        }
+        long highBits = lowBits << (width - 1);
+        long otherBits = highBits - lowBits;
+        long expected = packedValue * lowBits;
+        int secondOffset = (4 * width) >>> 3;
+        int secondShift = (4 * width) & 7;
+        for (int group = 0; group < groupCount; group++) {
+            long matches = 0;
+            for (int part = 0; part < Long.BYTES; part++) {
+                int offset = (Long.BYTES * group + part) * width;
+                long bits = findZeroLanes(LittleEndian.getLong(packed, offset) ^ expected, highBits, otherBits);
+                if (width > Byte.SIZE) {
+                    long second = LittleEndian.getLong(packed, offset + secondOffset) >>> secondShift;
+                    bits |= findZeroLanes(second ^ expected, highBits, otherBits) << 4;
+                }
+                matches |= bits << (part * Byte.SIZE);
+            }
+            target[group] = matches;
+        }
+    }
+
+    /** Returns one bit per lane. No carry crosses a lane. */
+    private static long findZeroLanes(long lanes, long highBits, long otherBits) {
+        return Long.compress(~(((lanes & otherBits) + otherBits) | lanes), highBits);
+    }
+
+    /** One copy replaces a bounds and liveness check of the mapping per load. {@code startInBlock} is a multiple of 8. */
+    private byte[] copyPackedValues(int startInBlock, int count) {
+        int byteCount = SegmentInput.getPackedBytes(count, bitWidth);
+        packedValues = ArrayUtil.growNoCopy(packedValues, byteCount + Long.BYTES);
+        data.copyBytes(dataOffset + (startInBlock >>> 3) * bitWidth, packedValues, 0, byteCount);
+        return packedValues;
+    }
+
     private long matchRuns(int startInBlock, OrdinalSet ordinals) {
         int run = findRun(startInBlock);
         long matches = 0;
@@ -315,9 +381,7 @@ public final class ColumnReader {
         int lowest = (int) minimum;
         int valueMask = (int) mask;
         int valueShift = shift;
-        byte[] packed = packedGroup == null ? new byte[Long.SIZE * Integer.BYTES + Long.BYTES] : packedGroup;
-        packedGroup = packed;
-        data.copyBytes(dataOffset + (startInBlock >>> 3) * width, packed, 0, SegmentInput.getPackedBytes(count, width));
+        byte[] packed = copyPackedValues(startInBlock, count);
         long matches = 0;
         int index = count;
         if (count == Long.SIZE && valueShift == 0 && 4 * width <= SegmentInput.MAX_UNALIGNED_BITS) {

@@ -20,6 +20,8 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
     /** A search that needs all matches loses this part, and one that needs few of them at most the inverse. */
     private static final int SCANNED_COST_DIVISOR = 8;
 
+    private static final int MAX_GROUPS_PER_SCANNED_MATCH = 2;
+
     private final SegmentData segment;
     private final FieldEntry.GroupIndex index;
     private final ColumnReader values;
@@ -119,6 +121,9 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
 
     @Override
     public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
+        if (documents == null && doc < upTo && isDenseEnoughToScan()) {
+            scanIntoBitSet(Math.min(upTo, valueCount), bitSet, offset);
+        }
         while (doc < upTo) {
             int length = Math.min(upTo, Math.min(valueCount, (group + 1) << GROUP_SHIFT)) - doc;
             if (documents != null || matches == Long.lowestOneBit(matches)) {
@@ -129,6 +134,25 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
                 advance(doc + length);
             }
         }
+    }
+
+    /** With matches in a large part of the groups, only an index of single documents can save work. */
+    private boolean isDenseEnoughToScan() {
+        return ordinals.size() == initialOrdinalCount
+                && cost >= groupCount / MAX_GROUPS_PER_SCANNED_MATCH
+                && (index.groupShift() > 0 || index.list().valueCount() == 0);
+    }
+
+    /** Matches a block of a dense field at a time, from the current document to before {@code end}. */
+    private void scanIntoBitSet(int end, FixedBitSet bitSet, int offset) {
+        FixedBitSet blockMatches = new FixedBitSet(ColumnReader.BLOCK_SIZE);
+        for (int start = doc, blockEnd; start < end; start = blockEnd) {
+            blockEnd = Math.min(end, (start | (ColumnReader.BLOCK_SIZE - 1)) + 1);
+            values.matchGroups(
+                    start >>> GROUP_SHIFT, Math.ceilDiv(blockEnd, Long.SIZE), ordinals, blockMatches.getBits());
+            FixedBitSet.orRange(blockMatches, start & (Long.SIZE - 1), bitSet, start - offset, blockEnd - start);
+        }
+        advance(end);
     }
 
     @Override

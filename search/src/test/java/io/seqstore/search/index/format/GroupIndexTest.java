@@ -115,6 +115,41 @@ class GroupIndexTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16, 17})
+    void scansForAFrequentOrdinal(int bitWidth) throws IOException {
+        Random random = new Random(bitWidth);
+        int ordinalCount = 1 << bitWidth;
+        int[] frequent = {0, random.nextInt(ordinalCount), ordinalCount - 1};
+        int[] ordinals = IntStream.range(0, 20_001)
+                .map(_ -> random.nextInt(3) == 0 ? frequent[random.nextInt(3)] : random.nextInt(ordinalCount))
+                .toArray();
+        int[] counts = new int[ordinalCount];
+        Arrays.stream(ordinals).forEach(ordinal -> counts[ordinal]++);
+        FieldValues written = new FieldValues(
+                FieldEntry.Terms.EMPTY,
+                writer.writeOrdinals(
+                        consumer -> consumer.accept(ordinals, ordinals.length),
+                        counts,
+                        ordinalCount,
+                        ordinals.length,
+                        ColumnReader.GROUP_SHIFT));
+        FieldEntry.Column values = writer.getColumnWriter().finishColumn();
+        FieldEntry field = written.createEntry(
+                "field", FieldLayout.KEYWORD, values, writer.getColumnWriter().finishColumn(), 0, 0);
+        SegmentData segment = finishSegment();
+        for (int ordinal : frequent) {
+            FixedBitSet expected = new FixedBitSet(ordinals.length);
+            IntStream.range(0, ordinals.length)
+                    .filter(index -> ordinals[index] == ordinal)
+                    .forEach(expected::set);
+            compareIterators(
+                    new BitSetIterator(expected, 0),
+                    new OrdinalMatches(segment, field, OrdinalSet.ofOrdinal(ordinal), counts[ordinal]),
+                    random);
+        }
+    }
+
     private static void compareIterators(DocIdSetIterator expected, DocIdSetIterator actual, Random random)
             throws IOException {
         assertEquals(expected.nextDoc(), actual.nextDoc());

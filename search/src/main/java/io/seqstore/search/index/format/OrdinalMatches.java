@@ -121,8 +121,15 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
 
     @Override
     public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) {
-        if (documents == null && doc < upTo && isDenseEnoughToScan()) {
-            scanIntoBitSet(Math.min(upTo, valueCount), bitSet, offset);
+        if (documents == null && doc < upTo) {
+            int end = Math.min(upTo, valueCount);
+            FixedBitSet exactMatches = index.groupShift() == 0 ? candidatesReference.get() : null;
+            if (exactMatches != null) {
+                FixedBitSet.orRange(exactMatches, doc, bitSet, doc - offset, end - doc);
+                advance(end);
+            } else if (isDenseEnoughToScan()) {
+                scanIntoBitSet(end, bitSet, offset);
+            }
         }
         while (doc < upTo) {
             int length = Math.min(upTo, Math.min(valueCount, (group + 1) << GROUP_SHIFT)) - doc;

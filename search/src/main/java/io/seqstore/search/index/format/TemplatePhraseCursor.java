@@ -10,6 +10,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.internal.hppc.LongArrayList;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.util.ArrayUtil;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.LongsRef;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +51,14 @@ final class TemplatePhraseCursor extends PhraseIterator {
         }
         doc = matcher.findMatch(target);
         return doc;
+    }
+
+    @Override
+    public void intoBitSet(int upTo, FixedBitSet bitSet, int offset) throws IOException {
+        if (doc < upTo) {
+            Objects.requireNonNull(matcher).collectMatches(upTo, bitSet, offset);
+            advance(upTo);
+        }
     }
 
     @Override
@@ -116,12 +125,24 @@ final class TemplatePhraseCursor extends PhraseIterator {
             return matches.toArray();
         }
 
+        void collectMatches(int upTo, FixedBitSet bitSet, int offset) throws IOException {
+            templateMatches.intoBitSet(upTo, bitSet, offset);
+            while (checkedDocument < upTo) {
+                bitSet.set(checkedDocument - offset);
+                checkCandidatesFrom(candidates.nextDoc());
+            }
+        }
+
+        private void checkCandidatesFrom(int firstCandidate) throws IOException {
+            checkedDocument = firstCandidate;
+            while (checkedDocument != NO_MORE_DOCS && !checkCandidate()) {
+                checkedDocument = candidates.nextDoc();
+            }
+        }
+
         int findMatch(int target) throws IOException {
             if (checkedDocument < target) {
-                checkedDocument = candidates.advance(target);
-                while (checkedDocument != NO_MORE_DOCS && !checkCandidate()) {
-                    checkedDocument = candidates.nextDoc();
-                }
+                checkCandidatesFrom(candidates.advance(target));
             }
             return Math.min(
                     checkedDocument,

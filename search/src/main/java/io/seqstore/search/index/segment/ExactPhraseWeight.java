@@ -14,6 +14,8 @@ import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.BulkScorer;
+import org.apache.lucene.search.ConstantScoreScorerSupplier;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.ImpactsDISI;
@@ -89,6 +91,19 @@ final class ExactPhraseWeight extends TextMatchWeight {
                         ? new CursorScorer(
                                 cursor, rarest, similarity, leaf.reader().getNormValues(field))
                         : matches.createScorer(similarity);
+            }
+
+            // Without scores, frequent matches are copied a word of bits at a time.
+            @Override
+            public BulkScorer bulkScorer() throws IOException {
+                return scoreMode.needsScores()
+                        ? super.bulkScorer()
+                        : ConstantScoreScorerSupplier.fromIterator(
+                                        get(Long.MAX_VALUE).iterator(),
+                                        0,
+                                        scoreMode,
+                                        leaf.reader().maxDoc())
+                                .bulkScorer();
             }
 
             @Override

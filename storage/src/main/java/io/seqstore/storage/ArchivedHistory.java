@@ -47,6 +47,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 public final class ArchivedHistory implements RetainedHistory {
+    /** A read that ends at its byte limit has prefetched up to this many operations too early. */
+    private static final int MAX_PREFETCHED_OPERATION_COUNT = 128;
+
     private static final int COPY_BYTES = 1 << 20;
     private static final int MAX_WHOLE_BLOCK_COUNT = 4;
 
@@ -233,13 +236,14 @@ public final class ArchivedHistory implements RetainedHistory {
 
     @Override
     public @Nullable StoredOperation readOperation(long seqNo) {
-        return readOperations(new long[] {seqNo}).getFirst();
+        return readOperations(new long[] {seqNo}, 0).getFirst();
     }
 
     @Override
-    public List<@Nullable StoredOperation> readOperations(long[] seqNos) {
-        prefetchOperations(Arrays.stream(seqNos).sorted().toArray());
-        return callRead(history -> HistoryReader.readOperations(history, seqNos));
+    public List<@Nullable StoredOperation> readOperations(long[] seqNos, int maxSourceBytes) {
+        long[] prefix = Arrays.copyOf(seqNos, Math.min(seqNos.length, MAX_PREFETCHED_OPERATION_COUNT));
+        prefetchOperations(Arrays.stream(prefix).sorted().toArray());
+        return callRead(history -> HistoryReader.readOperations(history, prefix, maxSourceBytes));
     }
 
     @Override

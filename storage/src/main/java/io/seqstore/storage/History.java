@@ -48,8 +48,11 @@ public interface History {
     @Nullable
     StoredOperation readOperation(long seqNo);
 
-    /** As {@link #readOperation} for each element. In ascending order, each block is decompressed once. */
-    List<@Nullable StoredOperation> readOperations(long[] seqNos);
+    /**
+     * As {@link #readOperation} for a non-empty prefix, which ends at the latest where the sources exceed {@code maxSourceBytes}. In ascending
+     * order, each block is decompressed once.
+     */
+    List<@Nullable StoredOperation> readOperations(long[] seqNos, int maxSourceBytes);
 
     /** Returns the sequence number of the newest stable operation on {@code id}, which may be a delete, or -1. */
     long findLatestSeqNo(String id);

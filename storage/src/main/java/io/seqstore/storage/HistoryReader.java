@@ -71,24 +71,29 @@ sealed class HistoryReader implements History {
 
     @Override
     public @Nullable StoredOperation readOperation(long seqNo) {
-        return readOperations(new long[] {seqNo}).getFirst();
+        return readOperations(new long[] {seqNo}, 0).getFirst();
     }
 
     @Override
-    public List<@Nullable StoredOperation> readOperations(long[] seqNos) {
-        return callRead(history -> readOperations(history, seqNos));
+    public List<@Nullable StoredOperation> readOperations(long[] seqNos, int maxSourceBytes) {
+        return callRead(history -> readOperations(history, seqNos, maxSourceBytes));
     }
 
-    static List<@Nullable StoredOperation> readOperations(StableHistory history, long[] seqNos) throws IOException {
+    static List<@Nullable StoredOperation> readOperations(StableHistory history, long[] seqNos, int maxSourceBytes)
+            throws IOException {
         List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
         SourceReader reader = new SourceReader();
         Batch batch = null;
-        for (long seqNo : seqNos) {
+        long sourceBytes = 0;
+        while (operations.size() < seqNos.length && sourceBytes <= maxSourceBytes) {
+            long seqNo = seqNos[operations.size()];
             if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
                 batch = history.findCeilingBatch(seqNo);
             }
             int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-            operations.add(batch == null || index < 0 ? null : extractOperation(batch, index, reader));
+            StoredOperation stored = batch == null || index < 0 ? null : extractOperation(batch, index, reader);
+            operations.add(stored);
+            sourceBytes += stored == null ? 0 : stored.source().length;
         }
         return operations;
     }

@@ -97,6 +97,22 @@ final class CopyModel {
         return copy.appendState(term, term, copy.getState().historyId(), retentionFloor);
     }
 
+    /** A read ends with the operation whose source exceeds the limit. */
+    private static void verifyBoundedRead(History history, List<Entry> stored) {
+        int maxSourceBytes = 200;
+        List<Long> expected = new ArrayList<>();
+        for (int sourceBytes = 0; expected.size() < stored.size() && sourceBytes <= maxSourceBytes; ) {
+            Entry entry = stored.get(expected.size());
+            expected.add(entry.operation.seqNo());
+            sourceBytes += entry.source.getBytes(UTF_8).length;
+        }
+        long[] seqNos =
+                stored.stream().mapToLong(entry -> entry.operation.seqNo()).toArray();
+        assertThat(history.readOperations(seqNos, maxSourceBytes))
+                .extracting(operation -> operation.operation().seqNo())
+                .isEqualTo(expected);
+    }
+
     /** Compares every stable read of {@code copy} with the model. */
     void verifyHistory(StoredCopy copy) {
         History history = copy.getHistory();
@@ -123,6 +139,7 @@ final class CopyModel {
         }
         assertThat(decodeBatches(copy.readBatches(0, checkpoint, Integer.MAX_VALUE)))
                 .isEqualTo(expected);
+        verifyBoundedRead(history, expected);
         assertThat(copy.getUnreplayableSeqNo()).isEqualTo(highestDroppedSeqNo);
         firstSeqNos.forEach(
                 (requestId, seqNo) -> assertThat(copy.findRequest(requestId)).isEqualTo(seqNo));

@@ -17,7 +17,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,9 +36,6 @@ final class SourceReader {
     /** A row's value is the map from each name to its cell. */
     static final Variable DOCUMENT = Variable.ofStepOutput(DataType.INTERNAL);
 
-    /** Bounds the sources that are in memory before their size is known. */
-    private static final int TARGET_CHUNK_BYTES = 256 * 1024;
-
     /** @param isSet whether the field's doc values can stand in for the source, so that both must give sorted, distinct values */
     private record Target(String name, FieldMapping mapping, boolean isSet, List<String> paths) {
         List<String> arrangeTexts(List<String> texts) {
@@ -58,7 +54,6 @@ final class SourceReader {
     private final Map<String, @Nullable SourceTexts> pathReaders = new HashMap<>();
     private final Map<String, List<Target>> targetsByPath = new HashMap<>();
     private final Set<String> objectPaths = new HashSet<>();
-    private int chunkSize = 1;
 
     SourceReader(QueryContext context, Function<long[], List<StoredDocument>> documentLoader) {
         this.context = context;
@@ -130,16 +125,7 @@ final class SourceReader {
         return Block.ofCells(DataType.INTERNAL, documents.length, page.evaluation, row -> {
             if (chunk.isEmpty()) {
                 context.getTask().checkActive();
-                chunk.addAll(documentLoader.apply(
-                        Arrays.copyOfRange(seqNos, row, Math.min(seqNos.length, row + chunkSize))));
-                chunkSize = Math.clamp(
-                        TARGET_CHUNK_BYTES
-                                / chunk.stream()
-                                        .mapToInt(document -> document.source().length + 1)
-                                        .max()
-                                        .orElseThrow(),
-                        1,
-                        Page.CAPACITY);
+                chunk.addAll(StoredDocument.loadChunk(documentLoader, seqNos, row, seqNos.length));
             }
             return extractCells(chunk.remove());
         });

@@ -83,20 +83,16 @@ final class RemoteSources {
                 .toArray();
     }
 
-    /** Blocks. Throws status 404 if the shard no longer has one of the operations. */
+    /** Loads a non-empty prefix of {@code seqNos}. Blocks. Throws status 404 if the shard no longer has one of the operations. */
     List<StoredDocument> loadDocuments(LocalCopy closedCopy, long[] seqNos) {
         List<StoredDocument> documents = new ArrayList<>(seqNos.length);
-        while (documents.size() < seqNos.length) {
-            List<Long> remaining = Arrays.stream(seqNos, documents.size(), seqNos.length)
-                    .boxed()
-                    .toList();
-            WireReader response = sendRequest(
-                    SearchMessage.READ_SOURCES,
-                    closedCopy,
-                    request -> request.writeCollection(remaining, (seqNo, writer) -> writer.writeVarLong(seqNo)));
-            while (response.hasRemaining()) {
-                documents.add(decodeDocument(seqNos[documents.size()], response));
-            }
+        WireReader response = sendRequest(
+                SearchMessage.READ_SOURCES,
+                closedCopy,
+                request -> request.writeCollection(
+                        Arrays.stream(seqNos).boxed().toList(), (seqNo, writer) -> writer.writeVarLong(seqNo)));
+        while (response.hasRemaining()) {
+            documents.add(decodeDocument(seqNos[documents.size()], response));
         }
         return documents;
     }

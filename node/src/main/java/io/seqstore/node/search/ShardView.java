@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 record ShardView(
         SearchView view, IndexMetadata index, Supplier<List<String>> indexNames, RetainedHistory history, Origin origin)
         implements AutoCloseable {
+    private static final int MAX_LOADED_BYTES = 256 << 10;
+
     sealed interface Origin {}
 
     record Local(LocalCopy copy, RemoteSources remoteSources) implements Origin {}
@@ -32,6 +34,7 @@ record ShardView(
         return origin instanceof Archived archived ? archived.shard : null;
     }
 
+    /** The loader of {@link StoredDocument#loadChunk}. */
     List<StoredDocument> loadDocuments(long[] seqNos) {
         return origin instanceof Local local
                 ? RemoteSources.readWithFallback(
@@ -41,7 +44,7 @@ record ShardView(
 
     private List<StoredDocument> loadLocalDocuments(long[] seqNos) {
         List<StoredDocument> documents = new ArrayList<>(seqNos.length);
-        for (StoredOperation stored : history.readOperations(seqNos)) {
+        for (StoredOperation stored : history.readOperations(seqNos, MAX_LOADED_BYTES)) {
             if (stored == null) {
                 throw StoreException.ofUnavailableShard(
                         "a copy of index [" + index.name() + "] no longer holds seqNo=" + seqNos[documents.size()]);

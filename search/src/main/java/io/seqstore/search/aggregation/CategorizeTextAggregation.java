@@ -28,9 +28,6 @@ import org.jspecify.annotations.Nullable;
 final class CategorizeTextAggregation implements Aggregation {
     static final String TYPE = "categorize_text";
 
-    /** Bounds the sources that are in memory before their size is known. */
-    private static final int TARGET_CHUNK_BYTES = 256 * 1024;
-
     private static final Comparator<Entry> ORDER = Comparator.<Entry>comparingLong(entry -> -entry.bucket.documentCount)
             .thenComparing(entry -> String.join(" ", entry.category.commonTokens));
 
@@ -76,7 +73,6 @@ final class CategorizeTextAggregation implements Aggregation {
         private final @Nullable IntIntHashMap assignedKeys;
 
         private @Nullable LeafReaderContext segment;
-        private int chunkSize = 1;
 
         CategoryAggregator(AggregationContext context, boolean topLevel) throws IOException {
             super(CategorizeTextAggregation.this.children, context, topLevel);
@@ -112,13 +108,10 @@ final class CategorizeTextAggregation implements Aggregation {
             long[] seqNos = new long[documents.length];
             view.getSeqNos(leaf.reader()).longValues(documents.length, documents, seqNos, -1);
             for (int next = 0; next < documents.length; ) {
-                int largestBytes = 1;
-                for (StoredDocument stored : context.documentLoader.apply(
-                        Arrays.copyOfRange(seqNos, next, Math.min(seqNos.length, next + chunkSize)))) {
+                for (StoredDocument stored :
+                        StoredDocument.loadChunk(context.documentLoader, seqNos, next, seqNos.length)) {
                     keys.put(leaf.docBase + documents[next++], categorizeSource(values, stored.source()));
-                    largestBytes = Math.max(largestBytes, stored.source().length);
                 }
-                chunkSize = Math.clamp(TARGET_CHUNK_BYTES / largestBytes, 1, DocumentBatch.CAPACITY);
             }
             for (int position = 0; position < batch.count; position++) {
                 int key = keys.get(leaf.docBase + batch.documents[position]);

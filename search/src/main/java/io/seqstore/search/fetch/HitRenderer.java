@@ -21,7 +21,6 @@ import io.seqstore.search.query.SegmentMatches;
 import io.seqstore.search.query.sort.Hit;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,9 +37,6 @@ import org.apache.lucene.util.BytesRef;
 
 /** The fetch phase on one shard: reads the documents of hits and renders each as a JSON object, without its sort values. Not thread-safe. */
 public final class HitRenderer {
-    /** Bounds the sources that are in memory before their size is known. */
-    private static final int TARGET_CHUNK_BYTES = 64 * 1024;
-
     private record HighlightedField(SourceValues values, FieldHighlighter highlighter) {}
 
     private final FetchOptions options;
@@ -96,7 +92,7 @@ public final class HitRenderer {
         return fields;
     }
 
-    /** @param loader returns the document of each sequence number */
+    /** @param loader see {@link StoredDocument#loadChunk} */
     public void renderHits(
             List<Hit> hits, Function<long[], List<StoredDocument>> loader, BiConsumer<Hit, byte[]> consumer)
             throws IOException {
@@ -109,13 +105,10 @@ public final class HitRenderer {
                 hitFields.openSegment(segment);
                 openNamedQueries(segment);
                 long[] seqNos = readSeqNos(segment, entry.getValue());
-                int chunkSize = 1;
                 int next = 0;
                 while (next < seqNos.length) {
                     context.getTask().checkActive();
-                    int largestBytes = 1;
-                    for (StoredDocument document :
-                            loader.apply(Arrays.copyOfRange(seqNos, next, Math.min(seqNos.length, next + chunkSize)))) {
+                    for (StoredDocument document : StoredDocument.loadChunk(loader, seqNos, next, seqNos.length)) {
                         Hit hit = entry.getValue().get(next++);
                         renderHit(hit, hit.document() - segment.docBase, document, generator);
                         generator.flush();
@@ -123,9 +116,7 @@ public final class HitRenderer {
                         context.getTask().reserveBytes(2L * output.size());
                         consumer.accept(hit, output.toByteArray());
                         output.reset();
-                        largestBytes = Math.max(largestBytes, document.source().length);
                     }
-                    chunkSize = Math.clamp(TARGET_CHUNK_BYTES / largestBytes, 1, 128);
                 }
             }
         }

@@ -60,8 +60,9 @@ public final class MessageDecoder {
     public int writeValue(int valueIndex, byte[] target, int targetOffset) {
         TemplateGraph graph = requireNonNull(dictionary).graph;
         if (Objects.checkIndex(valueIndex, valueCount) >= decoder.getDecodedCount()) {
-            // A get needs no later value. A scan is faster if it decodes the rest while the models are cached.
-            decoder.decodeValues(graph.models(), decoder.getDecodedCount() == 0 ? valueIndex + 1 : valueCount);
+            // Scattered reads need no later value. A scan is faster if it decodes the rest while the models are cached.
+            boolean isScan = valueIndex > 0 && valueIndex == decoder.getDecodedCount();
+            decoder.decodeValues(graph.models(), isScan ? valueCount : valueIndex + 1);
         }
         byte[] literals = dictionary.literals;
         int[] nodes = graph.nodes();

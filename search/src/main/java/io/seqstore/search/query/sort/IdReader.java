@@ -7,7 +7,7 @@ import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.ValueSource;
 import io.seqstore.search.query.ValueType;
 import java.io.IOException;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 import org.apache.lucene.index.LeafReaderContext;
@@ -19,7 +19,6 @@ import org.apache.lucene.util.BytesRef;
  */
 final class IdReader {
     private static final int MAX_WINDOW_SIZE = 256;
-    private static final int TARGET_WINDOW_BYTES = 1 << 20;
 
     private final QueryContext context;
     private final Column seqNos;
@@ -47,23 +46,24 @@ final class IdReader {
     BytesRef readId(int position) {
         int windowEnd = windowStart + window.size();
         if (position < windowStart || position >= windowEnd) {
-            context.getTask().checkActive();
             boolean isDescending = !window.isEmpty() && position == windowStart - 1;
             int size = isDescending || (!window.isEmpty() && position == windowEnd) ? nextWindowSize : 1;
             windowStart = isDescending ? Math.max(0, position + 1 - size) : position;
-            List<StoredDocument> documents = documentLoader.apply(Arrays.copyOfRange(
-                    seqNos.values,
-                    windowStart,
-                    isDescending ? position + 1 : Math.min(documentCount, position + size)));
-            window = documents.stream()
-                    .map(document -> new BytesRef(document.operation().getId()))
-                    .toList();
-            int largestBytes = documents.stream()
-                    .mapToInt(document -> document.source().length + 1)
-                    .max()
-                    .orElseThrow();
-            nextWindowSize = Math.clamp(TARGET_WINDOW_BYTES / largestBytes, 1, Math.min(MAX_WINDOW_SIZE, 2 * size));
+            window = readIds(windowStart, isDescending ? position + 1 : Math.min(documentCount, position + size));
+            nextWindowSize = Math.min(MAX_WINDOW_SIZE, 2 * size);
         }
         return window.get(position - windowStart);
+    }
+
+    private List<BytesRef> readIds(int start, int end) {
+        List<BytesRef> ids = new ArrayList<>(end - start);
+        while (start + ids.size() < end) {
+            context.getTask().checkActive();
+            for (StoredDocument document :
+                    StoredDocument.loadChunk(documentLoader, seqNos.values, start + ids.size(), end)) {
+                ids.add(new BytesRef(document.operation().getId()));
+            }
+        }
+        return ids;
     }
 }

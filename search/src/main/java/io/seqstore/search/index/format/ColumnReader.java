@@ -296,10 +296,8 @@ public final class ColumnReader {
             for (int index = 0; index < count; index++) {
                 matches |= (ordinals.contains((int) getValueInBlock(startInBlock + index)) ? 1L : 0L) << index;
             }
-        } else if (ordinals.members() != null) {
-            matches = matchMembers(startInBlock, count, ordinals.members().getBits());
         } else {
-            matches = matchPackedWord(startInBlock, count, packLower(lower), packUpper(upper));
+            matches = matchPackedValues(startInBlock, count, ordinals, lower, upper);
         }
         return matches & SegmentInput.getMask(count);
     }
@@ -307,6 +305,10 @@ public final class ColumnReader {
     /** As {@link #matchGroup}, for the groups from {@code startGroup} to before {@code endGroup}, which are in one block. */
     void matchGroups(int startGroup, int endGroup, OrdinalSet ordinals, long[] target) {
         moveToBlock(startGroup << GROUP_SHIFT);
+        if (encoding == RUNS_ENCODING && bitWidth > 0) {
+            matchRunGroups(startGroup, endGroup, ordinals, target);
+            return;
+        }
         int group = startGroup;
         long delta = ordinals.minimum() - minimum;
         if (ordinals.size() == 1
@@ -322,6 +324,42 @@ public final class ColumnReader {
         for (; group < endGroup; group++) {
             target[group - startGroup] = matchGroup(group, ordinals);
         }
+    }
+
+    /** Matches the values of 64 runs at a time, and then extends the bit of each run over its values. */
+    private void matchRunGroups(int startGroup, int endGroup, OrdinalSet ordinals, long[] target) {
+        long lower = Math.max(ordinals.minimum(), minimum);
+        long upper = Math.min(ordinals.maximum(), getStoredMaximum(blockIndex));
+        int end = Math.min(valueCount, endGroup << GROUP_SHIFT);
+        int runCount = findRun((end - 1) & (BLOCK_SIZE - 1)) + 1;
+        long[] runMatches = new long[Math.ceilDiv(runCount, Long.SIZE) + 1];
+        for (int run = 0; run < runCount && lower <= upper; run += Long.SIZE) {
+            runMatches[run >>> 6] = matchPackedValues(run, Math.min(Long.SIZE, runCount - run), ordinals, lower, upper);
+        }
+        for (int group = startGroup; group < endGroup; group++) {
+            int startInBlock = (group << GROUP_SHIFT) & (BLOCK_SIZE - 1);
+            int run = findRun(startInBlock);
+            long runBits = (runMatches[run >>> 6] >>> run) | (runMatches[(run >>> 6) + 1] << 1 << ~run);
+            // The result changes at these bits, so it is their prefix sum modulo 2.
+            long matches = Long.expand(runBits ^ (runBits << 1), getRunStarts(startInBlock));
+            for (int distance = 1; distance < Long.SIZE; distance *= 2) {
+                matches ^= matches << distance;
+            }
+            target[group - startGroup] =
+                    matches & SegmentInput.getMask(Math.min(Long.SIZE, end - (group << GROUP_SHIFT)));
+        }
+    }
+
+    /** {@code lower} and {@code upper} are the bounds of {@code ordinals} within those of the block. */
+    private long matchPackedValues(int packedIndex, int count, OrdinalSet ordinals, long lower, long upper) {
+        return ordinals.members() != null
+                ? matchMembers(packedIndex, count, ordinals.members().getBits())
+                : matchPackedWord(packedIndex, count, packLower(lower), packUpper(upper));
+    }
+
+    /** The first value of the group counts as a start. */
+    private long getRunStarts(int startInBlock) {
+        return data.getLong(runGroupsOffset + (startInBlock >>> GROUP_SHIFT) * RUN_GROUP_BYTES) | 1;
     }
 
     /** Compares the lanes of full groups with {@code packedValue}. One load has eight values, or four above 8 bits. */
@@ -368,8 +406,7 @@ public final class ColumnReader {
     private long matchRuns(int startInBlock, OrdinalSet ordinals) {
         int run = findRun(startInBlock);
         long matches = 0;
-        long runStarts = data.getLong(runGroupsOffset + (startInBlock >>> GROUP_SHIFT) * RUN_GROUP_BYTES) | 1;
-        for (; runStarts != 0; runStarts &= runStarts - 1) {
+        for (long runStarts = getRunStarts(startInBlock); runStarts != 0; runStarts &= runStarts - 1) {
             long laterBits = -Long.lowestOneBit(runStarts);
             matches = (matches & ~laterBits) | (ordinals.contains((int) getPackedValue(run++)) ? laterBits : 0);
         }

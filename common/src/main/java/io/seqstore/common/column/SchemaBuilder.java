@@ -106,6 +106,11 @@ final class SchemaBuilder {
         return skeleton;
     }
 
+    /** Returns the skeleton of a source of no bytes. */
+    int internEmptySkeleton() {
+        return internSkeleton(new int[] {internFragment(Schema.NO_COLUMN, NO_NAME, 0, 0)}, 1);
+    }
+
     /** Callers must not modify the array. */
     int[] getSkeleton(int skeleton) {
         return skeletons.get(skeleton);

@@ -7,6 +7,9 @@ public final class SplitSources {
     /** A longer source stays a row. It gains nothing from its neighbors, and splitting it could take several times its size. */
     public static final int MAX_SOURCE_BYTES = 256 << 10;
 
+    /** Stands for a source of no bytes, as a delete has, in {@link #selectRows}. */
+    public static final int EMPTY_ROW = -1;
+
     static final int ROW_INTS = 4;
 
     // The fields of a row in `rows`.
@@ -92,6 +95,10 @@ public final class SplitSources {
         for (int index = 0; index < selectedRows.length; index++) {
             int from = ROW_INTS * selectedRows[index];
             int to = ROW_INTS * index;
+            if (selectedRows[index] == EMPTY_ROW) {
+                selected[to + SKELETON] = selectedSchema.internEmptySkeleton();
+                continue;
+            }
             selected[to + SKELETON] = importer.importSkeleton(rows[from + SKELETON]);
             selected[to + FIRST_VALUE] = rows[from + FIRST_VALUE];
             selected[to + SOURCE_START] = rows[from + SOURCE_START];

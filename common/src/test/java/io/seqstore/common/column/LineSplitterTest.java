@@ -15,6 +15,8 @@ import java.util.Random;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LineSplitterTest {
     private static final String[] LINE_ENDS = {"\n", "\r\n", " \n", "\r\r\n", "\r \n"};
@@ -127,15 +129,16 @@ class LineSplitterTest {
                 .doesNotContain("other");
     }
 
-    @Test
-    void knownAndOtherSourcesShareABlock() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void knownAndOtherSourcesShareABlock(boolean hasDeletes) {
         String source = "{\"text\":\"a value of some length\"}";
         SplitSources known = splitBody((source + '\n').repeat(1000), 64);
         for (int otherIndex : new int[] {-1, 0, 700}) {
             SourceAppender appender = SourceAppender.ofColumns(known.getSourceBytes(), known);
             List<String> expected = new ArrayList<>(Collections.nCopies(1000, source));
             for (int row = 0; row < 1000; row++) {
-                int length = row == otherIndex ? 5 : source.length();
+                int length = row == otherIndex ? 5 : hasDeletes && row % 9 == 0 ? 0 : source.length();
                 expected.set(row, source.substring(0, length));
                 assertThat(appender.addSource(known.getBuffer(), known.getSourceOffset(row), length))
                         .isEqualTo(row);

@@ -436,7 +436,14 @@ final class FaultScenario implements AutoCloseable {
     private Map<String, Long> checkHistory(boolean fileCopyAllowed) throws Exception {
         stopWorkload();
         assertThat(cluster.getNodes()).as("nodes that exited").allMatch(node -> cluster.isRunning(node.name()));
-        History history = FinalReader.appendFinalReads(History.read(historyFile), getUrls());
+        History history;
+        try {
+            history = FinalReader.appendFinalReads(History.read(historyFile), getUrls());
+        } catch (RuntimeException | AssertionError failure) {
+            // A deadlocked node logs nothing.
+            cluster.saveThreadDumps();
+            throw failure;
+        }
         Violations violations = HistoryChecker.checkHistory(history, fileCopyAllowed);
         Map<String, Long> counts = HistoryChecker.countEvents(history);
         String report = counts + "\n" + violations;

@@ -275,6 +275,24 @@ public final class TestCluster implements AutoCloseable {
         return processes.findProcess(getNode(name)).orElseThrow().pid();
     }
 
+    /** Writes the stacks and locks of every thread, virtual ones included, of each running node to the output directory. */
+    public void saveThreadDumps() throws IOException, InterruptedException {
+        String jcmd = Path.of(System.getProperty("java.home"), "bin", "jcmd").toString();
+        for (LocalNode node : getNodes()) {
+            if (isRunning(node.name()) && !pausedNodeNames.contains(node.name())) {
+                String pid = Long.toString(getProcessId(node.name()));
+                Path file = getOutputDirectory()
+                        .resolve(node.name() + ".threads.txt")
+                        .toAbsolutePath();
+                Process process = new ProcessBuilder(jcmd, pid, "Thread.dump_to_file", file.toString())
+                        .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                        .start();
+                process.waitFor(STATUS_REQUEST_TIMEOUT);
+                process.destroyForcibly();
+            }
+        }
+    }
+
     private void sendSignal(String name, String signal) throws IOException, InterruptedException {
         long pid = getProcessId(name);
         int exitCode = new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)

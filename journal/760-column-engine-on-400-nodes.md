@@ -50,3 +50,7 @@ The promise checker recorded 285,000 log writes and 29,000 register writes besid
 | 991 removals | 880 were on eight machines, in bursts. |
 | `create-aot-cache` failed on 4 of 103 machines | Its temporary cluster was above the high watermark. |
 | A node ended with `OutOfMemoryError` at 6 GB | In a discarded run it was the only one below the watermark, and got a copy of nearly every shard. Nothing bounded what 39 primaries' nodes sent to it together. |
+
+## The highest rate
+
+The goal is 10M documents/s on 100 machines. How far is the engine from it, and is the limit its CPU or the network's?

@@ -54,3 +54,19 @@ The promise checker recorded 285,000 log writes and 29,000 register writes besid
 ## The highest rate
 
 The goal is 10M documents/s on 100 machines. How far is the engine from it, and is the limit its CPU or the network's?
+
+Commit 1e270c6e took **12.1M documents/s** in one closed-loop run without a fault; [scaling](../docs/scaling.md#the-highest-rate) has the figures. I expected less than 10M, from the 20 µs of `dense`. With full turns,
+1,200 shards and few searches, a document took about 15 µs. The machines were still a quarter idle, so the 1,200 connections may have been the limit.
+
+| Cores of 96 machines | |
+|---|---|
+| Parsing, encoding and verifying requests | 44 |
+| Indexing and tails | 47 |
+| Sealing | 22 |
+| Shard loops, HTTP and transport | 27 |
+| WAL and flushes | 8 |
+| Compilers; searches; collector | 7; 4; 3 |
+| All threads of the nodes | 170 |
+| The rest of the machines, mostly networking | 95 |
+
+Searches waited for indexing: 555 of the median's 580 ms. The first report lacked four generators, because their logs had not been unpacked; the sum of the generators' own counts showed that.

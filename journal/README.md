@@ -204,6 +204,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [710 A fixed heap](710-fixed-heap.md) | The long pauses were page faults of a growing heap. |
 | [711 The fixed cost of a small shard request](711-small-shard-requests.md) | Replicas answer on the primary's connection. |
 | [712 Bounding the heap of an overloaded replica](712-bounding-the-heap-of-an-overloaded-replica.md) | A node bounds the batches that it holds from all primaries together. |
+| [715 Sealing under overwrites](715-sealing-under-overwrites.md) | A pause after a compaction saves a fifth of the CPU of overwrites. |
 | [720 A primary resigns only to a better successor](720-resignation-needs-a-better-successor.md) | If all links are slow, nothing moves. |
 | [721 A restarted node warms up before it gets primaries](721-warm-up-before-primaries.md) | Search p99 in a rolling restart fell from about 25 s to 2 s. |
 | [730 Omitting idle indices](730-idle-indices.md) | Primaries declare time bounds, and a search polls the nodes. |
@@ -215,6 +216,8 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [755 ES\|QL as one search](755-esql.md) | The plan runs as a collector of the query phase. |
 | [760 The column engine on 400 nodes](760-column-engine-on-400-nodes.md) | On the same machines it answers faster than 0.3.0, for about as much CPU. |
 | [761 A live tail by sequence numbers](761-live-tail.md) | A search after a cursor replaces the time window. |
+| [780 Counting in bulk](780-searches-in-bulk.md) | High-cardinality groups merge sorted terms; cheap searches remain slower than in 0.3.0. |
+| [785 Announcing deletions of API keys by owner](785-announcing-key-deletions-by-owner.md) | A repeated deletion also reaches a node that was cut off. |
 
 ## Bugs of 0.3.0 and later
 

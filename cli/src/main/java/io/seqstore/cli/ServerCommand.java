@@ -50,6 +50,7 @@ final class ServerCommand implements Callable<Integer> {
                         "shutdown-hook"));
         // The JDK reads its time zones once, and could not during a shortage of file descriptors.
         var _ = ZoneRulesProvider.getVersions("UTC");
+        CarrierWatchdog.start();
         ServerSupervisor supervisor = new ServerSupervisor(new Settings(values));
         stopAction.set(supervisor::stopBeforeExit);
         // A healthy process ends through a signal, which runs the hook.

@@ -96,3 +96,5 @@ Indexing takes as long as before. The lowest of eight runs on 200,000 documents,
 - One number with an exponent turns its sealed column into text, so the omitted blocks among those 32,768 rows are parsed. That was not timed.
 - Numbers in the unsealed group of a shard need one directory per request.
 - Fields that only some documents have still store the document of each value, also where a key has the same list.
+
+A later run on an idle machine with eight cores gave 79.0 and 24.9 bytes, with an index of 34.6 for the reference corpus. The cause of the difference was not found. One candidate is that more indexing threads each get less memory, and write segments that are too small for hashed tokens.

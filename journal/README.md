@@ -218,6 +218,7 @@ One file per design decision, with its options, numbers and wrong guesses. Curre
 | [761 A live tail by sequence numbers](761-live-tail.md) | A search after a cursor replaces the time window. |
 | [780 Counting in bulk](780-searches-in-bulk.md) | High-cardinality groups merge sorted terms; cheap searches remain slower than in 0.3.0. |
 | [785 Announcing deletions of API keys by owner](785-announcing-key-deletions-by-owner.md) | A repeated deletion also reaches a node that was cut off. |
+| [790 Pinned carrier threads](790-pinned-carrier-threads.md) | JDK 25 can deadlock virtual threads during class loading, the probable cause of one hung node. |
 
 ## Bugs of 0.3.0 and later
 

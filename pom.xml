@@ -330,7 +330,7 @@
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
-          <forkCount>0.1C</forkCount>
+          <forkCount>0.2C</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <jqwik.database>${project.build.directory}/jqwik-database</jqwik.database>
@@ -341,6 +341,31 @@
   </build>
 
   <profiles>
+    <!-- -Pfast omits the longest randomized tests. CI runs them. -->
+    <profile>
+      <id>fast</id>
+      <build>
+        <plugins>
+          <plugin>
+            <artifactId>maven-surefire-plugin</artifactId>
+            <configuration>
+              <excludes>
+                <exclude>**/*$*</exclude>
+                <exclude>ControllerClusterTest</exclude>
+                <exclude>FieldLimitPropertyTest</exclude>
+                <exclude>HashedTokensTest</exclude>
+                <exclude>LuceneEquivalenceTest</exclude>
+                <exclude>MixedTypePropertyTest</exclude>
+                <exclude>MutationTest</exclude>
+                <exclude>RandomizedRaftTest</exclude>
+                <exclude>RandomMappingChangeTest</exclude>
+                <exclude>SimulationTest</exclude>
+              </excludes>
+            </configuration>
+          </plugin>
+        </plugins>
+      </build>
+    </profile>
     <!-- Formatter and linters. -Dquick omits them, for the launcher's build. -->
     <profile>
       <id>lint</id>

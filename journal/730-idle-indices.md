@@ -1,7 +1,7 @@
 # Omitting idle indices
 
 A search of a time range polls the nodes, and omits the indices whose primaries have declared bounds outside that range. [666](666-omitting-idle-shards.md) has the problem,
-the rejected options and the first design, and [scaling](../docs/scaling.md#many-tenants) the figures.
+the rejected options and the first design, and [performance](../docs/performance.md#many-tenants) the figures.
 
 ## What became simpler
 

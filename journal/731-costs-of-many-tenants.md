@@ -1,6 +1,6 @@
 # Costs of many tenants
 
-Profiles of `scripts/measure-catalog` and `scripts/measure-tenants` at 20,000 streams, and what was done about each finding. [Scaling](../docs/scaling.md#many-tenants) has the results.
+Profiles of `scripts/measure-catalog` and `scripts/measure-tenants` at 20,000 streams, and what was done about each finding. [Performance](../docs/performance.md#many-tenants) has the results.
 The machine was overloaded throughout, so the shares of the CPU say more than the rates. The gains of the changes were not measured apart.
 
 | Finding | Share of the CPU | Change |

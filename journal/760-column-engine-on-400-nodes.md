@@ -55,7 +55,7 @@ The promise checker recorded 285,000 log writes and 29,000 register writes besid
 
 The goal is 10M documents/s on 100 machines. How far is the engine from it, and is the limit its CPU or the network's?
 
-Commit 1e270c6e took **12.1M documents/s** in one closed-loop run without a fault; [scaling](../docs/scaling.md#the-highest-rate) has the figures. I expected less than 10M, from the 20 µs of `dense`. With full turns,
+Commit 1e270c6e took **12.1M documents/s** in one closed-loop run without a fault, with bulks at 80 ms (p50) and 341 ms (p99). I expected less than 10M, from the 20 µs of `dense`. With full turns,
 1,200 shards and few searches, a document took about 15 µs. The machines were still a quarter idle, so the 1,200 connections may have been the limit.
 
 | Cores of 96 machines | |

@@ -33,4 +33,5 @@ symptoms. A restarted node also has the ingredients: it loads classes while a vi
 `CarrierWatchdog` does the last. It costs one empty virtual thread every 5 s. It also acts if virtual threads wait 5 s for another
 reason, such as overload; the effect of that on throughput is not measured. Remove it once the JDK no longer pins these threads.
 
-A node whose controller-client thread is stalled by anything but its disk still sends heartbeats, and can be given primaries.
+Such a node kept sending heartbeats, because only a wait for the disk counted as a stall of its controller-client thread. Now any task of that thread
+that runs for 8 s does (`MonitoredLoop`). A probe through the queue was rejected: it would take the backlog after a mass failure for a stall, and each absence adds to that backlog.

@@ -54,7 +54,7 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <argLine>-Xmx2g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
-          <forkCount>0.29C</forkCount>
+          <forkCount>0.35C</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
           <systemPropertyVariables>
             <seqstore.home>${project.basedir}/..</seqstore.home>

@@ -63,7 +63,7 @@ def measure_beside_flood(flood_options: str, run: Run) -> Report:
     flood = run.start_bench(
         f"--shared-cluster --index=flood --warmup=0 --duration={run.duration_seconds + 12} {flood_options}"
     )
-    report = measure_load(quiet_options, run)
+    report = measure_load(f"{quiet_options} --request-log={run.timeline_file.with_suffix('.bulk.csv')}", run)
     return report | {
         "alone_latency_ms": alone["latency_ms"],
         "flood_documents_per_second": wait_for_report(flood)["documents_per_second"],

@@ -6,15 +6,19 @@ import statistics
 import time
 import urllib.request
 from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
 from typing import Any
 
-from topology import list_nodes
+from topology import list_nodes, record_event
 
 
-def request_json(options: argparse.Namespace, method: str, path: str, body: Any = None, timeout: float = 120) -> Any:
-    """Ask the last data node, which is outside the first rack."""
+def request_json(
+    options: argparse.Namespace, method: str, path: str, body: Any = None, timeout: float = 120, node_offset: int = 0
+) -> Any:
+    """Ask the data node at node_offset before the last, which is outside the first rack."""
+    nodes = list_nodes(options, "data")
     request = urllib.request.Request(
-        list_nodes(options, "data")[-1].url + path,
+        nodes[-1 - node_offset % len(nodes)].url + path,
         None if body is None else json.dumps(body).encode(),
         {"Content-Type": "application/json"},
         method=method,
@@ -50,6 +54,25 @@ def create_shards(options: argparse.Namespace) -> None:
         request_json(options, "PUT", f"/idle-{index_number}", {"settings": {"number_of_shards": options.shards}})
     wait_for_green(options)
     print(f"created {options.indices * options.shards} shards in {time.monotonic() - start:.1f} s")
+
+
+def create_streams(options: argparse.Namespace) -> None:
+    """Create --streams data streams of --shards shards with one document each, and report the time until green."""
+    template = {"settings": {"number_of_shards": options.shards, "number_of_replicas": 2}}
+    request_json(
+        options, "PUT", "/_index_template/tenant", {"index_patterns": "tenant-*", "data_stream": {}, "template": template}
+    )
+
+    def create_stream(number: int) -> None:
+        document = {"@timestamp": round(time.time() * 1000), "message": f"first line of tenant {number}"}
+        request_json(options, "POST", f"/tenant-{number}/_doc", document, node_offset=number % 64)
+
+    start = time.monotonic()
+    with ThreadPoolExecutor(256) as executor:
+        list(executor.map(create_stream, range(options.streams)))
+    wait_for_green(options)
+    print(f"created {options.streams} streams in {time.monotonic() - start:.1f} s")
+    print(request_json(options, "GET", "/tenant-*/_count"))
 
 
 def monitor_health(options: argparse.Namespace) -> None:
@@ -98,11 +121,17 @@ def measure_usage(options: argparse.Namespace) -> None:
 
 
 def summarize_recoveries(options: argparse.Namespace) -> None:
-    """Sum the latest recoveries of the copies in the first rack, and of all other copies."""
+    """Sum the latest recoveries of the copies in the first rack, and of all other copies, and record their times."""
     columns = ("translog_ops_recovered", "ops_bytes", "bytes_recovered", "ops_rolled_back")
-    rows = request_json(options, "GET", f"/_cat/recovery?format=json&bytes=b&h=target_node,mode,{','.join(columns)}")
+    header = ",".join(("target_node", "mode", "start_time_millis", "time", *columns))
+    rows = request_json(options, "GET", f"/_cat/recovery?format=json&bytes=b&time=ms&h={header}")
     first_rack = {node.name for node in list_nodes(options) if node.rack == "rack-0"}
     for label, in_first_rack in (("rack-0", True), ("other racks", False)):
         selected = [row for row in rows if (row["target_node"] in first_rack) == in_first_rack]
         totals = {column: sum(int(row[column]) for row in selected) for column in columns}
         print(label, json.dumps(totals | {"modes": Counter(row["mode"] for row in selected)}))
+    for node_name in first_rack:
+        replays = [row for row in rows if row["target_node"] == node_name and row["start_time_millis"]]
+        if spans := [(int(row["start_time_millis"]), int(row["time"])) for row in replays]:
+            record_event(options, "catching-up", node_name, min(spans)[0])
+            record_event(options, "in-sync", node_name, max(map(sum, spans)))

@@ -10,6 +10,7 @@ from pathlib import Path
 from typing import NamedTuple
 
 from plot import Panel, Series, write_plot
+from time_usage import HostUsage, format_shares, print_return_phases, print_time_usage
 from topology import list_nodes
 
 LOG_NAMES = ("bulks", "client-id-bulks", "searches")
@@ -81,6 +82,10 @@ def summarize_requests(options: argparse.Namespace, log_name: str, requests: lis
         by_generator[request.generator].append(request)
     p99_values = [get_percentile(group, 99) for group in by_generator.values()]
     figures = ", ".join(f"{name} {get_percentile(requests, value):,.0f}" for name, value in PERCENTILES.items())
+    if log_name != "searches":
+        seconds = (max(request.end_millis for request in requests) - min(r.start_millis for r in requests)) / 1000
+        document_count = sum(int(request.size_or_kind) for request in requests if request.outcome == "ok")
+        print(f"  {log_name}: {document_count:,} documents acknowledged within {seconds:.1f} s")
     print(
         f"  {log_name}: {figures} ms; p99 by generator {min(p99_values):,.0f} to {max(p99_values):,.0f};",
         dict(Counter(request.outcome for request in requests)),
@@ -93,17 +98,34 @@ def summarize_requests(options: argparse.Namespace, log_name: str, requests: lis
         )
 
 
-def print_traces(requests: list[Request], start_millis: int) -> None:
-    """Print the mean spans of the slowest percent, and the requests at some percentiles."""
-    ordered = [request for request in requests if request.outcome != "unreachable"]
-    ordered.sort(key=lambda request: request.latency_millis)
-    slowest = ordered[len(ordered) * 99 // 100 :]
+def get_mean_spans(requests: list[Request]) -> dict[str, int]:
+    """Average the requests whose trace the generator logged."""
+    requests = [request for request in requests if request.trace]
     totals: dict[str, float] = defaultdict(float)
-    for request in slowest:
+    for request in requests:
         totals["client"] += request.latency_millis
         for name, millis in re.findall(r"([\w-]+);dur=([\d.]+)", request.trace):
             totals[name] += float(millis)
-    print("    slowest 1%, mean ms:", {name: round(total / len(slowest)) for name, total in totals.items()})
+    return {"traces": len(requests)} | {name: round(total / len(requests)) for name, total in totals.items()}
+
+
+def print_slowest_hosts(options: argparse.Namespace, requests: list[Request], usage: HostUsage) -> None:
+    """Print the hosts of the primaries or search nodes for which most of the requests waited."""
+    hosts = {node.name: node.host for node in list_nodes(options)}
+    names = (re.search(r'(?:primary|\snode);dur=[\d.]+;desc="?([\w-]+)', request.trace) for request in requests)
+    for host, count in Counter(hosts.get(name[1], name[1]) for name in names if name).most_common(5):
+        shares = f"; in percent: {format_shares(usage[host])}" if host in usage else ""
+        print(f"      {count / len(requests):.0%} waited for {host}{shares}")
+
+
+def print_traces(options: argparse.Namespace, requests: list[Request], start_millis: int, usage: HostUsage) -> None:
+    """Print the mean spans of the middle fifth and of the slowest percent, and the requests at some percentiles."""
+    ordered = [request for request in requests if request.outcome != "unreachable"]
+    ordered.sort(key=lambda request: request.latency_millis)
+    slowest = ordered[len(ordered) * 99 // 100 :]
+    print("    middle fifth, mean ms:", get_mean_spans(ordered[len(ordered) * 2 // 5 : len(ordered) * 3 // 5]))
+    print("    slowest 1%, mean ms:", get_mean_spans(slowest))
+    print_slowest_hosts(options, slowest, usage)
     for percentile in TRACED_PERCENTILES if ordered else ():
         request = ordered[math.ceil(len(ordered) * percentile / 100) - 1]
         second = (request.start_millis - start_millis) / 1000
@@ -168,18 +190,20 @@ def print_report(options: argparse.Namespace) -> None:
     duration = (end_millis - start_millis) // 1000 + 1
     for start, end in [(0, duration), *options.window]:
         print(f"requests due from second {start:.0f} to {end:.0f}")
+        usage = print_time_usage(options, start_millis / 1000 + start, start_millis / 1000 + end)
         for log_name, requests in logs.items():
             selected = [request for request in requests if start <= (request.start_millis - start_millis) / 1000 < end]
             if selected:
                 summarize_requests(options, log_name, selected)
                 if options.traces:
-                    print_traces(selected, start_millis)
+                    print_traces(options, selected, start_millis, usage)
     out_of_sync = {
         second: float(row[2])
         for row in read_rows(options.output_directory, "health.csv")
         if 0 <= (second := (int(row[0]) - start_millis) / 1000) <= duration
     }
     summarize_catch_up(options.output_directory, out_of_sync, start_millis)
+    print_return_phases(options, read_rows(options.output_directory, "events.csv"), start_millis)
     print_intervals(logs, start_millis, duration, options.interval)
     if options.plot:
         write_plot(options.plot, build_panels(logs, start_millis, out_of_sync), duration)

@@ -51,9 +51,9 @@ def list_local_nodes(options: argparse.Namespace) -> list[Node]:
     return nodes[: options.node_limit]
 
 
-def record_event(options: argparse.Namespace, event: str, subject: str) -> None:
+def record_event(options: argparse.Namespace, event: str, subject: str, epoch_millis: int | None = None) -> None:
     with open(options.output_directory / "events.csv", "a") as events:
-        print(round(time.time() * 1000), event, subject, sep=",", file=events)
+        print(epoch_millis or round(time.time() * 1000), event, subject, sep=",", file=events)
 
 
 def get_pid_file(options: argparse.Namespace, node: Node) -> Path:

@@ -6,6 +6,7 @@ import os
 from topology import list_nodes
 
 CLIENT_ID_TRAFFIC_SHARE = 1 / 12
+MIN_NODES_PER_GENERATOR = 20
 
 
 def uses_client_ids(options: argparse.Namespace, generator: int) -> bool:
@@ -43,6 +44,13 @@ def build_mixed_arguments(options: argparse.Namespace) -> dict[str, object]:
     return arguments
 
 
+def select_urls(options: argparse.Namespace, urls: list[str]) -> list[str]:
+    """Give every node equally many generators, and each generator enough nodes that one slow node cannot hold its writers."""
+    max_stride = max(1, len(urls) // MIN_NODES_PER_GENERATOR)
+    stride = max(stride for stride in range(1, max_stride + 1) if options.generators % stride == 0)
+    return urls[options.generator % stride :: stride]
+
+
 def generate_load(options: argparse.Namespace) -> None:
     """Run "seqstore bench" as generator --generator of --generators. The remaining arguments override its options."""
     nodes = list_nodes(options, "data")
@@ -51,7 +59,7 @@ def generate_load(options: argparse.Namespace) -> None:
     output_prefix = options.output_directory / prefix
     log_name = "client-id-bulks" if uses_client_ids(options, options.generator) else "bulks"
     arguments = {
-        "--url": ",".join(urls[options.generator % len(urls) :: options.generators]),
+        "--url": ",".join(select_urls(options, urls)),
         "--index": prefix,
         "--rate": get_rate(options),
         "--node-timeout": 2,

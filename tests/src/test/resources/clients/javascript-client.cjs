@@ -3,6 +3,23 @@ const assert = require("node:assert/strict");
 
 const DOCUMENT_COUNT = 2500;
 
+// The library has no method for _tail, so this sends generic requests.
+async function checkTail(client, index, documents) {
+  await client.indices.create({ index });
+  const readPage = (body) => client.transport.request({ method: "POST", path: `/${index}/_tail`, body });
+  let page = await readPage({});
+  assert.deepEqual(page.hits, []);
+  await client.helpers.bulk({ datasource: documents, onDocument: () => ({ create: { _index: index } }) });
+  const delivered = [];
+  while (delivered.length < documents.length) {
+    page = await readPage({ cursor: page.cursor, size: 1000, wait: "20s" });
+    assert.notEqual(page.hits.length, 0);
+    delivered.push(...page.hits.map((hit) => hit._source));
+  }
+  assert.deepEqual(delivered.sort((left, right) => left.number - right.number), documents);
+  assert.deepEqual((await readPage({ cursor: page.cursor })).hits, []);
+}
+
 async function checkClient(modulePath, url, index) {
   const { Client } = require(modulePath);
   const client = new Client({ node: url });
@@ -40,6 +57,7 @@ async function checkClient(modulePath, url, index) {
     scrolled.push(document);
   }
   assert.deepEqual(scrolled, documents);
+  await checkTail(client, `${index}-tail`, documents);
   await client.close();
 }
 

@@ -2,8 +2,28 @@
 
 import importlib
 import sys
+from typing import Any
 
 DOCUMENT_COUNT = 2500
+
+
+def read_tail_page(client: Any, module_name: str, index: str, body: dict) -> dict:
+    """No library has a method for _tail, so this sends a generic request."""
+    if module_name == "elasticsearch":
+        return client.perform_request("POST", f"/{index}/_tail", headers={"content-type": "application/json"}, body=body).body
+    return client.transport.perform_request("POST", f"/{index}/_tail", body=body)
+
+
+def check_tail(client: Any, module_name: str, index: str) -> None:
+    query = {"match": {"message": "followed"}}
+    page = read_tail_page(client, module_name, index, {"query": query})
+    assert page["hits"] == [], page
+    # Each line has an older timestamp than the one before it.
+    for day in (3, 2, 1):
+        for message in ("followed", "omitted"):
+            client.index(index=index, body={"@timestamp": f"2027-01-0{day}", "message": message})
+        page = read_tail_page(client, module_name, index, {"query": query, "cursor": page["cursor"], "wait": "30s"})
+        assert [hit["_source"] for hit in page["hits"]] == [{"@timestamp": f"2027-01-0{day}", "message": "followed"}], page
 
 
 def check_client(module_name: str, url: str, index: str) -> None:
@@ -40,6 +60,7 @@ def check_client(module_name: str, url: str, index: str) -> None:
         assert client.esql.query(query=query, params=[{"number": 8}], format="csv").body == "number,message\r\n8,línea 8\r\n"
     numbers = sorted(hit["_source"]["number"] for hit in helpers.scan(client, index=index))
     assert numbers == list(range(1, DOCUMENT_COUNT))
+    check_tail(client, module_name, index)
     assert client.indices.delete(index=index)["acknowledged"]
 
 

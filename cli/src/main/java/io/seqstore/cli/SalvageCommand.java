@@ -5,7 +5,7 @@ import io.seqstore.client.RestClient;
 import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.storage.CopySalvage;
-import io.seqstore.storage.StoredOperation;
+import io.seqstore.storage.HistoryOperation;
 import io.seqstore.storage.io.DirectoryLock;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.LocalDisk;
@@ -73,7 +73,7 @@ final class SalvageCommand implements Callable<Integer> {
         return 0;
     }
 
-    private void exportOperation(StoredOperation stored) {
+    private void exportOperation(HistoryOperation stored) {
         Operation operation = stored.operation();
         boolean delete = operation.type() == OperationType.DELETE;
         ObjectNode action = RestClient.MAPPER.createObjectNode();

@@ -31,18 +31,18 @@ public final class MemoryAdvice {
     /** As {@link #adviseRandom(MemorySegment)}, from about {@code startOffset} on. It ignores memory that is not mapped. */
     public static void adviseRandom(MemorySegment mapping, long startOffset) {
         if (mapping.isMapped() && startOffset < mapping.byteSize()) {
-            giveAdvice(mapping.asSlice(startOffset / ALIGNMENT_BYTES * ALIGNMENT_BYTES), POSIX_MADV_RANDOM);
+            applyAdvice(mapping.asSlice(startOffset / ALIGNMENT_BYTES * ALIGNMENT_BYTES), POSIX_MADV_RANDOM);
         }
     }
 
     /** Starts one read of a range of {@code mapping}, or of its part before the end. {@code offset} is a multiple of the page size. */
     public static void prefetchRange(MemorySegment mapping, long offset, long length) {
         if (mapping.isMapped()) {
-            giveAdvice(mapping.asSlice(offset, Math.min(length, mapping.byteSize() - offset)), POSIX_MADV_WILLNEED);
+            applyAdvice(mapping.asSlice(offset, Math.min(length, mapping.byteSize() - offset)), POSIX_MADV_WILLNEED);
         }
     }
 
-    private static void giveAdvice(MemorySegment range, int advice) {
+    private static void applyAdvice(MemorySegment range, int advice) {
         try {
             // A refusal only leaves the read-ahead as it is.
             int _ = (int) POSIX_MADVISE.invokeExact(range, range.byteSize(), advice);

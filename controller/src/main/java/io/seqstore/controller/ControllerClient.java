@@ -11,9 +11,7 @@ import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.InSyncRequest;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataDelta;
-import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
-import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.client.CatchUpTracker;
@@ -21,7 +19,7 @@ import io.seqstore.controller.client.IncarnationFile;
 import io.seqstore.controller.client.LeaderRequests;
 import io.seqstore.controller.client.LinkReportSchedule;
 import io.seqstore.controller.client.MetadataSubscription;
-import io.seqstore.controller.client.PositionQuery;
+import io.seqstore.controller.client.MonitoredLoop;
 import io.seqstore.controller.client.ShardRequestBatcher;
 import io.seqstore.controller.client.UsageSampler;
 import io.seqstore.controller.client.VersionReader;
@@ -32,10 +30,10 @@ import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
-import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.CommandResult;
+import io.seqstore.transport.MessageTypes;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.time.Duration;
@@ -43,8 +41,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentNavigableMap;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
@@ -66,27 +62,20 @@ public final class ControllerClient implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
     private static final Duration COMMAND_TIMEOUT = Duration.ofSeconds(30);
     private static final Duration FETCH_TIMEOUT = Duration.ofSeconds(5);
-    private static final Duration PING_TIMEOUT = Duration.ofSeconds(1);
-    private static final long REGISTRATION_RETRY_MILLIS = 1_000;
     private static final long USAGE_INTERVAL_MILLIS = 5_000;
     private static final long WITNESS_INTERVAL_MILLIS = 1_000;
 
     /** The value of a committed command, with metadata that contains its effect. */
-    private record Committed(long value, ClusterMetadata metadata) {}
+    record Committed(long value, ClusterMetadata metadata) {}
 
-    private interface RegistrationFactory {
-        Command createCommand(long previousIncarnation, boolean positionQueryComplete);
-    }
-
-    private final EventLoop loop;
+    private final MonitoredLoop loop;
     private final EventLoop heartbeatLoop;
     private final EventLoop diskLoop;
     private final CompletableFuture<StoreException> eviction = new CompletableFuture<>();
-    private final Settings settings;
     private final ControllerPorts ports;
     private final Network network;
     private final String nodeName;
-    private final IncarnationFile incarnationFile;
+    private final NodeRegistrar registrar;
     private final WitnessStore witnessStore;
     private final LeaderRequests leaderRequests;
     private final MetadataSubscription subscription;
@@ -109,18 +98,14 @@ public final class ControllerClient implements AutoCloseable {
     private volatile long incarnation;
     private volatile boolean stopping;
 
-    /** By previous incarnation. An attempt to register that follows a committed one finds this process's own. */
-    private final ConcurrentNavigableMap<Long, PositionQuery> positionQueries = new ConcurrentSkipListMap<>();
-
     /** Starts following the metadata. It does not wait for a controller. {@link #close} closes {@code ports}. */
     public ControllerClient(Settings settings, ControllerPorts ports, WitnessStore witnessStore) throws IOException {
-        this.settings = settings;
         this.ports = ports;
         this.witnessStore = witnessStore;
         network = ports.getNetwork();
         nodeName = network.getLocalAddress().name();
-        incarnationFile = new IncarnationFile(ports.getDisk(), ports.getDataDirectory());
-        loop = ports.createEventLoop("controller-client");
+        var incarnationFile = new IncarnationFile(ports.getDisk(), ports.getDataDirectory());
+        loop = new MonitoredLoop(ports.createEventLoop("controller-client"), ports::getMonotonicMillis);
         heartbeatLoop = ports.createEventLoop("heartbeat");
         diskLoop = ports.createEventLoop("controller-client-disk");
         leaderRequests = new LeaderRequests(network, loop);
@@ -134,6 +119,8 @@ public final class ControllerClient implements AutoCloseable {
                 new ShardRequestBatcher(commands -> leaderRequests.sendCommands(commands, COMMAND_TIMEOUT), loop);
         versionReader = new VersionReader(leaderRequests, FETCH_TIMEOUT);
         voterLinks = new VoterLinks(network);
+        registrar =
+                new NodeRegistrar(this, settings, ports, loop, diskLoop, subscription, leaderRequests, incarnationFile);
         subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
         network.registerHandler(
                 MessageTypes.PING,
@@ -170,35 +157,7 @@ public final class ControllerClient implements AutoCloseable {
     public CompletableFuture<Long> registerNode(
             Endpoint httpEndpoint, String diskId, LongSupplier logPosition, LongFunction<List<Long>> processRecorder) {
         durableLogPosition = logPosition;
-        List<String> roles = settings.get(NodeSettings.NODE_ROLES);
-        var descriptor = new NodeDescriptor(
-                nodeName,
-                settings.get(NodeSettings.NODE_RACK),
-                NodeSettings.getHostId(settings),
-                network.getLocalAddress().endpoint(),
-                httpEndpoint,
-                roles.contains("controller"),
-                roles.contains("data"));
-        long processId = ports.getRandom().nextLong();
-        List<Long> unstartedProcessIds = processRecorder.apply(processId);
-        long startPosition = logPosition.getAsLong();
-        return attemptRegistration((previousIncarnation, queryComplete) -> new Command.RegisterNode(
-                        descriptor,
-                        previousIncarnation,
-                        processId,
-                        diskId,
-                        incarnationFile.getIncarnation(),
-                        startPosition,
-                        unstartedProcessIds,
-                        queryComplete))
-                .thenApplyAsync(
-                        committed -> {
-                            incarnationFile.recordIncarnation(committed.value);
-                            long adopted = adoptIncarnation(committed.value);
-                            completePositionQuery(startPosition);
-                            return adopted;
-                        },
-                        diskLoop);
+        return registrar.registerNode(httpEndpoint, diskId, logPosition, processRecorder, this::adoptIncarnation);
     }
 
     /** Returns {@link ClusterMetadata#EMPTY} until a controller has answered. */
@@ -295,7 +254,7 @@ public final class ControllerClient implements AutoCloseable {
 
     /** Commits {@code command} and returns metadata that contains its effect. */
     public CompletableFuture<ClusterMetadata> executeCommand(Command command) {
-        return commitCommand(command, COMMAND_TIMEOUT).thenApply(Committed::metadata);
+        return commitCommand(command).thenApply(Committed::metadata);
     }
 
     /** As {@link #executeCommand}, but at most once, and only if {@code conditions} hold. */
@@ -344,95 +303,7 @@ public final class ControllerClient implements AutoCloseable {
         witnessStore.persistWitness();
     }
 
-    private CompletableFuture<Committed> attemptRegistration(RegistrationFactory commandFactory) {
-        return subscription
-                .waitUntil(metadata -> metadata.getVersion() > 0)
-                .thenCompose(this::verifyDirectoryIsNoCopy)
-                .thenCompose(metadata -> commitRegistration(metadata, commandFactory));
-    }
-
-    /**
-     * Fails if the process that last used this directory still runs in this cluster. The copy lacks that process's later
-     * writes, so it is never trusted again. The leadership tells this cluster from a copy of all its nodes.
-     */
-    private CompletableFuture<ClusterMetadata> verifyDirectoryIsNoCopy(ClusterMetadata metadata) {
-        NodeMetadata node = metadata.findNode(nodeName);
-        long diskIncarnation = incarnationFile.getIncarnation();
-        if (node == null
-                || (diskIncarnation != 0 && diskIncarnation != node.incarnation())
-                || node.getAddress().equals(network.getLocalAddress())) {
-            return CompletableFuture.completedFuture(metadata);
-        }
-        return network.request(node.getAddress(), MessageTypes.PING, new WireWriter(0), PING_TIMEOUT)
-                .handleAsync(
-                        (response, failure) -> {
-                            // Release 0.2.0 sends an empty response.
-                            if (failure == null
-                                    && response.hasRemaining()
-                                    && response.readVarLong() == node.incarnation()
-                                    && response.readString().equals(leaderRequests.getLeadershipId())) {
-                                incarnationFile.recordIncarnation(0);
-                                throw StoreException.ofIllegalArgument(
-                                        "path.data is a copy of the directory of node [" + nodeName
-                                                + "], which is running at " + node.transportEndpoint()
-                                                + "; start with an empty path.data and another node.name, or stop that node and copy its directory again");
-                            }
-                            return metadata;
-                        },
-                        diskLoop);
-    }
-
-    private CompletableFuture<Committed> commitRegistration(
-            ClusterMetadata metadata, RegistrationFactory commandFactory) {
-        NodeMetadata previous = metadata.findNode(nodeName);
-        PositionQuery query = positionQueries.computeIfAbsent(
-                previous == null ? 0 : previous.incarnation(),
-                previousIncarnation -> new PositionQuery(network, previousIncarnation));
-        return query.askControllers(metadata)
-                .thenCompose(complete -> commitPreviousPosition(query)
-                        .thenCompose(_ -> commitCommand(
-                                commandFactory.createCommand(query.getPreviousIncarnation(), complete),
-                                COMMAND_TIMEOUT)))
-                .exceptionallyCompose(failure -> {
-                    LOG.warn(
-                            "registration failed and is retried: {}",
-                            StoreException.from(failure).getReason());
-                    return CompletableFuture.completedFuture(commandFactory)
-                            .thenComposeAsync(
-                                    this::attemptRegistration,
-                                    retry -> loop.schedule(REGISTRATION_RETRY_MILLIS, retry));
-                });
-    }
-
-    /** Commits the position with which the registration compares the disk. */
-    private CompletableFuture<?> commitPreviousPosition(PositionQuery query) {
-        long position = query.getHighestPosition();
-        return position == 0
-                ? CompletableFuture.completedFuture(true)
-                : commitCommand(
-                        new Command.RecordLogPosition(nodeName, query.getPreviousIncarnation(), position),
-                        COMMAND_TIMEOUT);
-    }
-
-    /** Asks the controllers that were silent at the registration until they answer, since a sole candidate waits for them. */
-    private void completePositionQuery(long startPosition) {
-        NodeMetadata node = getMetadata().findNode(nodeName);
-        if (node == null
-                || node.incarnation() != incarnation
-                || !node.diskConfirmation().pending()) {
-            return;
-        }
-        PositionQuery query = positionQueries.lowerEntry(incarnation).getValue();
-        query.askControllers(getMetadata())
-                .thenCompose(complete -> complete
-                        ? executeCommand(new Command.CompletePositionQuery(
-                                nodeName, incarnation, query.getHighestPosition() <= startPosition))
-                        : CompletableFuture.completedFuture(getMetadata()))
-                .whenComplete(
-                        (_, _) -> loop.schedule(REGISTRATION_RETRY_MILLIS, () -> completePositionQuery(startPosition)));
-    }
-
-    private long adoptIncarnation(long registeredIncarnation) {
+    private void adoptIncarnation(long registeredIncarnation) {
         incarnation = registeredIncarnation;
         var tracker = new CatchUpTracker(
                 nodeName, incarnation, loop, shardRequests, shardId -> indexBacklog.applyAsLong(shardId));
@@ -448,7 +319,6 @@ public final class ControllerClient implements AutoCloseable {
                         "node_closed_exception",
                         "node [" + nodeName
                                 + "] was removed from the cluster, or another process registered with its name")));
-        return registeredIncarnation;
     }
 
     private void verifyLogPosition(long reportedIncarnation, long reportedPosition) {
@@ -462,14 +332,15 @@ public final class ControllerClient implements AutoCloseable {
         }
     }
 
-    private CompletableFuture<Committed> commitCommand(Command command, Duration timeout) {
-        return leaderRequests.sendCommands(List.of(command), timeout).thenCompose(response -> {
+    CompletableFuture<Committed> commitCommand(Command command) {
+        return leaderRequests.sendCommands(List.of(command), COMMAND_TIMEOUT).thenCompose(response -> {
             long version = response.readVarLong();
             CommandResult result = response.readList(CommandResult::readFrom).getFirst();
             if (result.failure() != null) {
                 throw result.failure();
             }
-            return waitForVersion(version, timeout).thenApply(metadata -> new Committed(result.value(), metadata));
+            return waitForVersion(version, COMMAND_TIMEOUT)
+                    .thenApply(metadata -> new Committed(result.value(), metadata));
         });
     }
 
@@ -487,7 +358,7 @@ public final class ControllerClient implements AutoCloseable {
 
     private void sendHeartbeats() {
         // A primary needs its own thread and the controller-client thread to resign.
-        boolean stalled = shardThreadStalled.getAsBoolean() || subscription.isStalledByDisk();
+        boolean stalled = shardThreadStalled.getAsBoolean() || loop.isStalled();
         if (stalled && !withholdingHeartbeats) {
             LOG.warn("sending no heartbeats while a shard thread or the controller-client thread is stalled");
         }

@@ -2,6 +2,7 @@ package io.seqstore.controller;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.PriorityThreads;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
@@ -51,7 +52,10 @@ final class LocalPorts implements ControllerPorts, Network {
     @Override
     public synchronized EventLoop createEventLoop(String name) {
         var executor = new ScheduledThreadPoolExecutor(
-                1, Thread.ofPlatform().name(name).daemon().factory(), new ThreadPoolExecutor.DiscardPolicy());
+                1,
+                PriorityThreads.wrapFactory(
+                        Thread.ofPlatform().name(name).daemon().factory()),
+                new ThreadPoolExecutor.DiscardPolicy());
         executor.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
         executors.add(executor);
         return new EventLoop() {

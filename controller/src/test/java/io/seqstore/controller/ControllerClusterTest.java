@@ -21,7 +21,6 @@ import io.seqstore.controller.port.ControllerPorts;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ControllerMembership;
-import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataLossReport;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.raft.Raft;
@@ -31,6 +30,7 @@ import io.seqstore.controller.state.Command;
 import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.storage.io.MemoryDisk;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import io.seqstore.transport.Transport;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
@@ -566,6 +566,29 @@ class ControllerClusterTest {
                                 .whenComplete((_, _) -> diskReleased.complete(true)))
                         .succeedsWithin(Duration.ofSeconds(60));
             }
+        }
+    }
+
+    @Test
+    void nodeIsAbsentWhileItsMetadataThreadIsBlocked() throws IOException {
+        Settings settings = cluster.createSettings("d");
+        Files.createDirectories(directory.resolve("d"));
+        CompletableFuture<Boolean> threadReleased = new CompletableFuture<>();
+        try (Transport transport = Transport.start(settings, null);
+                ControllerClient client = ControllerClient.start(settings, transport)) {
+            client.registerNode(transport.getLocalEndpoint(), "d", () -> 0, _ -> List.of())
+                    .join();
+
+            client.addListener((_, _) -> threadReleased.join());
+
+            assertThat(cluster.getClient("a")
+                            .waitForMetadata(
+                                    metadata -> metadata.findNode("d") != null
+                                            && !metadata.getNode("d").isReachable(),
+                                    Duration.ofSeconds(20))
+                            .whenComplete((_, _) -> threadReleased.complete(true)))
+                    .succeedsWithin(Duration.ofSeconds(60));
+            waitUntil(() -> cluster.getClient("a").getMetadata().getNode("d").isReachable());
         }
     }
 

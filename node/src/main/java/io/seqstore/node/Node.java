@@ -23,14 +23,14 @@ import io.seqstore.node.archive.ShardUploader;
 import io.seqstore.node.indexing.IndexingService;
 import io.seqstore.node.indexing.IndexingSettings;
 import io.seqstore.node.indexing.OperationSources;
+import io.seqstore.node.peer.Peers;
+import io.seqstore.node.peer.SilenceMonitor;
 import io.seqstore.node.read.GetService;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.search.SearchSettings;
 import io.seqstore.node.shard.DataNodeSettings;
 import io.seqstore.node.shard.LocalCopies;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardRuntime;
-import io.seqstore.node.shard.SilenceMonitor;
 import io.seqstore.node.snapshot.SnapshotService;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.warmup.PrimaryWarmup;
@@ -122,15 +122,13 @@ public final class Node implements AutoCloseable {
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
-        indexingService.setPauseSource(
-                () -> shards.getPressureMonitor().getLocalPressure().load().paused());
 
         writeService = new WriteService(
                 peers,
                 shards.getLoops(),
                 shards.getLocalCopies(),
                 shards.getPressureMonitor(),
-                new BacklogCharges(peers, shards.getLocalCopies(), indexingService),
+                new BacklogCharges(peers, indexingService),
                 metricsRegistry);
         controller.addListener(writeService::applyMetadata);
         blobStores = new BlobStores(settings, settings.get(SnapshotService.ALLOWED_ROOTS));
@@ -149,7 +147,8 @@ public final class Node implements AutoCloseable {
                 archivedShards,
                 settings.get(NodeSettings.NODE_PROCESSORS));
         resources.push(getService);
-        searchService = new SearchService(settings, peers, shards.getLocalCopies(), indexingService, archivedShards);
+        searchService = new SearchService(
+                settings, peers, shards.getLocalCopies(), indexingService, archivedShards, shards::isPausedAlone);
         resources.push(searchService);
         PrimaryWarmup warmup = new PrimaryWarmup(peers, shards.getLocalCopies(), indexingService, searchService);
         resources.push(warmup);
@@ -202,6 +201,11 @@ public final class Node implements AutoCloseable {
     /** Returns whether a load balancer should send requests to this node. */
     public boolean isReady() {
         return joined && !leaving;
+    }
+
+    /** See {@link ShardRuntime#isPausedAlone}. */
+    public boolean isPausedAlone() {
+        return shards.isPausedAlone();
     }
 
     /** See {@link IndexingService#hasHadPrimaryRole}. */

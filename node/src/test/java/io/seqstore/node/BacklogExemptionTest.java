@@ -3,9 +3,10 @@ package io.seqstore.node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.DerivedIndices;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.node.write.BacklogCharges;
+import io.seqstore.transport.MessageTypes;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -14,17 +15,23 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class BacklogExemptionTest {
-    private static final int UNUSED_MESSAGE_TYPE = 225;
+    /** Only the REST server handles it. */
+    private static final int UNUSED_MESSAGE_TYPE = MessageTypes.NODE_STATISTICS;
 
-    private record FixedBacklog(double ratio, Map<ShardId, Long> operationCounts) implements DerivedIndices {
+    private record FixedBacklog(double ratio, Map<Long, Long> weights) implements DerivedIndices {
         @Override
         public double getBacklogRatio() {
             return ratio;
         }
 
         @Override
+        public Map<Long, Long> getBacklogWeights() {
+            return weights;
+        }
+
+        @Override
         public Statistics getStatistics(ShardId shardId) {
-            return new Statistics(0, operationCounts.getOrDefault(shardId, 0L), 0, Statistics.EMPTY.work());
+            throw new UnsupportedOperationException();
         }
 
         @Override
@@ -44,9 +51,10 @@ class BacklogExemptionTest {
             ShardId flood = cluster.createIndex("flood", 1).getShardIds().getFirst();
             ShardId small = cluster.createIndex("small", 1).getShardIds().getFirst();
             List<Node> nodes = cluster.getNodes();
-            BacklogCharges first = createCharges(nodes.get(0), new FixedBacklog(0.01, Map.of(small, 100L)));
+            BacklogCharges first = createCharges(nodes.get(0), new FixedBacklog(0.01, Map.of(small.indexId(), 100L)));
             createCharges(nodes.get(1), new FixedBacklog(0, Map.of()));
-            createCharges(nodes.get(2), new FixedBacklog(0.9, Map.of(flood, 500_000L, small, 100L)));
+            createCharges(
+                    nodes.get(2), new FixedBacklog(0.9, Map.of(flood.indexId(), 500_000L, small.indexId(), 100L)));
 
             assertThat(first.isExempt(small, 90))
                     .as("before the nodes have answered")
@@ -66,9 +74,6 @@ class BacklogExemptionTest {
 
     private static BacklogCharges createCharges(Node node, DerivedIndices backlog) {
         return new BacklogCharges(
-                new Peers(node.getName(), node.getTransport(), node::getMetadata),
-                node.getLocalCopies(),
-                backlog,
-                UNUSED_MESSAGE_TYPE);
+                new Peers(node.getName(), node.getTransport(), node::getMetadata), backlog, UNUSED_MESSAGE_TYPE);
     }
 }

@@ -11,14 +11,15 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.catalog.AliasOptions;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
-import io.seqstore.node.catalog.LifecyclePolicy;
-import io.seqstore.node.catalog.LifecycleService;
-import io.seqstore.node.catalog.RolloverConditions;
-import io.seqstore.node.catalog.RolloverService;
+import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
+import io.seqstore.node.catalog.lifecycle.LifecycleService;
+import io.seqstore.node.catalog.lifecycle.RolloverConditions;
+import io.seqstore.node.catalog.lifecycle.RolloverService;
+import io.seqstore.node.catalog.name.AliasOptions;
+import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.transport.MessageTypes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -44,7 +45,6 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** The first node has the catalog. The test decides whether its peers confirm a metadata version, and with which clock. */
 class CatalogTest {
-    private static final int WAIT_FOR_VERSION_MESSAGE = 120;
     private static final AliasOptions PLAIN_ALIAS = new AliasOptions(null, null);
     private static final Semaphore PEER_REQUESTS = new Semaphore(0);
 
@@ -61,7 +61,7 @@ class CatalogTest {
         catalog = new Catalog(
                 node.getSettings().withValue("cluster.controllers", ""), node.getController(), node.getTransport());
         for (Node peer : cluster.getNodes().subList(1, 3)) {
-            peer.getTransport().registerHandler(WAIT_FOR_VERSION_MESSAGE, message -> {
+            peer.getTransport().registerHandler(MessageTypes.WAIT_FOR_VERSION, message -> {
                 ClusterMetadata metadata = node.getMetadata();
                 message.respondWhenComplete(
                         isConfirmedByPeers.test(metadata)

@@ -4,7 +4,7 @@ import io.seqstore.common.Endpoint;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.settings.Settings;
-import io.seqstore.node.shard.Futures;
+import io.seqstore.node.concurrent.Futures;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;

@@ -105,7 +105,7 @@ public final class ShardHost {
             new TreeMap<ShardId, CopyStore>(context.getPorts().storage().getRecoveredCopies()).forEach(this::addShard);
             context.getPorts().storage().getUnrecoveredShards().forEach(shardId -> addShard(shardId, null));
         }
-        metadata.getShards().forEach(this::addAssignedShard);
+        metadata.getShardsOfNode(config.nodeName()).forEach(this::addAssignedShard);
         // A new LocalShard has read the previous metadata.
         context.setMetadata(metadata);
         shards.values().forEach(LocalShard::applyMetadata);

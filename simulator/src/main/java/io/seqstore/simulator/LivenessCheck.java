@@ -7,6 +7,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.simulator.check.Coverage;
@@ -144,15 +145,24 @@ final class LivenessCheck {
         }
         if (!cluster.getChecker().hasSurvivingCopy(shard)) {
             cluster.getController()
-                    .commitCommand(new Command.PromoteStaleCopy(
-                            shardId,
-                            shard.historyId(),
-                            scheduler.drawElement(cluster.getNodes()).getName()));
+                    .commitCommand(
+                            new Command.PromoteStaleCopy(shardId, shard.historyId(), selectPromotionTarget(shard)));
         } else {
             cluster.getChecker()
                     .findUnprovableSurvivor(shard)
                     .ifPresent(nodeName -> acceptUnprovenCopy(shard, nodeName));
         }
+    }
+
+    /** Returns a random node, unless one runs an unproven last copy: the controller then refuses all others. */
+    private String selectPromotionTarget(ShardMetadata shard) {
+        String randomNodeName = scheduler.drawElement(cluster.getNodes()).getName();
+        PromotionAdvisor advisor = new PromotionAdvisor(cluster.getController().getMetadata(), shard);
+        return cluster.getNodes().stream()
+                .map(SimulatedNode::getName)
+                .filter(advisor::isUnprovenLastCopy)
+                .findAny()
+                .orElse(randomNodeName);
     }
 
     /** The new history is compared with no earlier write, so the copy is checked first. */

@@ -28,7 +28,7 @@ final class RandomWorkload {
     private final double conditionProbability;
     private final double externalVersionProbability;
     private final int maxBurstSize;
-    private final AliasMoves aliasMoves;
+    private final AliasMoveWorkload aliasMoves;
     private final Map<ShardId, LastWrite> lastWrites = new HashMap<>();
 
     private record LastWrite(String id, long seqNo, long term, long version) {}
@@ -45,7 +45,7 @@ final class RandomWorkload {
         conditionProbability = scheduler.drawElement(List.of(0.0, 0.3));
         externalVersionProbability = scheduler.drawElement(List.of(0.0, 0.0, 0.5));
         maxBurstSize = scheduler.drawElement(List.of(2, 5, 10));
-        aliasMoves = new AliasMoves(cluster);
+        aliasMoves = new AliasMoveWorkload(cluster);
     }
 
     /** Schedules a few requests within the next {@code spanMillis}. */

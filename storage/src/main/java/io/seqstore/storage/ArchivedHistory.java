@@ -5,12 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.RemoteFile;
 import io.seqstore.common.batch.Batch;
-import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.replication.port.DocumentVersion;
-import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.storage.history.MetadataCache;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdRun;
@@ -22,7 +20,7 @@ import io.seqstore.storage.io.LocalDisk;
 import io.seqstore.storage.io.MappedFile;
 import io.seqstore.storage.io.OpenFileCache;
 import io.seqstore.storage.segment.BatchLocation;
-import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.segment.HistorySegment;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -33,10 +31,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,7 +42,7 @@ import org.jspecify.annotations.Nullable;
  * description = length:var descriptor count:var (length:var segmentIndex)*
  * </pre>
  */
-public final class ArchivedHistory implements RetainedHistory {
+public final class ArchivedHistory extends AbstractHistory implements RetainedHistory {
     /** A read that ends at its byte limit has prefetched up to this many operations too early. */
     private static final int MAX_PREFETCHED_OPERATION_COUNT = 128;
 
@@ -62,20 +58,20 @@ public final class ArchivedHistory implements RetainedHistory {
 
     private final RemoteFile blob;
     private final Runnable corruptionListener;
-    private final SnapshotDescriptor descriptor;
+    private final FileCopyDescriptor descriptor;
     private final StableHistory content;
-    private final IdentityHashMap<Segment, Long> segmentOffsets = new IdentityHashMap<>();
+    private final IdentityHashMap<HistorySegment, Long> segmentOffsets = new IdentityHashMap<>();
 
-    /** Writes the files of {@code snapshot}, and returns their description. */
-    public static byte[] writeFiles(FileSnapshot snapshot, OutputStream output) throws IOException {
+    /** Writes the files of {@code files}, and returns their description. */
+    public static byte[] writeFiles(FileCopyStream files, OutputStream output) throws IOException {
         List<byte[]> segmentIndices = new ArrayList<>();
-        for (SnapshotDescriptor.Extent extent : SnapshotDescriptor.decodeDescriptor(snapshot.getDescriptor(), DIRECTORY)
+        for (FileCopyDescriptor.Extent extent : FileCopyDescriptor.decodeDescriptor(files.getDescriptor(), DIRECTORY)
                 .listExtents()) {
             boolean isSegmentIndex =
                     !extent.part().equals(extent.file().getParts().getFirst());
             ByteArrayOutputStream segmentIndex = new ByteArrayOutputStream();
             for (long offset = extent.startOffset(); offset < extent.getEndOffset(); ) {
-                byte[] chunk = snapshot.readChunk(offset, COPY_BYTES);
+                byte[] chunk = files.readChunk(offset, COPY_BYTES);
                 output.write(chunk);
                 segmentIndex.write(chunk, 0, isSegmentIndex ? chunk.length : 0);
                 offset += chunk.length;
@@ -85,7 +81,7 @@ public final class ArchivedHistory implements RetainedHistory {
             }
         }
         return new WireWriter()
-                .writeByteArray(snapshot.getDescriptor())
+                .writeByteArray(files.getDescriptor())
                 .writeCollection(segmentIndices, (index, writer) -> writer.writeByteArray(index))
                 .toByteArray();
     }
@@ -101,20 +97,20 @@ public final class ArchivedHistory implements RetainedHistory {
         this.blob = blob;
         this.corruptionListener = corruptionListener;
         WireReader reader = new WireReader(description);
-        descriptor = SnapshotDescriptor.decodeDescriptor(reader.readByteArray(), DIRECTORY);
+        descriptor = FileCopyDescriptor.decodeDescriptor(reader.readByteArray(), DIRECTORY);
         List<byte[]> segmentIndices = reader.readList(WireReader::readByteArray);
-        List<Segment> segments = new ArrayList<>();
+        List<HistorySegment> segments = new ArrayList<>();
         List<IdRun> runs = new ArrayList<>();
-        for (SnapshotDescriptor.Extent extent : descriptor.listExtents()) {
+        for (FileCopyDescriptor.Extent extent : descriptor.listExtents()) {
             Path path = DIRECTORY.resolveDataFile(
                     extent.file().getFileNumber(), extent.part().extension());
             Part part = new Part(path, (offset, length) -> blob.readRange(extent.startOffset() + offset, length));
             if (extent.file() instanceof IdRun run) {
                 runs.add(new IdRun(run.getInfo(), part));
-            } else if (extent.file() instanceof Segment segment
+            } else if (extent.file() instanceof HistorySegment segment
                     && extent.part().equals(segment.getParts().getFirst())) {
                 MappedFile index = new MappedFile(MemorySegment.ofArray(segmentIndices.get(segments.size())), () -> {});
-                segments.add(new Segment(segment.getInfo(), part, new Part(path, index::readBytes)));
+                segments.add(new HistorySegment(segment.getInfo(), part, new Part(path, index::readBytes)));
                 segmentOffsets.put(segments.getLast(), extent.startOffset());
             }
         }
@@ -165,7 +161,8 @@ public final class ArchivedHistory implements RetainedHistory {
             List<Long> batchOffsets = new ArrayList<>();
             List<BatchLocation> locations = new ArrayList<>();
             for (long seqNo : seqNos) {
-                Segment segment = seqNo > coveredSeqNo ? history.getFiles().findCeilingSegment(seqNo) : null;
+                HistorySegment segment =
+                        seqNo > coveredSeqNo ? history.getFiles().findCeilingSegment(seqNo) : null;
                 if (segment != null) {
                     BatchLocation location = segment.readLocation(segment.findCeilingIndex(seqNo));
                     locations.add(location);
@@ -210,47 +207,10 @@ public final class ArchivedHistory implements RetainedHistory {
     }
 
     @Override
-    public long getUnreplayableSeqNo() {
-        return descriptor.files().unreplayableSeqNo();
-    }
-
-    @Override
-    public long getCompactedSeqNo() {
-        return Math.max(descriptor.files().compactedSeqNo(), getUnreplayableSeqNo());
-    }
-
-    @Override
-    public long getLiveDocumentCount() {
-        return descriptor.liveDocumentCount();
-    }
-
-    @Override
-    public List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
-        return callRead(history -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
-    }
-
-    @Override
-    public <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader) {
-        return callRead(history -> reader.apply(history.findCeilingBatch(seqNo)));
-    }
-
-    @Override
-    public @Nullable StoredOperation readOperation(long seqNo) {
-        return readOperations(new long[] {seqNo}, 0).getFirst();
-    }
-
-    @Override
-    public List<@Nullable StoredOperation> readOperations(long[] seqNos, int maxSourceBytes) {
+    public List<@Nullable HistoryOperation> readOperations(long[] seqNos, int maxSourceBytes) {
         long[] prefix = Arrays.copyOf(seqNos, Math.min(seqNos.length, MAX_PREFETCHED_OPERATION_COUNT));
         prefetchOperations(Arrays.stream(prefix).sorted().toArray());
-        return callRead(history -> HistoryReader.readOperations(history, prefix, maxSourceBytes));
-    }
-
-    @Override
-    public long findLatestSeqNo(String id) {
-        return callRead(history -> Optional.ofNullable(history.findVersion(id)))
-                .map(DocumentVersion::seqNo)
-                .orElse(Operation.NO_SEQ_NO);
+        return super.readOperations(prefix, maxSourceBytes);
     }
 
     @Override
@@ -273,16 +233,17 @@ public final class ArchivedHistory implements RetainedHistory {
     @Override
     public void setDerivedData(@Nullable DerivedData derivedData) {}
 
-    @Override
-    public byte[] getDerivedSummary() {
-        return descriptor.files().derivedSummary();
-    }
-
     /** The owner of the blob releases it. */
     @Override
     public void close() {}
 
-    private <T> T callRead(HistoryReader.Read<T> read) {
+    @Override
+    StableHistory getContent() {
+        return content;
+    }
+
+    @Override
+    <T> T callRead(Read<T> read) {
         try {
             return read.readFrom(content);
         } catch (CorruptDataException e) {

@@ -14,8 +14,8 @@ import io.seqstore.storage.idindex.IdRunInfo;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.BatchLocation;
-import io.seqstore.storage.segment.Segment;
-import io.seqstore.storage.segment.SegmentInfo;
+import io.seqstore.storage.segment.HistorySegment;
+import io.seqstore.storage.segment.HistorySegmentInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -30,7 +30,7 @@ import java.util.function.IntFunction;
  * operation had created a document without routing. That assumption counts only if the encoded result has the batch's original checksum,
  * which covers every id, routing and source.
  */
-record BatchMetadataRebuilder(CopyDirectory directory, SegmentInfo segmentInfo, List<IdRunInfo> runInfos) {
+record BatchMetadataRebuilder(CopyDirectory directory, HistorySegmentInfo segmentInfo, List<IdRunInfo> runInfos) {
     /** No other file has the mapping version of a batch, so these are tried. Each matches a wrong batch with a probability of 2^-31. */
     private static final int MAX_MAPPING_VERSION = 1024;
 
@@ -138,7 +138,7 @@ record BatchMetadataRebuilder(CopyDirectory directory, SegmentInfo segmentInfo, 
 
     private List<BatchLocation> readLocations() throws IOException {
         List<BatchLocation> locations = new ArrayList<>();
-        try (Segment segment = new Segment(directory, segmentInfo)) {
+        try (HistorySegment segment = new HistorySegment(directory, segmentInfo)) {
             for (int index = 0; index < segmentInfo.batchCount(); index++) {
                 locations.add(segment.readLocation(index));
             }

@@ -19,14 +19,10 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** Decides when to merge a copy's id runs or compact it, and does so while appends and flushes continue. */
+/** Merges a copy's id runs, and compacts it when its {@link CompactionTrigger} decides so, while appends and flushes continue. */
 final class CopyCompactor {
-    private static final long RECENT_COMPACTION_MILLIS = 60_000;
 
     private static final long RESERVATION_POLL_NANOS = 20_000_000;
-
-    /** A plan reads the metadata of every segment, so the interval between plans grows with their number. */
-    private static final long PLAN_INTERVAL_MILLIS_PER_SEGMENT = 15_000;
 
     private final CopyDirectory directory;
     private final StorageContext context;
@@ -48,15 +44,8 @@ final class CopyCompactor {
     private volatile long expiredTombstoneSeqNo = -1;
     private volatile long measuredObsoleteBytes;
 
-    // Guarded by rewriteLock.
-    private long scannedSeqNo = -1;
-    private long droppableCount;
-    private long planMillis;
-    private long plannedLimitSeqNo = -1;
-    private long plannedLastSeqNo = -1;
-    private boolean lacksSpace;
-    private long requiredFreeBytes;
-    private long lastCompactionMillis = -RECENT_COMPACTION_MILLIS;
+    /** Guarded by {@link #rewriteLock}. */
+    private final CompactionTrigger trigger;
 
     CopyCompactor(
             CopyDirectory directory,
@@ -74,6 +63,7 @@ final class CopyCompactor {
         this.writer = writer;
         this.sealer = sealer;
         reservation = context.diskReservations.createReservation();
+        trigger = new CompactionTrigger(context.config.segmentBytes(), context.config.minCompactionOperationCount());
     }
 
     HistoryLease acquireLease(long seqNo) {
@@ -120,7 +110,7 @@ final class CopyCompactor {
     void runExclusively(CopyGuard.IoAction action) throws IOException {
         rewriteLock.lock();
         try {
-            resetScan();
+            trigger.discardMeasurements();
             sealer.runExclusively(action);
         } finally {
             rewriteLock.unlock();
@@ -136,7 +126,7 @@ final class CopyCompactor {
                 runMutation(() -> runCompaction(nowMillis, /* isForced= */ true));
             } while (history.getFiles().hasUnfinishedCompaction()
                     && history.getFiles().getSizeBytes() < previousBytes);
-            if (lacksSpace || history.getFiles().hasUnfinishedCompaction()) {
+            if (trigger.lacksSpace() || history.getFiles().hasUnfinishedCompaction()) {
                 throw new IOException("the disk lacks the free space to compact " + directory.path());
             }
         });
@@ -151,71 +141,60 @@ final class CopyCompactor {
                     return true;
                 });
                 FaultPoints.hit("compaction.runs_merged");
-                writer.commitMerge(runs, mergedRun);
+                writer.publishMerge(runs, mergedRun);
             }
         });
     }
 
-    /**
-     * Compacts once a third of the operations or bytes can be dropped, so that each costs at most two rewrites.
-     * Soon after another compaction it waits for two thirds, which cost half a rewrite each.
-     */
     void compactIfDue(long nowMillis) {
         runIfUnlocked(() -> {
             FileSet files = history.getFiles();
-            boolean small = files.getSizeBytes() < context.config.segmentBytes() / 4;
-            boolean recentlyCompacted = Math.abs(nowMillis - lastCompactionMillis) < RECENT_COMPACTION_MILLIS;
-            int thirdCount = recentlyCompacted ? 2 : 1;
-            long threshold = Math.max(
-                    small ? context.config.minCompactionOperationCount() : 1,
-                    files.getOperationCount() * thirdCount / 3);
-            long planAgeMillis = Math.abs(nowMillis - planMillis);
-            if (files.segments().isEmpty()
-                    || hasNothingToDrop()
-                    || (lacksSpace && planAgeMillis < RECENT_COMPACTION_MILLIS && !hasRequiredSpace())) {
-                return;
-            }
-            long limitSeqNo = Math.min(
-                    getLimitSeqNo(), files.segments().getLast().getInfo().lastSeqNo());
-            boolean planDue = !small
-                    && planAgeMillis
-                            >= PLAN_INTERVAL_MILLIS_PER_SEGMENT
-                                    * files.segments().size();
-            if ((files.hasUnfinishedCompaction() && getLimitSeqNo() >= files.unreplayableSeqNo())
-                    || canDropOperations(files, limitSeqNo, threshold)
-                    || (planDue
-                            && canReleaseBytes(files, limitSeqNo, files.getSizeBytes() * thirdCount / 3, nowMillis))) {
+            if (!files.segments().isEmpty()
+                    && !hasNothingToDrop()
+                    && trigger.isDue(summarizeHistory(files), new FileProbe(files), nowMillis)) {
                 sealer.runExclusively(() -> runCompaction(nowMillis, /* isForced= */ false));
             }
         });
     }
 
-    private boolean canDropOperations(FileSet files, long limitSeqNo, long minCount) throws IOException {
-        if (history.getObsoleteOperationCount() < minCount) {
-            return false;
-        }
-        scannedSeqNo = Math.max(scannedSeqNo, files.compactedSeqNo());
-        if (limitSeqNo > scannedSeqNo) {
-            Compaction.findDroppable(files, scannedSeqNo + 1, limitSeqNo, seqNo -> droppableCount++);
-            scannedSeqNo = limitSeqNo;
-        }
-        return droppableCount >= minCount && limitSeqNo == scannedSeqNo;
+    private CompactionTrigger.HistorySummary summarizeHistory(FileSet files) {
+        long limitSeqNo = getLimitSeqNo();
+        return new CompactionTrigger.HistorySummary(
+                files.segments().size(),
+                files.getSizeBytes(),
+                files.getOperationCount(),
+                history.getObsoleteOperationCount(),
+                files.compactedSeqNo(),
+                files.segments().getLast().getInfo().lastSeqNo(),
+                limitSeqNo,
+                files.hasUnfinishedCompaction() && limitSeqNo >= files.unreplayableSeqNo());
     }
 
-    private boolean canReleaseBytes(FileSet files, long limitSeqNo, long minBytes, long nowMillis) throws IOException {
-        long lastSeqNo = files.segments().getLast().getInfo().lastSeqNo();
-        // At an unchanged limit nothing more can be released, so the plan measures what the limit retains instead.
-        boolean measuring = !lacksSpace && limitSeqNo == plannedLimitSeqNo;
-        long planSeqNo = measuring ? lastSeqNo : limitSeqNo;
-        if (measuring && lastSeqNo == plannedLastSeqNo) {
-            return false;
+    private final class FileProbe implements CompactionTrigger.Probe {
+        private final FileSet files;
+
+        FileProbe(FileSet files) {
+            this.files = files;
         }
-        planMillis = nowMillis;
-        plannedLimitSeqNo = limitSeqNo;
-        plannedLastSeqNo = planSeqNo;
-        long releasedBytes = createPlan(files, planSeqNo).estimateObsoleteBytes();
-        measuredObsoleteBytes = Math.max(measuredObsoleteBytes, releasedBytes);
-        return !measuring && releasedBytes >= minBytes;
+
+        @Override
+        public long countDroppableOperations(long fromSeqNo, long toSeqNo) throws IOException {
+            long[] count = {0};
+            Compaction.findDroppable(files, fromSeqNo, toSeqNo, _ -> count[0]++);
+            return count[0];
+        }
+
+        @Override
+        public long estimateObsoleteBytes(long limitSeqNo) throws IOException {
+            long obsoleteBytes = createPlan(files, limitSeqNo).estimateObsoleteBytes();
+            measuredObsoleteBytes = Math.max(measuredObsoleteBytes, obsoleteBytes);
+            return obsoleteBytes;
+        }
+
+        @Override
+        public long getMaxOutputBytes() throws IOException {
+            return CopyCompactor.this.getMaxOutputBytes();
+        }
     }
 
     private CompactionPlan createPlan(FileSet files, long limitSeqNo) throws IOException {
@@ -223,29 +202,21 @@ final class CopyCompactor {
                 files,
                 limitSeqNo,
                 context.config.segmentBytes(),
-                context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0) ? context.config.sealingPolicy() : null,
+                context.canWriteColumnFormat() ? context.config.sealingPolicy() : null,
                 guard::checkNotCancelled);
     }
 
     /** Records and returns whether {@code outputBytes} fit. A full disk would fail the log of every copy. */
     private boolean checkFreeSpace(long outputBytes) throws IOException {
-        requiredFreeBytes = outputBytes + context.config.walBytes();
-        lacksSpace = !hasRequiredSpace();
-        return !lacksSpace;
+        return trigger.checkOutputFits(outputBytes, getMaxOutputBytes());
     }
 
     private long getMaxOutputBytes() throws IOException {
         return directory.disk().getUsableBytes(directory.path()) - context.config.walBytes();
     }
 
-    private boolean hasRequiredSpace() throws IOException {
-        return directory.disk().getUsableBytes(directory.path()) >= requiredFreeBytes;
-    }
-
     private void runCompaction(long nowMillis, boolean isForced) throws IOException {
-        resetScan();
-        planMillis = nowMillis;
-        lacksSpace = false;
+        trigger.recordAttempt(nowMillis);
         if (hasNothingToDrop() || getLimitSeqNo() <= history.getFiles().compactedSeqNo()) {
             writer.flush();
             return;
@@ -278,7 +249,7 @@ final class CopyCompactor {
             if (!context.hasFeatureLevel(Release.FEATURE_LEVEL_0_3_0) || !plan.restrictOutput(getMaxOutputBytes())) {
                 return;
             }
-            lacksSpace = false;
+            trigger.clearLackOfSpace();
         }
         Compaction compaction =
                 new Compaction(input.files(), plan, limitSeqNo, expiredTombstoneSeqNo, guard::checkNotCancelled);
@@ -295,7 +266,7 @@ final class CopyCompactor {
         FaultPoints.hit("compaction.after_manifest");
         guard.getReclaimer().retireFiles(compaction.getReplacedFiles(), true);
         if (!plan.isPartial()) {
-            lastCompactionMillis = nowMillis;
+            trigger.recordCompletion(nowMillis);
             context.compactionCount.increment();
             if (!isForced) {
                 sealer.recordCompaction();
@@ -357,12 +328,5 @@ final class CopyCompactor {
         } finally {
             reservation.close();
         }
-    }
-
-    private void resetScan() {
-        scannedSeqNo = -1;
-        droppableCount = 0;
-        plannedLimitSeqNo = -1;
-        plannedLastSeqNo = -1;
     }
 }

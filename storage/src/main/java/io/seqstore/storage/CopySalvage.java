@@ -12,8 +12,8 @@ import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.OpenFileCache;
-import io.seqstore.storage.segment.Segment;
-import io.seqstore.storage.segment.SegmentScanner;
+import io.seqstore.storage.segment.HistorySegment;
+import io.seqstore.storage.segment.HistorySegmentScanner;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WalRecord;
 import io.seqstore.storage.wal.WalVisitor;
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
 /** Reads every intact operation of a corrupt or detached copy. It trusts only checksums, and changes no file of the copy. */
 public final class CopySalvage {
     private final ShardId shardId;
-    private final Consumer<StoredOperation> operationConsumer;
+    private final Consumer<HistoryOperation> operationConsumer;
     private final Consumer<byte[]> sourceConsumer;
     private final Consumer<String> damageListener;
     private final SourceReader sourceReader = new SourceReader();
@@ -40,7 +40,7 @@ public final class CopySalvage {
 
     private CopySalvage(
             ShardId shardId,
-            Consumer<StoredOperation> operationConsumer,
+            Consumer<HistoryOperation> operationConsumer,
             Consumer<byte[]> sourceConsumer,
             Consumer<String> damageListener) {
         this.sourceConsumer = sourceConsumer;
@@ -66,7 +66,7 @@ public final class CopySalvage {
             Disk disk,
             Path copyPath,
             long fromSeqNo,
-            Consumer<StoredOperation> operationConsumer,
+            Consumer<HistoryOperation> operationConsumer,
             Consumer<byte[]> sourceConsumer,
             Consumer<String> damageListener)
             throws IOException {
@@ -124,17 +124,17 @@ public final class CopySalvage {
             damageListener.accept("cannot read the manifest, so all segment files are read: " + e.getMessage());
         }
         if (manifest == null) {
-            for (SegmentScanner scanner : SegmentScanner.listAllFiles(directory)) {
+            for (HistorySegmentScanner scanner : HistorySegmentScanner.listAllFiles(directory)) {
                 scanner.scanBatches(nextSeqNo, (_, _) -> false, this::readBatch, sourceConsumer, damageListener);
             }
             return 0;
         }
-        for (Segment segment : manifest.files().segments()) {
+        for (HistorySegment segment : manifest.files().segments()) {
             var rebuilder = new BatchMetadataRebuilder(
                     directory,
                     segment.getInfo(),
                     manifest.files().runs().stream().map(IdRun::getInfo).toList());
-            SegmentScanner.of(directory, segment.getInfo())
+            HistorySegmentScanner.of(directory, segment.getInfo())
                     .scanBatches(
                             nextSeqNo, rebuilder::rebuildMetadata, this::readBatch, sourceConsumer, damageListener);
         }
@@ -196,7 +196,7 @@ public final class CopySalvage {
     private void readBatch(Batch batch) {
         for (int index = batch.findCeilingIndex(nextSeqNo); index < batch.getOperationCount(); index++) {
             try {
-                operationConsumer.accept(HistoryReader.extractOperation(batch, index, sourceReader));
+                operationConsumer.accept(AbstractHistory.extractOperation(batch, index, sourceReader));
             } catch (CorruptDataException e) {
                 reportLostOperation(batch, index, e);
             }

@@ -1,7 +1,6 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
-import io.seqstore.common.Release;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.storage.SealedBatchSource.Offer;
@@ -13,8 +12,8 @@ import io.seqstore.storage.history.SealingPolicy.Action;
 import io.seqstore.storage.history.SealingPolicy.Group;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.io.CopyDirectory;
-import io.seqstore.storage.segment.Segment;
-import io.seqstore.storage.segment.SegmentAppender;
+import io.seqstore.storage.segment.HistorySegment;
+import io.seqstore.storage.segment.HistorySegmentAppender;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -102,7 +101,7 @@ final class CopySealer {
 
     /** Makes the copy idle until its next write. It does not wait for the step that this can make due. Thread-safe. */
     void markIdle() {
-        if (context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
+        if (context.canWriteColumnFormat()) {
             markedCheckpoint = log.getGlobalCheckpoint();
         }
     }
@@ -165,7 +164,7 @@ final class CopySealer {
             if (batch.getFirstSeqNo() < request.fromSeqNo() || batch.getEncodedLength() > request.maxBytes()) {
                 return new Offer(batch.getLastSeqNo(), null);
             }
-            return readOffer(request.fromSeqNo(), batch.getLastSeqNo());
+            return readOffer(request, batch.getLastSeqNo());
         });
     }
 
@@ -179,19 +178,25 @@ final class CopySealer {
                 && batch.getFirstSeqNo() == request.fromSeqNo()
                 && batch.getLastSeqNo() == request.checkpoint()
                 && batch.getEncodedLength() <= request.maxBytes()) {
-            return readOffer(request.fromSeqNo(), request.checkpoint());
+            return readOffer(request, request.checkpoint());
         }
         return isSettled ? Offer.NONE : Offer.PENDING;
     }
 
     /** A compaction may have replaced the batch since it was found. */
-    private Offer readOffer(long fromSeqNo, long toSeqNo) throws IOException {
-        List<Batch> batches = history.readBatches(fromSeqNo, toSeqNo, 1);
-        return batches.isEmpty() ? Offer.PENDING : new Offer(batches.getFirst().getLastSeqNo(), batches.getFirst());
+    private Offer readOffer(Request request, long toSeqNo) throws IOException {
+        List<Batch> batches = history.readBatches(request.fromSeqNo(), toSeqNo, 1);
+        if (batches.isEmpty()) {
+            return Offer.PENDING;
+        }
+        Batch batch = batches.getFirst();
+        return request.mayShareInputs()
+                ? new Offer(batch.getLastSeqNo(), context.sharedRanges.createDelta(batch))
+                : Offer.ofWholeBatch(batch);
     }
 
     private boolean runGuardedStep(long nowMillis, boolean isForced) {
-        if (!context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
+        if (!context.canWriteColumnFormat()) {
             return false;
         }
         Step step = new Step(nowMillis, isForced);
@@ -218,6 +223,13 @@ final class CopySealer {
             });
         }
         return group;
+    }
+
+    private enum Adoption {
+        ADOPTED,
+        REFUSED,
+        /** This copy lacks bytes that the offer omits. */
+        INCOMPLETE
     }
 
     /** Writes sealed batches until less than one group remains of the segment that it reads, and publishes them together. */
@@ -253,7 +265,7 @@ final class CopySealer {
                 settledCheckpoint = !isForced && (first == null || isIdle) ? observedCheckpoint : NOT_SETTLED;
                 return;
             }
-            Segment input = history.getFiles().findCeilingSegment(first.lastSeqNo());
+            HistorySegment input = history.getFiles().findCeilingSegment(first.lastSeqNo());
             long maxOutputBytes = first.size().encodedBytes() + (input == null ? 0 : input.getSizeBytes());
             // A full disk would fail the log of every copy.
             long freeBytes = directory.disk().getUsableBytes(directory.path()) - context.config.walBytes();
@@ -266,7 +278,7 @@ final class CopySealer {
             int sealedCount = files.countSealedSegments();
             // Sealed batches extend the last sealed segment. A merged one starts a segment, which a later step deletes.
             int startIndex = action == Action.SEAL ? Math.max(0, sealedCount - 1) : sealedCount;
-            try (SegmentAppender appender = new SegmentAppender(
+            try (HistorySegmentAppender appender = new HistorySegmentAppender(
                     output.getDirectory(),
                     files.segments().subList(startIndex, sealedCount),
                     context.config.segmentBytes(),
@@ -293,7 +305,7 @@ final class CopySealer {
             writer.flushIfReleasingSpace();
         }
 
-        private void writeGroups(Group first, Action action, long inputEndSeqNo, SegmentAppender appender)
+        private void writeGroups(Group first, Action action, long inputEndSeqNo, HistorySegmentAppender appender)
                 throws IOException {
             Group current = first;
             while (writeGroup(current, action, appender)) {
@@ -306,21 +318,20 @@ final class CopySealer {
         }
 
         /** Advances {@link #lastSeqNo}, to the end of the group or of the encoder's batch. Returns false to wait for that batch. */
-        private boolean writeGroup(Group current, Action action, SegmentAppender appender) throws IOException {
+        private boolean writeGroup(Group current, Action action, HistorySegmentAppender appender) throws IOException {
             guard.checkNotCancelled();
             boolean isFinished = current.state() == SealingPolicy.State.FINISHED;
-            Offer offer = isFinished ? Offer.NONE : fetchOffer(current, action);
+            Offer offer = isFinished ? Offer.NONE : fetchOffer(current, action, /* mayShareInputs= */ true);
+            Adoption adoption = adoptOffer(offer, action, appender);
+            if (adoption == Adoption.INCOMPLETE) {
+                offer = fetchOffer(current, action, /* mayShareInputs= */ false);
+                adoption = adoptOffer(offer, action, appender);
+            }
+            if (adoption == Adoption.ADOPTED) {
+                return true;
+            }
             if (offer.lastSeqNo() < 0 && !isForced && !hasEncoderTimedOut()) {
                 return false;
-            }
-            // A merge that resulted in an unsealed batch would be due again at once.
-            if (offer.batch() != null
-                    && (action == Action.SEAL || offer.batch().isSealed())
-                    && holdsSameOperations(offer.batch())) {
-                appender.appendUnchanged(offer.batch());
-                lastSeqNo = offer.batch().getLastSeqNo();
-                context.adoptedOperationCount.add(offer.batch().getOperationCount());
-                return true;
             }
             // Ending where the encoder's batch ends lets this copy adopt the next one.
             long endSeqNo = offer.lastSeqNo() > lastSeqNo && offer.lastSeqNo() < current.lastSeqNo()
@@ -340,13 +351,14 @@ final class CopySealer {
             return true;
         }
 
-        private Offer fetchOffer(Group current, Action action) {
+        private Offer fetchOffer(Group current, Action action, boolean mayShareInputs) {
             boolean isMerge = action == Action.MERGE;
             Request request = new Request(
                     lastSeqNo + 1,
                     isMerge ? current.lastSeqNo() : log.getGlobalCheckpoint(),
                     (int) policy.limit().encodedBytes(),
-                    isMerge);
+                    isMerge,
+                    mayShareInputs);
             Offer offer = context.sealedBatchSource.fetchOffer(log.getShardId(), request, guard::checkNotCancelled);
             if (offer.lastSeqNo() >= 0) {
                 waitStartMillis = NOT_WAITING;
@@ -362,19 +374,40 @@ final class CopySealer {
             return Math.abs(nowMillis - waitStartMillis) >= policy.encoderTimeoutMillis();
         }
 
-        private boolean holdsSameOperations(Batch sealed) throws IOException {
-            long endSeqNo = sealed.getLastSeqNo();
-            if (sealed.getOperationCount() == 0
-                    || sealed.getFirstSeqNo() <= lastSeqNo
+        private Adoption adoptOffer(Offer offer, Action action, HistorySegmentAppender appender) throws IOException {
+            long endSeqNo = offer.lastSeqNo();
+            if (offer.delta() == null
+                    || endSeqNo <= lastSeqNo
                     || endSeqNo > log.getGlobalCheckpoint()
                     || findRequestEnd(endSeqNo) != endSeqNo) {
-                return false;
+                return Adoption.REFUSED;
             }
             // The range of a compacted batch can span any number of operations on a copy that has not compacted.
-            int maxBytes = (int) (2 * policy.limit().encodedBytes());
-            List<Batch> inputs = readInputs(endSeqNo, maxBytes);
+            List<Batch> inputs = readInputs(endSeqNo, (int) (2 * policy.limit().encodedBytes()));
+            if (inputs.isEmpty()) {
+                return Adoption.REFUSED;
+            }
+            Batch sealed = offer.delta().restoreBatch(inputs);
+            if (sealed == null) {
+                return Adoption.INCOMPLETE;
+            }
+            // A merge that resulted in an unsealed batch would be due again at once.
+            if ((action != Action.SEAL && !sealed.isSealed())
+                    || sealed.getLastSeqNo() != endSeqNo
+                    || !holdsSameOperations(sealed, inputs)) {
+                return Adoption.REFUSED;
+            }
+            appender.appendUnchanged(sealed);
+            lastSeqNo = endSeqNo;
+            context.adoptedOperationCount.add(sealed.getOperationCount());
+            return Adoption.ADOPTED;
+        }
+
+        private boolean holdsSameOperations(Batch sealed, List<Batch> inputs) {
             try {
-                return !inputs.isEmpty() && BatchSealer.hasSameOperations(sealed, inputs);
+                return sealed.getOperationCount() > 0
+                        && sealed.getFirstSeqNo() > lastSeqNo
+                        && BatchSealer.hasSameOperations(sealed, inputs);
             } catch (RuntimeException e) {
                 LOGGER.warn("shard {} cannot compare {} with its own operations", log.getShardId(), sealed, e);
                 return false;
@@ -404,6 +437,7 @@ final class CopySealer {
         private List<Batch> encodeInputs(List<Batch> inputs) {
             try {
                 Batch sealed = BatchSealer.sealBatches(inputs);
+                context.sharedRanges.recordBatch(sealed, inputs);
                 context.encodedOperationCount.add(sealed.getOperationCount());
                 return List.of(sealed);
             } catch (RuntimeException e) {

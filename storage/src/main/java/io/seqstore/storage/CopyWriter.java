@@ -1,7 +1,6 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
-import io.seqstore.common.Release;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.replication.port.CopyState;
@@ -10,10 +9,11 @@ import io.seqstore.storage.history.Compaction;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.idindex.IdRunMerger;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
-import io.seqstore.storage.segment.Segment;
-import io.seqstore.storage.segment.SegmentAppender;
+import io.seqstore.storage.segment.HistorySegment;
+import io.seqstore.storage.segment.HistorySegmentAppender;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,10 +29,10 @@ final class CopyWriter implements Closeable {
     private final LoggedState log;
     private final StableHistory history;
 
-    /** Segments that a sealing has replaced, and that the last manifest may still list. */
-    private final List<Segment> replacedSegments = new ArrayList<>();
+    /** Files that a sealing or a merge has replaced, and that the last manifest may still list. */
+    private final List<DataFile> replacedFiles = new ArrayList<>();
 
-    private SegmentAppender appender;
+    private HistorySegmentAppender appender;
     private Manifest manifest;
     private volatile ContentRetention retention = new ContentRetention();
 
@@ -80,11 +80,15 @@ final class CopyWriter implements Closeable {
         return manifest;
     }
 
-    synchronized void commitMerge(List<IdRun> oldRuns, IdRun mergedRun) {
+    /** The merge of small runs is committed by the next flush, if the copy has log records that need one. */
+    synchronized void publishMerge(List<IdRun> oldRuns, IdRun mergedRun) {
         guard.checkUsable();
         history.publishFiles(history.getFiles().withRun(oldRuns, mergedRun));
-        flush();
-        guard.getReclaimer().retireFiles(oldRuns, true);
+        replacedFiles.addAll(oldRuns);
+        // A flush here would add a run, and so hasten the next merge.
+        if (log.getPinnedPosition() == LoggedState.NO_POSITION || !IdRunMerger.isInLowestTier(mergedRun)) {
+            flush();
+        }
     }
 
     /** Makes a compaction of the first {@code segmentCount} segments visible. The next flush commits it. */
@@ -103,7 +107,11 @@ final class CopyWriter implements Closeable {
      * @param outputDirectory allocates the file for the rest of a segment that spans {@code lastSeqNo}
      */
     synchronized void publishSealing(
-            int startIndex, List<Segment> output, long lastSeqNo, boolean isSealed, CopyDirectory outputDirectory)
+            int startIndex,
+            List<HistorySegment> output,
+            long lastSeqNo,
+            boolean isSealed,
+            CopyDirectory outputDirectory)
             throws IOException {
         guard.checkUsable();
         FileSet files = history.getFiles();
@@ -115,8 +123,8 @@ final class CopyWriter implements Closeable {
             publishSegments(0);
             files = history.getFiles();
         }
-        List<Segment> inputs = files.segments().subList(files.countSealedSegments(), endIndex);
-        List<Segment> replacements = new ArrayList<>(output);
+        List<HistorySegment> inputs = files.segments().subList(files.countSealedSegments(), endIndex);
+        List<HistorySegment> replacements = new ArrayList<>(output);
         replacements.addAll(copyRemainder(files.withSegments(inputs), lastSeqNo + 1, outputDirectory));
         Batch unwrittenRemainder = history.getUnwrittenBatches(lastSeqNo, lastSeqNo, 1).stream()
                 .findFirst()
@@ -125,19 +133,19 @@ final class CopyWriter implements Closeable {
         appender.replaceSegments(startIndex, endIndex, replacements);
         files = files.withSegments(appender.publishSegments());
         history.publishSealing(isSealed ? files.withSealedSeqNo(lastSeqNo) : files, lastSeqNo, unwrittenRemainder);
-        replacedSegments.addAll(inputs);
+        replacedFiles.addAll(inputs);
     }
 
-    /** Deletes the segments that sealing has replaced, unless that flush would write a comparable amount of unsealed batches. */
+    /** Deletes the replaced files, unless that flush would write a comparable amount of unsealed batches. */
     synchronized void flushIfReleasingSpace() {
-        if (replacedSegments.stream().mapToLong(Segment::getSizeBytes).sum() > 4 * history.getUnwrittenHeapBytes()) {
+        if (replacedFiles.stream().mapToLong(DataFile::getSizeBytes).sum() > 4 * history.getUnwrittenHeapBytes()) {
             flush();
         }
     }
 
-    private List<Segment> copyRemainder(FileSet inputs, long fromSeqNo, CopyDirectory outputDirectory)
+    private List<HistorySegment> copyRemainder(FileSet inputs, long fromSeqNo, CopyDirectory outputDirectory)
             throws IOException {
-        try (var target = new SegmentAppender(outputDirectory, List.of(), context.config.segmentBytes(), -1)) {
+        try (var target = new HistorySegmentAppender(outputDirectory, List.of(), context.config.segmentBytes(), -1)) {
             inputs.visitBatches(fromSeqNo, Long.MAX_VALUE, (segment, location) -> {
                 Batch slice = BatchRanges.findSlice(segment.readBatch(location), fromSeqNo, Long.MAX_VALUE);
                 if (slice != null) {
@@ -156,7 +164,7 @@ final class CopyWriter implements Closeable {
     }
 
     /** Atomically replaces the content of the copy with {@code files}, which are synced. */
-    synchronized void installFiles(FileSet files, SnapshotDescriptor descriptor, long historyId) {
+    synchronized void installFiles(FileSet files, FileCopyDescriptor descriptor, long historyId) {
         guard.runMutation(() -> {
             CopyState old = log.getState();
             if (old.historyId() != historyId && old.maxSeqNo() >= 0) {
@@ -233,12 +241,12 @@ final class CopyWriter implements Closeable {
         newManifest.writeFile(directory);
         context.wal.recordFlush(log.getShardId(), newManifest.walPosition());
         manifest = dropTail(newManifest);
-        retireReplacedSegments(true);
+        retireReplacedFiles(true);
     }
 
-    private void retireReplacedSegments(boolean obsolete) {
-        guard.getReclaimer().retireFiles(List.copyOf(replacedSegments), obsolete);
-        replacedSegments.clear();
+    private void retireReplacedFiles(boolean obsolete) {
+        guard.getReclaimer().retireFiles(List.copyOf(replacedFiles), obsolete);
+        replacedFiles.clear();
     }
 
     private static Manifest dropTail(Manifest full) {
@@ -248,7 +256,7 @@ final class CopyWriter implements Closeable {
 
     private void writeBatchesThrough(long checkpoint) throws IOException {
         List<Batch> batches = history.getUnwrittenBatches(0, checkpoint, Long.MAX_VALUE);
-        if (context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
+        if (context.canWriteColumnFormat()) {
             // Sealing copies the rest of a segment in which it ends.
             appender.setSegmentBytes((int) Math.min(
                     context.config.segmentBytes(),
@@ -265,8 +273,8 @@ final class CopyWriter implements Closeable {
         guard.getReclaimer().retireFiles(appender.drainReplacedViews(), false);
     }
 
-    private SegmentAppender createAppender(FileSet files) {
-        var created = new SegmentAppender(directory, files.segments(), context.config.segmentBytes(), -1);
+    private HistorySegmentAppender createAppender(FileSet files) {
+        var created = new HistorySegmentAppender(directory, files.segments(), context.config.segmentBytes(), -1);
         if (files.countSealedSegments() == files.segments().size()) {
             created.startNewSegment();
         }
@@ -280,7 +288,7 @@ final class CopyWriter implements Closeable {
         FileSet noFiles = files.withFiles(List.of(), List.of());
         log.loadManifest(new Manifest(log.getState(), 0, 0, ReceivedCounts.UNKNOWN, noFiles, List.of()));
         guard.getReclaimer().retireFiles(files.getFiles(), false);
-        retireReplacedSegments(false);
+        retireReplacedFiles(false);
         guard.getReclaimer().stopDeletion();
         appender.close();
     }

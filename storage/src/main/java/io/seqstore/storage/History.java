@@ -46,13 +46,13 @@ public interface History {
 
     /** Returns the operation with {@code seqNo}, or null if the slot is void, compacted or not yet stable. */
     @Nullable
-    StoredOperation readOperation(long seqNo);
+    HistoryOperation readOperation(long seqNo);
 
     /**
      * As {@link #readOperation} for a non-empty prefix, which ends at the latest where the sources exceed {@code maxSourceBytes}. In ascending
      * order, each block is decompressed once.
      */
-    List<@Nullable StoredOperation> readOperations(long[] seqNos, int maxSourceBytes);
+    List<@Nullable HistoryOperation> readOperations(long[] seqNos, int maxSourceBytes);
 
     /** Returns the sequence number of the newest stable operation on {@code id}, which may be a delete, or -1. */
     long findLatestSeqNo(String id);

@@ -2,35 +2,18 @@ package io.seqstore.storage;
 
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.batch.Batch;
-import io.seqstore.common.batch.Operation;
-import io.seqstore.common.batch.OperationType;
-import io.seqstore.common.batch.SourceReader;
-import io.seqstore.replication.port.DocumentVersion;
-import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.StableHistory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Implements {@link History} by running each read of the {@link StableHistory} under the copy's guard. */
-sealed class HistoryReader implements History {
-    private static final byte[] NO_SOURCE = new byte[0];
-
+sealed class HistoryReader extends AbstractHistory {
     private final StoredCopy copy;
     private final ContentRetention retention;
     private final BooleanSupplier isReplaced;
-
-    @FunctionalInterface
-    interface Read<T> {
-        T readFrom(StableHistory content) throws IOException;
-    }
 
     HistoryReader(StoredCopy copy, ContentRetention retention, BooleanSupplier isReplaced) {
         this.copy = copy;
@@ -41,75 +24,6 @@ sealed class HistoryReader implements History {
     @Override
     public long getStableCheckpoint() {
         return copy.log.getGlobalCheckpoint();
-    }
-
-    @Override
-    public long getUnreplayableSeqNo() {
-        return copy.stableHistory.getFiles().unreplayableSeqNo();
-    }
-
-    @Override
-    public long getCompactedSeqNo() {
-        FileSet files = copy.stableHistory.getFiles();
-        return Math.max(files.compactedSeqNo(), files.unreplayableSeqNo());
-    }
-
-    @Override
-    public long getLiveDocumentCount() {
-        return copy.stableHistory.getLiveDocumentCount();
-    }
-
-    @Override
-    public List<Batch> readOverlappingBatches(long fromSeqNo, long toSeqNo, int maxBytes) {
-        return callRead(history -> history.readBatches(fromSeqNo, toSeqNo, maxBytes));
-    }
-
-    @Override
-    public <T> T readBatch(long seqNo, Function<@Nullable Batch, T> reader) {
-        return callRead(history -> reader.apply(history.findCeilingBatch(seqNo)));
-    }
-
-    @Override
-    public @Nullable StoredOperation readOperation(long seqNo) {
-        return readOperations(new long[] {seqNo}, 0).getFirst();
-    }
-
-    @Override
-    public List<@Nullable StoredOperation> readOperations(long[] seqNos, int maxSourceBytes) {
-        return callRead(history -> readOperations(history, seqNos, maxSourceBytes));
-    }
-
-    static List<@Nullable StoredOperation> readOperations(StableHistory history, long[] seqNos, int maxSourceBytes)
-            throws IOException {
-        List<@Nullable StoredOperation> operations = new ArrayList<>(seqNos.length);
-        SourceReader reader = new SourceReader();
-        Batch batch = null;
-        long sourceBytes = 0;
-        while (operations.size() < seqNos.length && sourceBytes <= maxSourceBytes) {
-            long seqNo = seqNos[operations.size()];
-            if (batch == null || seqNo < batch.getFirstSeqNo() || seqNo > batch.getLastSeqNo()) {
-                batch = history.findCeilingBatch(seqNo);
-            }
-            int index = batch == null ? -1 : batch.findOperationIndex(seqNo);
-            StoredOperation stored = batch == null || index < 0 ? null : extractOperation(batch, index, reader);
-            operations.add(stored);
-            sourceBytes += stored == null ? 0 : stored.source().length;
-        }
-        return operations;
-    }
-
-    static StoredOperation extractOperation(Batch batch, int index, SourceReader reader) {
-        byte[] source = batch.getType(index) == OperationType.DELETE
-                ? NO_SOURCE
-                : reader.seek(batch, index).toByteArray();
-        return new StoredOperation(batch.getOperation(index), batch.getTerm(), batch.getMappingVersion(), source);
-    }
-
-    @Override
-    public long findLatestSeqNo(String id) {
-        return callRead(history -> Optional.ofNullable(history.findVersion(id)))
-                .map(DocumentVersion::seqNo)
-                .orElse(Operation.NO_SEQ_NO);
     }
 
     @Override
@@ -132,11 +46,12 @@ sealed class HistoryReader implements History {
     }
 
     @Override
-    public byte[] getDerivedSummary() {
-        return copy.stableHistory.getFiles().derivedSummary();
+    StableHistory getContent() {
+        return copy.stableHistory;
     }
 
     /** The check follows the read, so no result comes from a later history, where a sequence number can name another operation. */
+    @Override
     <T> T callRead(Read<T> read) {
         T result = copy.guard.callGuarded(() -> read.readFrom(copy.stableHistory));
         if (isReplaced.getAsBoolean()) {

@@ -1,7 +1,6 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.FaultPoints;
-import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.ReceivedCounts;
@@ -331,7 +330,7 @@ public final class NodeStorage implements CopyStorage, Closeable {
         while (!context.stopping) {
             releaseFailedCopies();
             // With sealing, batches wait in the heap for as long as the scheduler allows.
-            if (!context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0)) {
+            if (!context.canWriteColumnFormat()) {
                 forEachCopy(copy -> {
                     if (copy.stableHistory.getUnwrittenHeapBytes() >= context.config.segmentWriteBytes()) {
                         copy.writer.writeBatches();

@@ -2,8 +2,10 @@ package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchDelta;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Fetches sealed batches from the copy that encodes them for a shard. No answer is trusted, and none is required. */
@@ -15,39 +17,51 @@ public interface SealedBatchSource {
      * @param checkpoint the end of the requester's stable history
      * @param maxBytes the longest batch that the requester accepts
      * @param isMerge asks instead for the merged batch from {@code fromSeqNo} through {@code checkpoint}
+     * @param mayShareInputs whether the answer may omit the bytes that sealing copied from the requester's batches
      */
-    record Request(long fromSeqNo, long checkpoint, int maxBytes, boolean isMerge) {
+    record Request(long fromSeqNo, long checkpoint, int maxBytes, boolean isMerge, boolean mayShareInputs) {
         public static Request readFrom(WireReader reader) {
-            return new Request(reader.readVarLong(), reader.readVarLong(), reader.readVarInt(), reader.readBoolean());
+            return new Request(
+                    reader.readVarLong(),
+                    reader.readVarLong(),
+                    reader.readVarInt(),
+                    reader.readBoolean(),
+                    reader.readBoolean());
         }
 
         public void writeTo(WireWriter writer) {
             writer.writeVarLong(fromSeqNo)
                     .writeVarLong(checkpoint)
                     .writeVarInt(maxBytes)
-                    .writeBoolean(isMerge);
+                    .writeBoolean(isMerge)
+                    .writeBoolean(mayShareInputs);
         }
     }
 
     /**
      * @param lastSeqNo the end of the encoder's batch, or -1 if the requester should ask again later
-     * @param batch null if it starts too early or is too long, so that the requester encodes through {@code lastSeqNo} itself
+     * @param delta null if the batch starts too early or is too long, so that the requester encodes through {@code lastSeqNo} itself
      */
-    record Offer(long lastSeqNo, @Nullable Batch batch) {
+    record Offer(long lastSeqNo, @Nullable BatchDelta delta) {
         public static final Offer PENDING = new Offer(-1, null);
 
         /** The answer to a copy that encodes for itself. */
         public static final Offer NONE = new Offer(Long.MAX_VALUE, null);
 
+        /** Returns an offer that needs none of the requester's batches. */
+        public static Offer ofWholeBatch(Batch batch) {
+            return new Offer(batch.getLastSeqNo(), BatchDelta.of(batch, List.of()));
+        }
+
         public static Offer readFrom(WireReader reader) {
-            return new Offer(reader.readLong(), reader.hasRemaining() ? Batch.readFrom(reader) : null);
+            return new Offer(reader.readLong(), reader.hasRemaining() ? BatchDelta.readFrom(reader) : null);
         }
 
         public WireWriter encodeOffer() {
-            WireWriter writer = new WireWriter(Long.BYTES + (batch == null ? 0 : batch.getEncodedLength()));
+            WireWriter writer = new WireWriter(Long.BYTES + (delta == null ? 0 : delta.getMaxEncodedLength()));
             writer.writeLong(lastSeqNo);
-            if (batch != null) {
-                batch.writeTo(writer);
+            if (delta != null) {
+                delta.writeTo(writer);
             }
             return writer;
         }

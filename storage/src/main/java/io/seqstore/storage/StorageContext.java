@@ -1,6 +1,7 @@
 package io.seqstore.storage;
 
 import io.seqstore.common.ShardId;
+import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.storage.history.MetadataCache;
 import io.seqstore.storage.history.OperationCache;
@@ -25,6 +26,7 @@ final class StorageContext {
     final DetachedCopies detachedCopies;
     final OperationCache operationCache;
     final MetadataCache metadataCache;
+    final SharedRangeCache sharedRanges = new SharedRangeCache();
     final AtomicLong heapBytes = new AtomicLong();
     final DiskReservations diskReservations = new DiskReservations();
     final LongAdder flushCount = new LongAdder();
@@ -68,6 +70,10 @@ final class StorageContext {
         this.detachedCopies = detachedCopies;
         operationCache = new OperationCache(config.cacheBytes());
         metadataCache = new MetadataCache(config.cacheBytes());
+    }
+
+    boolean canWriteColumnFormat() {
+        return hasFeatureLevel(Batch.COLUMN_FORMAT_FEATURE_LEVEL);
     }
 
     boolean hasFeatureLevel(int level) {

@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.PriorityThreads;
 import io.seqstore.common.ShardId;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
@@ -52,6 +54,12 @@ public final class StorageThreads implements AutoCloseable {
     private static final long THROTTLED_SYNC_INTERVAL_NANOS =
             Duration.ofMillis(50).toNanos();
 
+    private static final ThreadFactory ORDINARY_THREADS =
+            Thread.ofPlatform().daemon().factory();
+
+    /** Acknowledgments wait for the log, and for flushes once the heap has its limit of stable batches. */
+    private static final ThreadFactory PRIORITY_THREADS = PriorityThreads.wrapFactory(ORDINARY_THREADS);
+
     private final NodeStorage storage;
     private final StorageContext context;
     private final Consumer<Exception> logFailureListener;
@@ -63,7 +71,8 @@ public final class StorageThreads implements AutoCloseable {
     private final List<Thread> threads = new ArrayList<>();
     private final ExecutorService flushWorkers = Executors.newFixedThreadPool(
             FLUSH_THREAD_COUNT,
-            Thread.ofPlatform().daemon().name("storage-flush-", 0).factory());
+            PriorityThreads.wrapFactory(
+                    Thread.ofPlatform().daemon().name("storage-flush-", 0).factory()));
     private final CountDownLatch stopSignal = new CountDownLatch(1);
     private volatile LongConsumer syncListener = durationNanos -> {};
     private volatile Runnable commitTrigger = this::wakeCommitThread;
@@ -139,14 +148,14 @@ public final class StorageThreads implements AutoCloseable {
 
     private void startThreads() {
         ScanPacer flushPacer = createPacer();
-        flushThread = startLoop("flush", () -> {
+        flushThread = startLoop("flush", PRIORITY_THREADS, () -> {
             if (isScanDue(flushPacer)) {
                 storage.runFlushes(TimeUnit.NANOSECONDS.toMillis(System.nanoTime()), this::runConcurrently);
             }
             LockSupport.parkNanos(context.stopping ? 0 : FLUSH_CHECK_INTERVAL.toNanos());
         });
         context.wal.setAppendListener(() -> commitTrigger.run());
-        startLoop("wal", this::runCommits);
+        startLoop("wal", PRIORITY_THREADS, this::runCommits);
         int sealingThreadCount = Math.clamp(
                 Math.min(
                         Runtime.getRuntime().availableProcessors() / 4,
@@ -279,15 +288,15 @@ public final class StorageThreads implements AutoCloseable {
     }
 
     private void startPeriodic(String name, Duration interval, Runnable action) {
-        startLoop(name, () -> {
+        startLoop(name, ORDINARY_THREADS, () -> {
             if (!waitForStop(interval.toNanos())) {
                 action.run();
             }
         });
     }
 
-    private Thread startLoop(String name, CopyGuard.IoAction iteration) {
-        Thread thread = Thread.ofPlatform().daemon().name("storage-" + name).start(() -> {
+    private Thread startLoop(String name, ThreadFactory factory, CopyGuard.IoAction iteration) {
+        Thread thread = factory.newThread(() -> {
             try {
                 while (!context.stopping) {
                     iteration.run();
@@ -299,6 +308,8 @@ public final class StorageThreads implements AutoCloseable {
                 }
             }
         });
+        thread.setName("storage-" + name);
+        thread.start();
         threads.add(thread);
         return thread;
     }

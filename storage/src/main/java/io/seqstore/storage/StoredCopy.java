@@ -10,8 +10,8 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
-import io.seqstore.replication.port.FileSnapshot;
-import io.seqstore.replication.port.SnapshotInstaller;
+import io.seqstore.replication.port.FileCopyInstaller;
+import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.replication.port.StoredOperation;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.OperationCache;
@@ -153,7 +153,7 @@ public final class StoredCopy implements CopyStore {
     public long appendBatch(Batch batch) {
         guard.checkUsable();
         // A batch can arrive before this node has recorded the level at which its coordinator encoded it.
-        boolean isPermitted = !batch.hasColumnFormat() || context.hasFeatureLevel(Release.FEATURE_LEVEL_0_4_0);
+        boolean isPermitted = !batch.hasColumnFormat() || context.canWriteColumnFormat();
         return log.appendBatch(isPermitted ? batch : BatchBuilder.convertToRows(batch));
     }
 
@@ -231,15 +231,15 @@ public final class StoredCopy implements CopyStore {
     }
 
     @Override
-    public FileSnapshot openSnapshot() {
-        return new SnapshotSource(directory, guard, writer, context.featureLevel);
+    public FileCopyStream openFileCopy() {
+        return new FileCopySource(directory, guard, writer, context.featureLevel);
     }
 
     @Override
-    public SnapshotInstaller beginInstall(byte[] descriptor) throws IOException {
+    public FileCopyInstaller beginInstall(byte[] descriptor) throws IOException {
         guard.checkUsable();
         int featureLevel =
-                SnapshotDescriptor.decodeDescriptor(descriptor, directory).featureLevel();
+                FileCopyDescriptor.decodeDescriptor(descriptor, directory).featureLevel();
         if (featureLevel >= Release.FEATURE_LEVEL_0_4_0 && !context.hasFeatureLevel(featureLevel)) {
             throw new IOException(
                     "the files have featureLevel=" + featureLevel + ", which this node has not yet recorded");
@@ -249,7 +249,7 @@ public final class StoredCopy implements CopyStore {
             installerCount.incrementAndGet();
         }
         try {
-            return new SnapshotTarget(
+            return new FileCopyTarget(
                     directory,
                     guard,
                     writer,
@@ -276,7 +276,7 @@ public final class StoredCopy implements CopyStore {
         boolean isInterrupted = stagingCheckpoint != Long.MAX_VALUE && installerCount.get() == 0;
         if (log.getGlobalCheckpoint() > stagingCheckpoint || (isAtFloodStage && isInterrupted)) {
             stagingCheckpoint = Long.MAX_VALUE;
-            guard.runMutation(() -> SnapshotTarget.deleteStagedFiles(directory, Set.of()));
+            guard.runMutation(() -> FileCopyTarget.deleteStagedFiles(directory, Set.of()));
         }
     }
 

@@ -12,7 +12,7 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.SourceAppender;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
-import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.FileCopyStream;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -56,7 +56,7 @@ class ColumnFormatTest {
         writeColumnBatch(source);
         source.copy.advanceGlobalCheckpoint(DOCUMENT_COUNT - 1);
         TestStorage target = new TestStorage(2);
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+        try (FileCopyStream snapshot = source.copy.openFileCopy()) {
             target.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
             assertThatThrownBy(() -> target.copy.beginInstall(snapshot.getDescriptor()))
                     .isInstanceOf(IOException.class)

@@ -127,7 +127,7 @@ final class CopyModel {
         for (Entry entry : entries.headMap(checkpoint, true).values()) {
             long seqNo = entry.operation.seqNo();
             firstSeqNos.putIfAbsent(entry.operation.requestId(), seqNo);
-            StoredOperation stored = history.readOperation(seqNo);
+            HistoryOperation stored = history.readOperation(seqNo);
             if (seqNo > compactedSeqNo || (isLive(entry) && latestAtCompaction.contains(entry))) {
                 expected.add(entry);
                 assertThat(new Entry(stored.operation(), stored.term(), new String(stored.source(), UTF_8)))

@@ -454,7 +454,7 @@ class CopySalvageTest {
         return operations;
     }
 
-    private static String formatOperation(StoredOperation stored) {
+    private static String formatOperation(HistoryOperation stored) {
         return stored.operation() + new String(stored.source(), UTF_8);
     }
 }

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.FileCopyInstaller;
+import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.replication.port.InsufficientSpaceException;
-import io.seqstore.replication.port.SnapshotInstaller;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,7 +28,7 @@ class FileCopyTest {
 
     @Test
     void installationIsAtomicAtEveryCrashPoint() throws IOException {
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
             for (int operationCount = 0;
                     target.copy.getState().historyId() != NEW_HISTORY_ID || operationCount < 60;
                     operationCount++) {
@@ -36,7 +36,7 @@ class FileCopyTest {
                 target.writeStableBatches(5);
                 target.copy.flush();
                 target.writeStableBatches(5);
-                SnapshotInstaller installer = transferBytes(snapshot, snapshot.getTotalBytes());
+                FileCopyInstaller installer = transferBytes(stream, stream.getTotalBytes());
                 AtomicInteger remainingCount = new AtomicInteger(operationCount);
                 target.disk.setFaultHook((operation, path) -> {
                     if (remainingCount.decrementAndGet() < 0) {
@@ -55,17 +55,17 @@ class FileCopyTest {
     }
 
     @Test
-    void resumesFromNewerSnapshotAfterRestart() throws IOException {
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            transferBytes(snapshot, 1000);
+    void resumesFromNewerStreamAfterRestart() throws IOException {
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            transferBytes(stream, 1000);
         }
         target.restartProcess();
         source.writeStableBatches(5);
 
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            assertThat(target.copy.beginInstall(stream.getDescriptor()).getNextOffset())
                     .isGreaterThanOrEqualTo(1000);
-            transferBytes(snapshot, snapshot.getTotalBytes()).commit(NEW_HISTORY_ID);
+            transferBytes(stream, stream.getTotalBytes()).commit(NEW_HISTORY_ID);
         }
 
         source.model.writeStableBatches(target.storage, target.copy, 10, source.random);
@@ -76,35 +76,35 @@ class FileCopyTest {
     @Test
     void fileCopyReleasesItsFilesOnceTheRemainderNoLongerFits() throws IOException {
         source.writeStableBatches(100);
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            SnapshotInstaller installer = transferBytes(snapshot, 1000);
-            byte[] chunk = snapshot.readChunk(installer.getNextOffset(), 100);
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            FileCopyInstaller installer = transferBytes(stream, 1000);
+            byte[] chunk = stream.readChunk(installer.getNextOffset(), 100);
             target.disk.setUsableBytes(0);
 
             assertThatThrownBy(() -> installer.writeChunk(chunk)).isInstanceOf(InsufficientSpaceException.class);
 
             target.disk.setUsableBytes(
-                    snapshot.getTotalBytes() - target.copy.getStatistics().sizeBytes());
-            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+                    stream.getTotalBytes() - target.copy.getStatistics().sizeBytes());
+            assertThat(target.copy.beginInstall(stream.getDescriptor()).getNextOffset())
                     .isZero();
         }
     }
 
     @Test
     void fileCopyPausesAtTheFloodStage() throws IOException {
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            SnapshotInstaller installer = transferBytes(snapshot, 1000);
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            FileCopyInstaller installer = transferBytes(stream, 1000);
             long offset = installer.getNextOffset();
-            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes() - offset);
-            target.disk.setUsableBytes(snapshot.getTotalBytes() - offset - 1);
+            target.storage.setFloodStageFreeBytes(stream.getTotalBytes() - offset);
+            target.disk.setUsableBytes(stream.getTotalBytes() - offset - 1);
 
-            assertThatCode(() -> installer.writeChunk(snapshot.readChunk(offset, 100)))
+            assertThatCode(() -> installer.writeChunk(stream.readChunk(offset, 100)))
                     .doesNotThrowAnyException();
             target.storage.runMaintenance(0);
 
             assertThat(installer.getNextOffset()).isEqualTo(offset);
             target.disk.setUsableBytes(Long.MAX_VALUE);
-            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+            assertThat(target.copy.beginInstall(stream.getDescriptor()).getNextOffset())
                     .isEqualTo(offset);
         }
     }
@@ -112,13 +112,13 @@ class FileCopyTest {
     @Test
     void fileCopyThatEndsWithinTheReserveContinues() throws IOException {
         target.writeStableBatches(100);
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            SnapshotInstaller installer = transferBytes(snapshot, 1000);
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            FileCopyInstaller installer = transferBytes(stream, 1000);
             long offset = installer.getNextOffset();
-            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes() + 1);
-            target.disk.setUsableBytes(snapshot.getTotalBytes());
+            target.storage.setFloodStageFreeBytes(stream.getTotalBytes() + 1);
+            target.disk.setUsableBytes(stream.getTotalBytes());
 
-            installer.writeChunk(snapshot.readChunk(offset, 100));
+            installer.writeChunk(stream.readChunk(offset, 100));
 
             assertThat(installer.getNextOffset()).isGreaterThan(offset);
         }
@@ -130,12 +130,12 @@ class FileCopyTest {
         target.storage.detachCopy(TestStorage.SHARD_ID);
         StoredCopy copy = target.storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
         target.disk.setUsableBytes(1000);
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            copy.beginInstall(snapshot.getDescriptor()).close();
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            copy.beginInstall(stream.getDescriptor()).close();
 
             target.storage.setReleasableCopyFilter(_ -> false);
 
-            assertThatThrownBy(() -> copy.beginInstall(snapshot.getDescriptor()))
+            assertThatThrownBy(() -> copy.beginInstall(stream.getDescriptor()))
                     .isInstanceOf(InsufficientSpaceException.class);
         }
     }
@@ -146,14 +146,14 @@ class FileCopyTest {
         target.storage.detachCopy(TestStorage.SHARD_ID);
         StoredCopy copy = target.storage.createCopy(TestStorage.SHARD_ID, CopyModel.createEmptyState());
         target.storage.setReleasableCopyFilter(_ -> false);
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            target.disk.setUsableBytes(2 * snapshot.getTotalBytes());
-            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes());
-            copy.beginInstall(snapshot.getDescriptor()).close();
-            target.storage.setFloodStageFreeBytes(snapshot.getTotalBytes() + 1);
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            target.disk.setUsableBytes(2 * stream.getTotalBytes());
+            target.storage.setFloodStageFreeBytes(stream.getTotalBytes());
+            copy.beginInstall(stream.getDescriptor()).close();
+            target.storage.setFloodStageFreeBytes(stream.getTotalBytes() + 1);
 
             Throwable failure = catchThrowable(
-                    () -> copy.beginInstall(snapshot.getDescriptor()).close());
+                    () -> copy.beginInstall(stream.getDescriptor()).close());
 
             assertThat(failure).isInstanceOf(InsufficientSpaceException.class);
         }
@@ -161,8 +161,8 @@ class FileCopyTest {
 
     @Test
     void interruptedFileCopyDoesNotKeepTheDiskAtTheFloodStage() throws IOException {
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            transferBytes(snapshot, 1000);
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            transferBytes(stream, 1000);
             target.restartProcess();
             target.storage.setFloodStageFreeBytes(1_000_000);
             target.disk.setUsableBytes(999_999);
@@ -170,7 +170,7 @@ class FileCopyTest {
             target.storage.runMaintenance(0);
 
             target.disk.setUsableBytes(Long.MAX_VALUE);
-            assertThat(target.copy.beginInstall(snapshot.getDescriptor()).getNextOffset())
+            assertThat(target.copy.beginInstall(stream.getDescriptor()).getNextOffset())
                     .isZero();
         }
     }
@@ -179,10 +179,10 @@ class FileCopyTest {
     void snapshotPinsFilesThatCompactionReplaces() throws IOException {
         CopyModel expected = source.model.copyModel();
         int pinnedFileCount;
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
             source.writeStableBatches(50);
             source.compactThroughCheckpoint();
-            transferBytes(snapshot, snapshot.getTotalBytes()).commit(NEW_HISTORY_ID);
+            transferBytes(stream, stream.getTotalBytes()).commit(NEW_HISTORY_ID);
             pinnedFileCount = source.findFiles(".seg").size();
         }
         expected.verifyHistory(target.copy);
@@ -191,30 +191,30 @@ class FileCopyTest {
 
     @Test
     void damagedTransferIsDiscardedAndRepeated() throws IOException {
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            transferBytes(snapshot, 100).writeChunk(new byte[] {1, 2, 3, 4});
-            SnapshotInstaller installer = transferBytes(snapshot, snapshot.getTotalBytes());
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
+            transferBytes(stream, 100).writeChunk(new byte[] {1, 2, 3, 4});
+            FileCopyInstaller installer = transferBytes(stream, stream.getTotalBytes());
             assertThatThrownBy(() -> installer.commit(NEW_HISTORY_ID)).hasMessageContaining("checksum mismatch");
             target.model.verifyHistory(target.copy);
-            transferBytes(snapshot, snapshot.getTotalBytes()).commit(NEW_HISTORY_ID);
+            transferBytes(stream, stream.getTotalBytes()).commit(NEW_HISTORY_ID);
         }
         source.model.verifyHistory(target.copy);
     }
 
     @Test
     void corruptSourceSendsNothing() throws IOException {
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
+        try (FileCopyStream stream = source.copy.openFileCopy()) {
             for (Path path : source.findFiles(".seg")) {
                 source.disk.corruptByte(path, 50);
             }
-            assertThatThrownBy(() -> snapshot.readChunk(0, 10)).isInstanceOf(CorruptDataException.class);
+            assertThatThrownBy(() -> stream.readChunk(0, 10)).isInstanceOf(CorruptDataException.class);
         }
     }
 
-    private SnapshotInstaller transferBytes(FileSnapshot snapshot, long endOffset) throws IOException {
-        SnapshotInstaller installer = target.copy.beginInstall(snapshot.getDescriptor());
+    private FileCopyInstaller transferBytes(FileCopyStream stream, long endOffset) throws IOException {
+        FileCopyInstaller installer = target.copy.beginInstall(stream.getDescriptor());
         while (installer.getNextOffset() < endOffset) {
-            installer.writeChunk(snapshot.readChunk(installer.getNextOffset(), 100));
+            installer.writeChunk(stream.readChunk(installer.getNextOffset(), 100));
         }
         return installer;
     }

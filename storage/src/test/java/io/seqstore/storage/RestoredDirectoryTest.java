@@ -3,8 +3,8 @@ package io.seqstore.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.seqstore.replication.port.FileSnapshot;
-import io.seqstore.replication.port.SnapshotInstaller;
+import io.seqstore.replication.port.FileCopyInstaller;
+import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.storage.io.DiskFile;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -101,8 +101,8 @@ class RestoredDirectoryTest {
     }
 
     private void copyFiles() throws IOException {
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            SnapshotInstaller installer = target.copy.beginInstall(snapshot.getDescriptor());
+        try (FileCopyStream snapshot = source.copy.openFileCopy()) {
+            FileCopyInstaller installer = target.copy.beginInstall(snapshot.getDescriptor());
             while (installer.getNextOffset() < snapshot.getTotalBytes()) {
                 installer.writeChunk(snapshot.readChunk(installer.getNextOffset(), 100));
             }

@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.replication.port.FileSnapshot;
-import io.seqstore.replication.port.SnapshotInstaller;
+import io.seqstore.replication.port.FileCopyInstaller;
+import io.seqstore.replication.port.FileCopyStream;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -68,8 +68,8 @@ class RetainedHistoryTest {
     private void installOtherContent(long historyId) throws IOException {
         TestStorage source = new TestStorage(2);
         source.writeStableBatches(60);
-        try (FileSnapshot snapshot = source.copy.openSnapshot()) {
-            SnapshotInstaller installer = storage.copy.beginInstall(snapshot.getDescriptor());
+        try (FileCopyStream snapshot = source.copy.openFileCopy()) {
+            FileCopyInstaller installer = storage.copy.beginInstall(snapshot.getDescriptor());
             while (installer.getNextOffset() < snapshot.getTotalBytes()) {
                 installer.writeChunk(snapshot.readChunk(installer.getNextOffset(), 4096));
             }

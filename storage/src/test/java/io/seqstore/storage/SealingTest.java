@@ -283,7 +283,7 @@ class SealingTest {
         Batch offered = splitsRequest
                 ? BatchBuilder.sliceBatch(BatchSealer.sealBatches(inputs), 0, 10)
                 : BatchSealer.sealBatches(inputs, seqNo -> seqNo != 5);
-        replica.storage.setSealedBatchSource((_, _, _) -> new Offer(offered.getLastSeqNo(), offered));
+        replica.storage.setSealedBatchSource((_, _, _) -> Offer.ofWholeBatch(offered));
         sealAt(replica, 0);
         assertThat(replica.storage.getStatistics().adoptedOperationCount()).isZero();
         assertThat(listOperationCounts(replica)).startsWith(splitsRequest ? 12 : GROUP_OPERATION_COUNT);

@@ -10,6 +10,7 @@ import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.FastThreadLocalThread;
 import io.seqstore.common.FatalErrors;
+import io.seqstore.common.PriorityThreads;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
@@ -60,7 +61,9 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
 
     static IoEventLoopGroup createGroup(String threadName, int threadCount, IoHandlerFactory ioHandlerFactory) {
         return new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory(threadName, true), ioHandlerFactory) {
+                threadCount,
+                PriorityThreads.wrapFactory(new DefaultThreadFactory(threadName, true)),
+                ioHandlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
                 return new BlockableEventLoop(this, executor, factory);

@@ -7,6 +7,8 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,6 +29,9 @@ final class InboundConnection extends Connection {
     private final PendingHandshakes pendingHandshakes;
     /** The bytes that were queued since the queue last had room. */
     private final AtomicLong overflowBytes = new AtomicLong();
+
+    /** The messages that were read before the move to the lane's thread. A slow handler would delay heartbeats on the control thread. */
+    private final Queue<InboundMessage> earlyMessages = new ArrayDeque<>();
 
     private volatile @Nullable Handshake peer;
     private boolean refused;
@@ -80,8 +85,14 @@ final class InboundConnection extends Connection {
         }
         lastFrameNanos = System.nanoTime();
         switch (frame.kind()) {
-            case MESSAGE, REQUEST ->
-                transport.dispatchMessage(new InboundMessage(sender.sender(), frame, this::sendFrame));
+            case MESSAGE, REQUEST -> {
+                InboundMessage message = new InboundMessage(sender.sender(), frame, this::sendFrame);
+                if (sender.lane() == Lane.CONTROL || hasStartedWriting()) {
+                    transport.dispatchMessage(message);
+                } else {
+                    earlyMessages.add(message);
+                }
+            }
             case PING -> sendFrame(Frame.PONG);
             default -> throw new CorruptDataException("unexpected frame kind=" + frame.kind() + " from " + sender);
         }
@@ -130,6 +141,9 @@ final class InboundConnection extends Connection {
                 .addListener(deregistered -> group.register(channel).addListener(registered -> {
                     if (registered.isSuccess()) {
                         startWriting(channel);
+                        while (!earlyMessages.isEmpty()) {
+                            transport.dispatchMessage(earlyMessages.remove());
+                        }
                     }
                 }));
     }

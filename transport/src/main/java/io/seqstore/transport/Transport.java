@@ -1,46 +1,36 @@
 package io.seqstore.transport;
 
-import io.netty.bootstrap.Bootstrap;
-import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.ChannelInitializer;
-import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
-import io.netty.channel.WriteBufferWaterMark;
 import io.netty.channel.nio.NioIoHandler;
-import io.netty.channel.socket.nio.NioChannelOption;
-import io.netty.channel.socket.nio.NioServerSocketChannel;
-import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.NodeAddress;
+import io.seqstore.common.PriorityThreads;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -48,7 +38,6 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -59,25 +48,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class Transport implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Transport.class);
-    private static final int CONNECT_TIMEOUT_MILLIS = 3_000;
 
     /**
      * The least time between two connection attempts to one endpoint on one lane. It does not apply to CONTROL, where a
      * failover waits for the refusal of a ping and every sender has its own retry delay.
      */
     private static final long RECONNECT_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
-
-    /**
-     * An idle connection sends no pings. The probes keep its entry in a firewall, which would otherwise drop the next frames
-     * silently, and close the connection of a peer that lost power. The values are seconds.
-     */
-    private static final Map<ChannelOption<?>, Object> KEEPALIVE_OPTIONS = Map.of(
-            ChannelOption.SO_KEEPALIVE,
-            true,
-            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE),
-            30,
-            NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL),
-            10);
 
     private record Route(NodeAddress destination, Lane lane) {
         /** The generated hash makes four megamorphic calls, for every frame. */
@@ -96,13 +72,12 @@ public final class Transport implements AutoCloseable {
     private final String nodeName;
     private final Release release;
     private final RefusalLog refusalLog = new RefusalLog();
-    private final @Nullable TransportTls tls;
     private final EventLoopGroup controlGroup;
     private final EventLoopGroup sharedGroup;
     private final EventLoopGroup dataGroup;
     private final BusyPolling busyPolling;
     private final NodeAddress localAddress;
-    private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(256);
+    private final AtomicReferenceArray<MessageHandler> handlers = new AtomicReferenceArray<>(MessageTypes.TYPE_COUNT);
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final List<BiConsumer<NodeAddress, Lane>> silenceListeners = new CopyOnWriteArrayList<>();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
@@ -112,56 +87,37 @@ public final class Transport implements AutoCloseable {
     private final EventLoop localDeliveryLoop;
     private final AtomicLong nextCorrelationId = new AtomicLong();
 
-    /** At most one thread per route. They are platform threads because a name lookup pins a virtual one. */
-    private final ExecutorService connectExecutor =
-            Executors.newCachedThreadPool(new DefaultThreadFactory("connect", true));
-
-    /** The cryptography of hundreds of TLS handshakes would delay heartbeats. A connection has at most one task. */
-    private final ThreadPoolExecutor handshakeExecutor;
+    private final SocketChannels channels;
 
     private volatile String clusterUuid = "";
     private volatile int featureLevel;
+    private volatile Supplier<ClusterMetadata> metadataSupplier = () -> ClusterMetadata.EMPTY;
     private volatile boolean closed;
 
     Transport(Settings settings, @Nullable TransportTls tls, Release release) throws IOException {
-        this.tls = tls;
         this.release = release;
         featureLevel = release.minFeatureLevel();
         String publishHost = NodeSettings.getPublishHost(settings);
         clusterName = settings.get(NodeSettings.CLUSTER_NAME);
         nodeName = settings.get(NodeSettings.NODE_NAME);
-        controlGroup = createGroup("control-io", 1, NioIoHandler.newFactory());
+        controlGroup = createGroup(
+                PriorityThreads.wrapFactory(new DefaultThreadFactory("control-io", true)),
+                1,
+                NioIoHandler.newFactory());
+        // A catch-up must not run ahead of live writes.
         sharedGroup = createGroup(
-                "io", Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16), NioIoHandler.newFactory());
+                new DefaultThreadFactory("io", true),
+                Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS), 1, 16),
+                NioIoHandler.newFactory());
         // Few threads, because waking one costs more than the work per batch. See journal/040-shard-threads.md.
         int dataLoopCount = Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 4, 1, 16);
         busyPolling = new BusyPolling(settings.get(NodeSettings.NODE_PROCESSORS), dataLoopCount);
         dataGroup = BlockableEventLoop.createGroup("data-io", dataLoopCount, busyPolling.createIoHandlerFactory());
         localDeliveryLoop = sharedGroup.next();
-        handshakeExecutor = (ThreadPoolExecutor) Executors.newFixedThreadPool(
-                Math.clamp(settings.get(NodeSettings.NODE_PROCESSORS) / 2, 1, 8),
-                new DefaultThreadFactory("tls-handshake", true));
+        channels = new SocketChannels(tls, settings.get(NodeSettings.NODE_PROCESSORS));
         Endpoint bindEndpoint =
                 new Endpoint(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.TRANSPORT_PORT));
-        var pendingHandshakes = new PendingHandshakes(PendingHandshakes.DEFAULT_MAX_COUNT);
-        ChannelFuture bound = new ServerBootstrap()
-                .group(controlGroup)
-                .channel(NioServerSocketChannel.class)
-                .option(ChannelOption.SO_REUSEADDR, true)
-                .option(ChannelOption.AUTO_READ, false)
-                .childHandler(createInitializer(channel -> {
-                    if (tls != null) {
-                        channel.pipeline()
-                                .addLast(tls.serverContext()
-                                        .get()
-                                        .newHandler(
-                                                channel.alloc(),
-                                                PendingHandshakes.createExecutor(channel, handshakeExecutor)));
-                    }
-                    channel.pipeline().addLast(new InboundConnection(this, channel, pendingHandshakes));
-                }))
-                .bind(bindEndpoint.host(), bindEndpoint.port())
-                .awaitUninterruptibly();
+        ChannelFuture bound = channels.bindServer(this, controlGroup, bindEndpoint);
         if (!bound.isSuccess()) {
             close();
             throw new IOException(
@@ -207,8 +163,16 @@ public final class Transport implements AutoCloseable {
         featureLevel = level;
     }
 
-    /** Registers the handler of a {@code messageType} from 1 to 255. */
+    /** Sets the source of the releases of other nodes, which decide whether they may get a type above this node's feature level. */
+    public void setMetadataSupplier(Supplier<ClusterMetadata> supplier) {
+        metadataSupplier = supplier;
+    }
+
+    /** Registers the handler of one of the {@link MessageTypes}. */
     public void registerHandler(int messageType, MessageHandler handler) {
+        if (MessageTypes.getFeatureLevel(messageType) == 0) {
+            throw new IllegalArgumentException("messageType=" + messageType + " is not declared in MessageTypes");
+        }
         if (handlers.getAndSet(messageType, handler) != null) {
             throw new IllegalStateException("messageType=" + messageType + " already has a handler");
         }
@@ -238,10 +202,11 @@ public final class Transport implements AutoCloseable {
         }
     }
 
-    /** Sends a one-way message and takes ownership of {@code payload}. Returns false if a full queue discarded it. */
+    /** Sends a one-way message and takes ownership of {@code payload}. Returns false if it was discarded: the queue is full, or {@code destination} lacks its feature level. */
     public boolean send(NodeAddress destination, Lane lane, int messageType, WireWriter payload) {
         try {
-            return sendFrame(destination, lane, new Frame(Frame.Kind.MESSAGE, messageType, 0, payload), null);
+            return findLevelRefusal(destination, messageType) == null
+                    && sendFrame(destination, lane, new Frame(Frame.Kind.MESSAGE, messageType, 0, payload), null);
         } catch (RejectedExecutionException e) {
             return false;
         }
@@ -253,7 +218,7 @@ public final class Transport implements AutoCloseable {
      */
     public boolean sendReply(NodeAddress destination, Lane lane, int messageType, WireWriter payload) {
         InboundConnection inbound = inboundConnections.get(new Route(destination, lane));
-        if (inbound == null || !inbound.acceptsReplies()) {
+        if (inbound == null || !inbound.acceptsReplies() || findLevelRefusal(destination, messageType) != null) {
             return send(destination, lane, messageType, payload);
         }
         return shouldDropFrame(destination, lane, messageType)
@@ -262,10 +227,14 @@ public final class Transport implements AutoCloseable {
 
     /**
      * Sends a request and takes ownership of {@code payload}. The future fails with the peer's {@link StoreException}, or
-     * with {@link TransportException} on a timeout, a closed connection or a full queue.
+     * with {@link TransportException} on a timeout, a closed connection, a full queue or a missing feature level.
      */
     public CompletableFuture<WireReader> request(
             NodeAddress destination, Lane lane, int messageType, WireWriter payload, Duration timeout) {
+        TransportException refusal = findLevelRefusal(destination, messageType);
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(refusal);
+        }
         CompletableFuture<WireReader> response = new CompletableFuture<>();
         Frame frame = new Frame(Frame.Kind.REQUEST, messageType, nextCorrelationId.incrementAndGet(), payload);
         try {
@@ -294,6 +263,10 @@ public final class Transport implements AutoCloseable {
             Supplier<WireWriter> encoder,
             Duration maxQueueTime,
             Duration timeout) {
+        TransportException refusal = findLevelRefusal(destination, messageType);
+        if (refusal != null) {
+            return CompletableFuture.failedFuture(refusal);
+        }
         CompletableFuture<WireReader> response = new CompletableFuture<>();
         long correlationId = nextCorrelationId.incrementAndGet();
         try {
@@ -311,6 +284,24 @@ public final class Transport implements AutoCloseable {
             response.completeExceptionally(new TransportException("node [" + nodeName + "] is shutting down", false));
         }
         return response;
+    }
+
+    /** Returns null if {@code destination} knows {@code messageType}, and otherwise logs and returns the failure of sending it. */
+    private @Nullable TransportException findLevelRefusal(NodeAddress destination, int messageType) {
+        int requiredLevel = MessageTypes.getFeatureLevel(messageType);
+        if (requiredLevel <= Math.max(featureLevel, Release.CURRENT.minFeatureLevel())
+                || destination.equals(localAddress)) {
+            return null;
+        }
+        ClusterMetadata metadata = metadataSupplier.get();
+        if (FeatureLevels.hasLevel(metadata, requiredLevel)
+                || FeatureLevels.isSupportedByNode(metadata, destination.name(), requiredLevel)) {
+            return null;
+        }
+        String reason = "messageType=" + messageType + " needs feature level " + requiredLevel + ", which node ["
+                + destination.name() + "] does not support";
+        refusalLog.logRefusal(reason);
+        return new TransportException(reason, false);
     }
 
     private void scheduleTimeout(
@@ -360,8 +351,7 @@ public final class Transport implements AutoCloseable {
         sharedGroup.shutdownGracefully(0, 2, TimeUnit.SECONDS).awaitUninterruptibly();
         controlTermination.awaitUninterruptibly();
         dataTermination.awaitUninterruptibly();
-        connectExecutor.shutdown();
-        handshakeExecutor.shutdownNow();
+        channels.close();
         TransportException failure = new TransportException("node [" + nodeName + "] is shutting down", true);
         localRequests.failAll(failure);
         connections
@@ -478,52 +468,11 @@ public final class Transport implements AutoCloseable {
         EventLoop eventLoop = selectEventLoop(route.lane);
         eventLoop.schedule(connection::reportIfSilent, 1, TimeUnit.SECONDS);
         eventLoop.schedule(
-                () -> {
-                    try {
-                        connectExecutor.execute(() -> openChannel(route, connection, eventLoop));
-                    } catch (OutOfMemoryError noThread) {
-                        connection.setCloseReason(noThread);
-                        removeConnection(route, connection);
-                    }
-                },
+                () -> channels.openChannel(
+                        route.destination.endpoint(), connection, eventLoop, () -> removeConnection(route, connection)),
                 connectNanos - nowNanos,
                 TimeUnit.NANOSECONDS);
         return connection;
-    }
-
-    /** Blocks on the name lookup, which on an I/O thread would delay heartbeats and writes to other peers. */
-    private void openChannel(Route route, OutboundConnection connection, EventLoop eventLoop) {
-        Endpoint endpoint = route.destination.endpoint();
-        InetSocketAddress address = new InetSocketAddress(endpoint.host(), endpoint.port());
-        if (address.isUnresolved()) {
-            connection.setCloseReason(new UnknownHostException("cannot resolve host [" + endpoint.host() + "]"));
-            removeConnection(route, connection);
-            return;
-        }
-        ChannelFuture connected = new Bootstrap()
-                .group(eventLoop)
-                .channel(NioSocketChannel.class)
-                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
-                .handler(createInitializer(channel -> {
-                    if (tls != null) {
-                        channel.pipeline()
-                                .addLast(tls.clientContext()
-                                        .get()
-                                        .newHandler(
-                                                channel.alloc(), endpoint.host(), endpoint.port(), handshakeExecutor));
-                    }
-                    channel.pipeline().addLast(connection);
-                }))
-                .connect(address);
-        connected.addListener(ignored -> {
-            if (connected.isSuccess()) {
-                connection.startWriting(connected.channel());
-                connected.channel().closeFuture().addListener(closeFuture -> removeConnection(route, connection));
-            } else {
-                connection.setCloseReason(connected.cause());
-                removeConnection(route, connection);
-            }
-        });
     }
 
     private void removeConnection(Route route, OutboundConnection connection) {
@@ -533,22 +482,8 @@ public final class Transport implements AutoCloseable {
         reportDisconnection(new Disconnection(route.destination, route.lane, false));
     }
 
-    private static ChannelInitializer<Channel> createInitializer(Consumer<Channel> pipelineBuilder) {
-        return new ChannelInitializer<>() {
-            @Override
-            protected void initChannel(Channel channel) {
-                channel.config()
-                        .setWriteBufferWaterMark(new WriteBufferWaterMark(256 << 10, 1 << 20))
-                        .setRecvByteBufAllocator(
-                                new AdaptiveRecvByteBufAllocator(2048, 16 << 10, 256 << 10).maxMessagesPerRead(16));
-                channel.config().setOptions(KEEPALIVE_OPTIONS);
-                pipelineBuilder.accept(channel);
-            }
-        };
-    }
-
-    private static EventLoopGroup createGroup(String threadName, int threadCount, IoHandlerFactory ioHandlerFactory) {
-        return new MultiThreadIoEventLoopGroup(
-                threadCount, new DefaultThreadFactory(threadName, true), ioHandlerFactory);
+    private static EventLoopGroup createGroup(
+            ThreadFactory threadFactory, int threadCount, IoHandlerFactory ioHandlerFactory) {
+        return new MultiThreadIoEventLoopGroup(threadCount, threadFactory, ioHandlerFactory);
     }
 }

@@ -89,6 +89,23 @@ class TransportTest {
     }
 
     @Test
+    void firstMessagesOfAConnectionRunInOrderOnTheThreadOfTheirLane() throws Exception {
+        Transport sender = startTransport("sender");
+        Transport receiver = startTransport("receiver");
+        BlockingQueue<String> deliveries = new LinkedBlockingQueue<>();
+        receiver.registerHandler(
+                OTHER,
+                message -> deliveries.add(message.getPayload().readVarInt() + " "
+                        + Thread.currentThread().getName()));
+        for (int number = 0; number < 1_000; number++) {
+            sender.send(receiver.getLocalAddress(), Lane.SEARCH, OTHER, new WireWriter().writeVarInt(number));
+        }
+        for (int number = 0; number < 1_000; number++) {
+            assertThat(deliveries.poll(TIMEOUT.toSeconds(), TimeUnit.SECONDS)).startsWith(number + " io-");
+        }
+    }
+
+    @Test
     void echoesPayloadsOfAllSizesOnEveryLaneAndLocally() throws IOException {
         Transport sender = startTransport("sender");
         Random random = new Random(1);

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Release;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -26,8 +27,10 @@ public final class Batch {
     /** The format of every release. */
     static final int ROW_FORMAT_VERSION = 1;
 
-    /** Adds flags, column blocks and columns of runs. It needs feature level 3. */
+    /** Adds flags, column blocks and columns of runs. Every sealed batch has it. */
     static final int COLUMN_FORMAT_VERSION = 2;
+
+    public static final int COLUMN_FORMAT_FEATURE_LEVEL = Release.FEATURE_LEVEL_0_4_0;
 
     static final int SEALED_FLAG = 1;
     static final int FORMAT_VERSION_OFFSET = 4;
@@ -330,6 +333,30 @@ public final class Batch {
                 getItemIndex(index));
     }
 
+    /** Returns whether {@link #getOperation} is equal for both, without decoding their keys. */
+    boolean hasSameOperation(int index, Batch other, int otherIndex) {
+        for (BatchColumn column : BatchColumn.OF_OPERATION) {
+            if (getValue(column, index) != other.getValue(column, otherIndex)) {
+                return false;
+            }
+        }
+        return getSeqNo(index) == other.getSeqNo(otherIndex)
+                && getRequestId(index).equals(other.getRequestId(otherIndex))
+                && Arrays.equals(
+                        buffer,
+                        getKeyOffset(index),
+                        getKeyOffset(index + 1),
+                        other.buffer,
+                        other.getKeyOffset(otherIndex),
+                        other.getKeyOffset(otherIndex + 1));
+    }
+
+    /** Appends the id and the routing of an operation, as they are stored. */
+    void writeKey(int index, WireWriter writer) {
+        int start = getKeyOffset(index);
+        writer.writeRawBytes(buffer, start, getKeyOffset(index + 1) - start);
+    }
+
     /**
      * Returns a number of operations from {@code index} on, at least 1, that differ only in their consecutive sequence numbers, item
      * indices and source indices. It takes no time per operation, and may be less than the true length.
@@ -362,7 +389,7 @@ public final class Batch {
         return keysOffset + (index == 0 ? 0 : (int) getValue(BatchColumn.KEY_END, index - 1));
     }
 
-    private long getValue(BatchColumn column, int index) {
+    long getValue(BatchColumn column, int index) {
         return columns[column.ordinal()].getValue(Objects.checkIndex(index, operationCount));
     }
 

@@ -17,7 +17,7 @@ public final class BatchBuilder {
 
     private final long term;
     private final long mappingVersion;
-    private final SourceBlocks.Builder sources = new SourceBlocks.Builder();
+    private final SourceBlocks.Builder sources;
     private final List<RequestId> requestIds = new ArrayList<>();
     private final WireWriter keys = new WireWriter(0);
     private final long[][] columns = new long[BatchColumn.ALL.size()][];
@@ -27,6 +27,12 @@ public final class BatchBuilder {
     private long lastAddedSeqNo = Operation.NO_SEQ_NO;
 
     public BatchBuilder(long term, long mappingVersion) {
+        this(term, mappingVersion, 0);
+    }
+
+    /** @param expectedSourceBytes an estimate of what {@link #addSource} and {@link #copyOperation} will add */
+    public BatchBuilder(long term, long mappingVersion, long expectedSourceBytes) {
+        sources = new SourceBlocks.Builder(expectedSourceBytes);
         this.term = term;
         this.mappingVersion = mappingVersion;
         Arrays.fill(columns, NO_VALUES);
@@ -120,26 +126,47 @@ public final class BatchBuilder {
     /** Adds an operation. The {@code sourceIndex} of a delete is never read. */
     public void addOperation(Operation operation, int sourceIndex) {
         long seqNo = operation.seqNo();
-        if (seqNo <= lastAddedSeqNo || operation.previousSeqNo() >= seqNo || "".equals(operation.explicitId())) {
-            throw new IllegalArgumentException("invalid " + operation + " after seqNo=" + lastAddedSeqNo);
+        if (operation.previousSeqNo() >= seqNo || "".equals(operation.explicitId())) {
+            throw new IllegalArgumentException("invalid " + operation);
+        }
+        startOperation(seqNo, operation.requestId(), sourceIndex);
+        setValue(BatchColumn.DELETE_FLAG, operation.type() == OperationType.DELETE ? 1 : 0);
+        setValue(BatchColumn.VERSION, operation.version());
+        setValue(BatchColumn.PREVIOUS_DISTANCE, operation.previousSeqNo() < 0 ? 0 : seqNo - operation.previousSeqNo());
+        setValue(BatchColumn.ITEM_INDEX, operation.itemIndex());
+        setValue(BatchColumn.ID_LENGTH, appendKeyPart(operation.explicitId()));
+        appendKeyPart(operation.routing());
+        finishOperation();
+    }
+
+    /** As {@link #addOperation(Operation, int)}, without decoding the operation. */
+    private void addOperation(Batch batch, int index, int sourceIndex) {
+        startOperation(batch.getSeqNo(index), batch.getRequestId(index), sourceIndex);
+        for (BatchColumn column : BatchColumn.OF_OPERATION) {
+            setValue(column, batch.getValue(column, index));
+        }
+        batch.writeKey(index, keys);
+        finishOperation();
+    }
+
+    private void startOperation(long seqNo, RequestId requestId, int sourceIndex) {
+        if (seqNo <= lastAddedSeqNo) {
+            throw new IllegalArgumentException("invalid seqNo=" + seqNo + " after seqNo=" + lastAddedSeqNo);
         }
         if (operationCount == 0) {
             firstAddedSeqNo = seqNo;
         }
         lastAddedSeqNo = seqNo;
         reserveOperations(1);
-        if (requestIds.isEmpty() || !requestIds.getLast().equals(operation.requestId())) {
-            requestIds.add(operation.requestId());
+        if (requestIds.isEmpty() || !requestIds.getLast().equals(requestId)) {
+            requestIds.add(requestId);
         }
         setValue(BatchColumn.SEQ_NO_OFFSET, seqNo);
-        setValue(BatchColumn.DELETE_FLAG, operation.type() == OperationType.DELETE ? 1 : 0);
-        setValue(BatchColumn.VERSION, operation.version());
-        setValue(BatchColumn.PREVIOUS_DISTANCE, operation.previousSeqNo() < 0 ? 0 : seqNo - operation.previousSeqNo());
         setValue(BatchColumn.REQUEST_INDEX, requestIds.size() - 1L);
-        setValue(BatchColumn.ITEM_INDEX, operation.itemIndex());
         setValue(BatchColumn.SOURCE_INDEX, sourceIndex);
-        setValue(BatchColumn.ID_LENGTH, appendKeyPart(operation.explicitId()));
-        appendKeyPart(operation.routing());
+    }
+
+    private void finishOperation() {
         setValue(BatchColumn.KEY_END, keys.getLength());
         operationCount++;
     }
@@ -148,7 +175,7 @@ public final class BatchBuilder {
     void addOperations(Batch batch, int startIndex, int count, int firstSourceIndex) {
         for (int position = 0; position < count; ) {
             int repeatCount = Math.min(batch.getRunLength(startIndex + position), count - position) - 1;
-            addOperation(batch.getOperation(startIndex + position), firstSourceIndex + position);
+            addOperation(batch, startIndex + position, firstSourceIndex + position);
             reserveOperations(repeatCount);
             for (int ordinal = 0; repeatCount > 0 && ordinal < columns.length; ordinal++) {
                 long[] values = columns[ordinal];
@@ -174,12 +201,11 @@ public final class BatchBuilder {
     /** Copies one operation of {@code batch} with its source, which is compressed again as a row. */
     public void copyOperation(Batch batch, int operationIndex, SourceReader reader) {
         requireSameVersions(batch);
-        Operation operation = batch.getOperation(operationIndex);
-        if (operation.type() == OperationType.DELETE) {
-            addOperation(operation, addSource(EMPTY_SOURCE, 0, 0));
+        if (batch.getType(operationIndex) == OperationType.DELETE) {
+            addOperation(batch, operationIndex, addSource(EMPTY_SOURCE, 0, 0));
         } else {
             reader.seek(batch, operationIndex);
-            addOperation(operation, addSource(reader.getBuffer(), reader.getOffset(), reader.getLength()));
+            addOperation(batch, operationIndex, addSource(reader.getBuffer(), reader.getOffset(), reader.getLength()));
         }
     }
 

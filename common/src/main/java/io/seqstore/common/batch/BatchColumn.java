@@ -21,6 +21,10 @@ enum BatchColumn {
 
     static final List<BatchColumn> ALL = List.of(values());
 
+    /** The columns whose values do not depend on the batch that holds the operation. */
+    static final List<BatchColumn> OF_OPERATION =
+            List.of(DELETE_FLAG, VERSION, PREVIOUS_DISTANCE, ITEM_INDEX, ID_LENGTH);
+
     /** The linear function that gives the column's values in a batch of generated ids. */
     final int generatedBase;
 

@@ -104,8 +104,7 @@ public final class BatchSealer {
                     index++;
                     continue;
                 }
-                if (sealedIndex == sealed.getOperationCount()
-                        || !batch.getOperation(index).equals(sealed.getOperation(sealedIndex))) {
+                if (sealedIndex == sealed.getOperationCount() || !batch.hasSameOperation(index, sealed, sealedIndex)) {
                     return false;
                 }
                 int maxCount = Math.min(batch.getRunLength(index), sealed.getRunLength(sealedIndex));

@@ -6,21 +6,21 @@ import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import com.github.luben.zstd.util.Native;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.ScratchPool;
 import java.io.IOException;
 import java.util.Arrays;
-import java.util.Deque;
-import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
 
-/** zstd with pooled native contexts. A pool, unlike a thread-local, also serves virtual threads. */
+/** zstd with pooled native contexts. */
 public final class BlockCodec {
     private static final int COMPRESSION_LEVEL = 1;
 
     /** Faster than the default of 5 or 6, for 0.5% more bytes (journal/122-storage-cpu.md). */
     private static final int MIN_MATCH_BYTES = 7;
 
-    private static final Deque<Compressor> COMPRESSORS = new ConcurrentLinkedDeque<>();
-    private static final Deque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
+    private static final ScratchPool<Compressor> COMPRESSORS = new ScratchPool<>(
+            () -> new Compressor(new ZstdCompressCtx(), new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]), _ -> 0);
+    private static final ScratchPool<ZstdDecompressCtx> DECOMPRESSORS =
+            new ScratchPool<>(ZstdDecompressCtx::new, _ -> 0);
 
     private record Compressor(ZstdCompressCtx context, byte[] outputBuffer) {}
 
@@ -46,23 +46,20 @@ public final class BlockCodec {
 
     /** As {@link #compressBlock(byte[], int)}, with other parameters of zstd. */
     public static byte[] compressBlock(byte[] payload, int length, int level, int minMatchBytes) {
-        Compressor compressor = COMPRESSORS.pollFirst();
-        if (compressor == null) {
-            compressor = new Compressor(new ZstdCompressCtx(), new byte[2 * SourceBlocks.TARGET_BLOCK_BYTES]);
-        }
+        Compressor compressor = COMPRESSORS.acquireObject();
         compressor.context.setLevel(level).setMinMatch(minMatchBytes);
         int bound = Math.toIntExact(Zstd.compressBound(length));
         byte[] output = bound <= compressor.outputBuffer.length ? compressor.outputBuffer : new byte[bound];
         int compressedLength = compressor.context.compressByteArray(output, 0, output.length, payload, 0, length);
         byte[] stored =
                 compressedLength < length ? Arrays.copyOf(output, compressedLength) : Arrays.copyOf(payload, length);
-        COMPRESSORS.addFirst(compressor);
+        COMPRESSORS.releaseObject(compressor);
         return stored;
     }
 
     public static void decompressBlock(
             byte[] stored, int offset, int storedLength, byte[] target, int targetOffset, int rawLength) {
-        ZstdDecompressCtx context = Objects.requireNonNullElseGet(DECOMPRESSORS.pollFirst(), ZstdDecompressCtx::new);
+        ZstdDecompressCtx context = DECOMPRESSORS.acquireObject();
         try {
             int actualLength = context.decompressByteArray(
                     target, targetOffset, target.length - targetOffset, stored, offset, storedLength);
@@ -73,7 +70,7 @@ public final class BlockCodec {
         } catch (ZstdException e) {
             throw new CorruptDataException("invalid zstd frame of storedLength=" + storedLength, e);
         } finally {
-            DECOMPRESSORS.addFirst(context);
+            DECOMPRESSORS.releaseObject(context);
         }
     }
 }

@@ -1,9 +1,11 @@
 package io.seqstore.common.batch;
 
+import io.seqstore.common.ScratchPool;
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.ColumnBlockWriter;
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.DocumentSplitter;
+import io.seqstore.common.column.PageBuffers;
 import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.column.SplitSources;
@@ -22,6 +24,8 @@ class ColumnBlocksBuilder implements SourceAppender {
     static final int MAX_SPLIT_BYTES = 3 << 19;
 
     private static final Logger LOG = LoggerFactory.getLogger(ColumnBlocksBuilder.class);
+    private static final ScratchPool<PageBuffers> PAGE_BUFFERS =
+            new ScratchPool<>(PageBuffers::new, PageBuffers::getHeapBytes);
 
     protected final SourceBlocks.Builder blocks = new SourceBlocks.Builder();
 
@@ -161,7 +165,8 @@ class ColumnBlocksBuilder implements SourceAppender {
                     sources.getSourceBytes(),
                     digest.getValue(),
                     encoder.apply(sources.buildTable()));
-            SourceAssembler assembler = new SourceAssembler(block.openColumns(/* isCached= */ false));
+            PageBuffers buffers = PAGE_BUFFERS.acquireObject();
+            SourceAssembler assembler = new SourceAssembler(block.openColumns(/* isCached= */ false), buffers);
             for (int row = 0; row < sources.getRowCount(); row++) {
                 int start = sources.getSourceOffset(row);
                 int length = assembler.assembleSource(row);
@@ -175,6 +180,7 @@ class ColumnBlocksBuilder implements SourceAppender {
                     throw new IllegalStateException("the decoded source differs in row=" + row);
                 }
             }
+            PAGE_BUFFERS.releaseObject(buffers);
             return block;
         } catch (RuntimeException e) {
             LOG.error(

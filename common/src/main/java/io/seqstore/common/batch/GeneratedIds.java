@@ -39,6 +39,11 @@ public final class GeneratedIds {
     public static void writeId(RequestId requestId, int itemIndex, byte[] target, int offset) {
         writeDigits((requestId.high() << 4) | (requestId.low() >>> 60), target, offset, 10);
         writeDigits(requestId.low(), target, offset + 10, 10);
+        writeSuffix(itemIndex, target, offset);
+    }
+
+    /** Completes the id at {@code offset}, whose first {@link #PREFIX_LENGTH} characters are those of its request. */
+    public static void writeSuffix(int itemIndex, byte[] target, int offset) {
         writeDigits(itemIndex, target, offset + PREFIX_LENGTH, ID_LENGTH - PREFIX_LENGTH);
     }
 

@@ -9,7 +9,6 @@ import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.column.TableConcatenator;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -21,6 +20,9 @@ import java.util.function.Function;
 final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     /** Bounds the directory that a get decodes. */
     private static final int MAX_SCHEMA_BYTES = 512 << 10;
+
+    /** Assembling a few rows decodes a page of each column. */
+    private static final int DECODED_ROWS_PER_SEEK = 256;
 
     private final Function<ColumnTable, byte[]> encoder;
     private TableConcatenator tables = new TableConcatenator();
@@ -151,15 +153,24 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     }
 
     /**
-     * Assembling every source proves the block, and is the only proof for split rows. Otherwise a comparison by columns is faster, and
-     * assembling one input shows that the decoders of columns and of sources agree.
+     * Assembling a source proves it, and is the only proof for split rows. If those are few, a comparison by columns is faster for the
+     * other inputs, and assembling one of them shows that the decoders of columns and of sources agree.
      */
     private void verifyBlock(ColumnBlock block) {
-        List<Input> assembled = inputs;
-        if (inputs.size() > 1 && inputs.stream().allMatch(Input::isVerified)) {
+        List<Input> assembled = new ArrayList<>(
+                inputs.stream().filter(input -> !input.isVerified).toList());
+        int decodedRowCount = assembled.stream()
+                .mapToInt(input -> input.table.getRowCount() + DECODED_ROWS_PER_SEEK)
+                .sum();
+        if (inputs.size() > 1 && 2 * decodedRowCount < block.getRowCount()) {
             ConcatenationVerifier.verifyBlock(
                     block, inputs.stream().map(Input::table).toList());
-            assembled = List.of(Collections.min(inputs, Comparator.comparingInt(input -> input.table.getRowCount())));
+            assembled.add(inputs.stream()
+                    .filter(Input::isVerified)
+                    .min(Comparator.comparingInt(input -> input.table.getRowCount()))
+                    .orElseThrow());
+        } else {
+            assembled = inputs;
         }
         SourceAssembler assembler = new SourceAssembler(block);
         for (Input input : assembled) {

@@ -164,6 +164,10 @@ public final class SourceBlocks {
         return position >= 0 ? position : -position - 2;
     }
 
+    List<Block> getBlocks() {
+        return blocks;
+    }
+
     Block getBlock(int blockIndex) {
         return blocks.get(blockIndex);
     }

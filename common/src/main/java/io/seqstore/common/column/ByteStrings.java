@@ -60,6 +60,13 @@ public final class ByteStrings {
 
     /** Returns whether a string has a backslash. It reads all strings. */
     public boolean hasEscapes() {
+        int spanBytes = bounds.length == 0 ? 0 : bounds[bounds.length - 1] - bounds[0];
+        // Decoded strings have only a terminator between them, so one scan usually decides.
+        if (spanBytes == 0
+                || (spanBytes <= countBytes() + getCount()
+                        && !Words.containsByte(bytes, bounds[0], bounds[0] + spanBytes, '\\'))) {
+            return false;
+        }
         for (int index = 0; index < bounds.length; index += 2) {
             if (Words.findByte(bytes, bounds[index], bounds[index + 1], '\\') < bounds[index + 1]) {
                 return true;

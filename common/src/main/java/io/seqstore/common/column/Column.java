@@ -8,6 +8,7 @@ import io.seqstore.common.column.bytes.Digits;
 import io.seqstore.common.column.bytes.Timestamps;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,7 +22,7 @@ public final class Column {
     private static final long[] NO_NUMBERS = new long[0];
     private static final int[] NO_ORDINALS = new int[0];
 
-    private final ValueType type;
+    private final ValueEncoding type;
     private final int valueCount;
     private final long[] numbers;
     private final int scale;
@@ -35,7 +36,7 @@ public final class Column {
     private final ByteStrings strings;
 
     private Column(
-            ValueType type,
+            ValueEncoding type,
             int valueCount,
             long[] numbers,
             int scale,
@@ -60,26 +61,45 @@ public final class Column {
     }
 
     static Column ofCount(int valueCount) {
-        return new Column(ValueType.NONE, valueCount, NO_NUMBERS, 0, null, null, NO_ORDINALS, ByteStrings.EMPTY);
+        return new Column(ValueEncoding.NONE, valueCount, NO_NUMBERS, 0, null, null, NO_ORDINALS, ByteStrings.EMPTY);
     }
 
     /** The column has timestamps if {@code format} is not null. */
     static Column ofNumbers(
             long[] numbers, int scale, byte @Nullable [] fractionDigits, @Nullable TimestampFormat format) {
-        ValueType type = format == null ? ValueType.NUMBER : ValueType.TIMESTAMP;
+        ValueEncoding type = format == null ? ValueEncoding.NUMBER : ValueEncoding.TIMESTAMP;
         return new Column(type, numbers.length, numbers, scale, fractionDigits, format, NO_ORDINALS, ByteStrings.EMPTY);
     }
 
     static Column ofDictionary(ByteStrings entries, int[] ordinals) {
-        return new Column(ValueType.DICTIONARY, ordinals.length, NO_NUMBERS, 0, null, null, ordinals, entries);
+        return new Column(ValueEncoding.DICTIONARY, ordinals.length, NO_NUMBERS, 0, null, null, ordinals, entries);
     }
 
     static Column ofStrings(ByteStrings values, boolean isHex) {
-        ValueType type = isHex ? ValueType.HEX : ValueType.TEXT;
+        ValueEncoding type = isHex ? ValueEncoding.HEX : ValueEncoding.TEXT;
         return new Column(type, values.getCount(), NO_NUMBERS, 0, null, null, NO_ORDINALS, values);
     }
 
-    public ValueType getType() {
+    /** Repeats each number or ordinal, from its element of {@code runStarts} to the next or to {@code totalCount}. */
+    Column expandRuns(int[] runStarts, int totalCount) {
+        long[] allNumbers = isNumeric() ? new long[totalCount] : NO_NUMBERS;
+        int[] allOrdinals = isNumeric() ? NO_ORDINALS : new int[totalCount];
+        byte[] allDigits = fractionDigits == null ? null : new byte[totalCount];
+        for (int run = 0; run < runStarts.length; run++) {
+            int end = run + 1 < runStarts.length ? runStarts[run + 1] : totalCount;
+            if (isNumeric()) {
+                Arrays.fill(allNumbers, runStarts[run], end, numbers[run]);
+            } else {
+                Arrays.fill(allOrdinals, runStarts[run], end, ordinals[run]);
+            }
+            if (allDigits != null) {
+                Arrays.fill(allDigits, runStarts[run], end, (byte) getFractionDigits(run));
+            }
+        }
+        return new Column(type, totalCount, allNumbers, scale, allDigits, timestampFormat, allOrdinals, strings);
+    }
+
+    public ValueEncoding getType() {
         return type;
     }
 
@@ -88,7 +108,7 @@ public final class Column {
     }
 
     public boolean isNumeric() {
-        return type == ValueType.NUMBER || type == ValueType.TIMESTAMP;
+        return type == ValueEncoding.NUMBER || type == ValueEncoding.TIMESTAMP;
     }
 
     /** Returns the values of a numeric column, multiplied by {@code 10^getScale()}. */
@@ -110,7 +130,7 @@ public final class Column {
         return fractionDigits != null;
     }
 
-    /** Returns null unless the type is {@link ValueType#TIMESTAMP}. */
+    /** Returns null unless the type is {@link ValueEncoding#TIMESTAMP}. */
     public @Nullable TimestampFormat getTimestampFormat() {
         return timestampFormat;
     }
@@ -143,9 +163,9 @@ public final class Column {
     /** Returns the length of the text of a value. */
     public int getValueLength(int valueIndex) {
         if (!isNumeric()) {
-            return type == ValueType.NONE
+            return type == ValueEncoding.NONE
                     ? 0
-                    : strings.getLength(type == ValueType.DICTIONARY ? ordinals[valueIndex] : valueIndex);
+                    : strings.getLength(type == ValueEncoding.DICTIONARY ? ordinals[valueIndex] : valueIndex);
         }
         int digitCount = getFractionDigits(valueIndex);
         int fractionLength = digitCount + Integer.signum(digitCount);

@@ -12,6 +12,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -91,8 +92,20 @@ public final class ColumnBlock {
     }
 
     public List<ChecksummedRange> listPages() {
+        return listRanges(directory.pageIndices);
+    }
+
+    /** Returns the pages that sealing may copy unchanged, in stored order. */
+    public List<ChecksummedRange> listTextFrames() {
+        return listRanges(Arrays.stream(directory.columns)
+                .filter(ColumnLayout::hasTextFrames)
+                .map(column -> column.stringPages)
+                .toList());
+    }
+
+    private List<ChecksummedRange> listRanges(List<PageIndex> pageIndices) {
         List<ChecksummedRange> ranges = new ArrayList<>();
-        for (PageIndex pages : directory.pageIndices) {
+        for (PageIndex pages : pageIndices) {
             for (int page = 0; page < pages.getPageCount(); page++) {
                 ranges.add(new ChecksummedRange(
                         pagesOffset + pages.getOffset(page), pages.getLength(page), pages.getChecksum(page)));
@@ -118,7 +131,7 @@ public final class ColumnBlock {
                     @Override
                     public List<StoredPage> findTextFrames(int columnIndex) {
                         ColumnLayout column = directory.columns[columnIndex];
-                        return column.type == ValueType.TEXT && column.stringEncoding == Encoding.FRAMES
+                        return column.hasTextFrames()
                                 ? loadPages(column.stringPages, 0, column.stringPages.getPageCount())
                                 : List.of();
                     }
@@ -130,7 +143,7 @@ public final class ColumnBlock {
             case NONE -> Column.ofCount(column.valueCount);
             case NUMBER, TIMESTAMP -> readNumbers(column, 0, column.integerPages.getPageCount(), new long[0]);
             case DICTIONARY -> Column.ofDictionary(readAllStrings(column), readAllOrdinals(column));
-            case HEX, TEXT -> Column.ofStrings(readAllStrings(column), column.type == ValueType.HEX);
+            case HEX, TEXT -> Column.ofStrings(readAllStrings(column), column.type == ValueEncoding.HEX);
         };
     }
 
@@ -172,6 +185,11 @@ public final class ColumnBlock {
             start += page.valueCount;
         }
         return ordinals;
+    }
+
+    /** The strings are not inline. */
+    ByteStrings readStrings(ColumnLayout column, int startPage, int endPage) {
+        return readStrings(column, startPage, endPage, new TemplateReader(column, new ColumnBuffers()), new byte[0]);
     }
 
     /** The strings are not inline. They may overwrite {@code buffer}. */
@@ -236,12 +254,7 @@ public final class ColumnBlock {
     private ByteStrings readAllStrings(ColumnLayout column) {
         return column.stringEncoding == Encoding.INLINE
                 ? column.inlineStrings
-                : readStrings(
-                        column,
-                        0,
-                        column.stringPages.getPageCount(),
-                        new TemplateReader(column, new ColumnBuffers()),
-                        new byte[0]);
+                : readStrings(column, 0, column.stringPages.getPageCount());
     }
 
     private int[] readAllOrdinals(ColumnLayout column) {

@@ -1,6 +1,7 @@
 package io.seqstore.common.column;
 
 import io.seqstore.common.Checksums;
+import io.seqstore.common.ScratchPool;
 import io.seqstore.common.column.ColumnBlock.StoredPage;
 import io.seqstore.common.column.ColumnTable.ColumnPart;
 import io.seqstore.common.column.KeyColumns.Dependency;
@@ -45,7 +46,9 @@ public final class ColumnBlockWriter {
     private static final int MIN_REUSED_BYTES_PER_VALUE = 16;
 
     /** Smaller frames compress better once they are merged. */
-    private static final int MIN_REUSED_FRAME_BYTES = 3 << 10;
+    public static final int MIN_REUSED_FRAME_BYTES = 3 << 10;
+
+    private static final ScratchPool<Buffers> BUFFERS = new ScratchPool<>(Buffers::new, Buffers::getHeapBytes);
 
     private final ColumnTable table;
     private final @Nullable MessageEncoder templateEncoder;
@@ -53,23 +56,44 @@ public final class ColumnBlockWriter {
     /** The paths whose text had templates in the previous block, and so needs no sample. */
     private final Set<JsonPath> templatePaths;
 
-    private final WireWriter text = new WireWriter(2048);
-    private final WireWriter structure = new WireWriter(1024);
-    private final WireWriter pages;
-    private final WireWriter pageText = new WireWriter(0);
-    private final IntegerPages integers = new IntegerPages();
+    private final Buffers buffers = BUFFERS.acquireObject();
+    private final WireWriter text = buffers.text;
+    private final WireWriter structure = buffers.structure;
+    private final WireWriter pages = buffers.pages;
+    private final WireWriter pageText = buffers.pageText;
+    private final IntegerPages integers = buffers.integers;
     private int pageStart;
     private int templateColumnCount;
 
     /** The entries that the written pages of the current dictionary refer to. */
     private int usedEntryCount;
 
+    private static final class Buffers {
+        final WireWriter text = new WireWriter();
+        final WireWriter structure = new WireWriter();
+        final WireWriter pages = new WireWriter();
+        final WireWriter pageText = new WireWriter();
+        final IntegerPages integers = new IntegerPages();
+
+        long getHeapBytes() {
+            return (long) text.getBuffer().length
+                    + structure.getBuffer().length
+                    + pages.getBuffer().length
+                    + pageText.getBuffer().length;
+        }
+    }
+
     private ColumnBlockWriter(
             ColumnTable table, @Nullable MessageEncoder templateEncoder, Set<JsonPath> templatePaths) {
         this.templatePaths = templatePaths;
         this.table = table;
         this.templateEncoder = templateEncoder;
-        pages = new WireWriter(table.getRowCount() * Math.min(table.getMaxSourceLength() / 8, 128));
+        text.clear();
+        structure.clear();
+        pages.clear();
+        // The estimate saves the copies of a growing buffer.
+        pages.reserveBytes(table.getRowCount() * Math.min(table.getMaxSourceLength() / 8, 128));
+        pages.clear();
     }
 
     /**
@@ -119,7 +143,7 @@ public final class ColumnBlockWriter {
                     templatePaths.add(schema.getPath(index));
                 }
             } else {
-                structure.writeEnum(ValueType.TEXT).writeEnum(Encoding.FRAMES);
+                structure.writeEnum(ValueEncoding.TEXT).writeEnum(Encoding.FRAMES);
                 copyPages(reusedFrames.get(index));
             }
             textBytes += columns[index].getStrings().countBytes();
@@ -128,16 +152,19 @@ public final class ColumnBlockWriter {
             }
         }
         structure.writeVarLong(textBytes);
-        WireWriter directory = new WireWriter(1024);
+        WireWriter directory = pageText;
+        directory.clear();
         writeFrame(text, directory);
         writeFrame(structure, directory);
         byte[] header = ColumnBlock.createHeader(
                 directory.getLength(), Checksums.computeCrc32c(directory.getBuffer(), 0, directory.getLength()));
-        return new WireWriter(header.length + directory.getLength() + pages.getLength())
+        byte[] block = new WireWriter(header.length + directory.getLength() + pages.getLength())
                 .writeRawBytes(header, 0, header.length)
                 .writeRawBytes(directory.getBuffer(), 0, directory.getLength())
                 .writeRawBytes(pages.getBuffer(), 0, pages.getLength())
                 .getBuffer();
+        BUFFERS.releaseObject(buffers);
+        return block;
     }
 
     private void writeColumn(Column column, @Nullable Dependency dependency, boolean isCorrelated) {

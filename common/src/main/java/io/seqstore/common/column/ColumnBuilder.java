@@ -1,5 +1,8 @@
 package io.seqstore.common.column;
 
+import static java.util.Objects.requireNonNull;
+
+import io.seqstore.common.ScratchPool;
 import io.seqstore.common.column.bytes.ByteTable;
 import io.seqstore.common.column.bytes.Timestamps;
 import java.util.Arrays;
@@ -7,15 +10,17 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Selects the {@link ValueType} of a column, from the text of its values or from the columns that it concatenates. */
+/** Selects the {@link ValueEncoding} of a column, from the text of its values or from the columns that it concatenates. */
 final class ColumnBuilder {
     /** A sample of fewer values says too little about the number of distinct ones. */
     private static final int MIN_SAMPLE_COUNT = 32;
 
-    private static final int MAX_INITIAL_ENTRY_COUNT = 64;
+    private static final int MAX_INITIAL_ENTRY_COUNT = 1024;
 
     /** A comparison with the previous value pays while about this many in a row have been equal. */
     private static final int MIN_RUN_LENGTH = 8;
+
+    private static final ScratchPool<ByteTable> TABLES = new ScratchPool<>(ByteTable::new, ByteTable::getHeapBytes);
 
     private ColumnBuilder() {}
 
@@ -23,11 +28,7 @@ final class ColumnBuilder {
         if (!kind.hasText() || values.getCount() == 0) {
             return Column.ofCount(values.getCount());
         }
-        Column column = switch (kind) {
-            case NUMBER -> NumericParser.parseNumbers(values);
-            case STRING -> NumericParser.parseTimestamps(values);
-            default -> null;
-        };
+        Column column = parseValues(kind, values);
         if (column == null) {
             column = buildDictionary(
                     List.of(Column.ofStrings(values, false)), values.getCount(), /* isRequired= */ false);
@@ -35,11 +36,32 @@ final class ColumnBuilder {
         return column != null ? column : Column.ofStrings(values, values.isHex());
     }
 
+    /** Each of {@code values} repeats from its element of {@code runStarts} on. At most half of all values start a run. */
+    static Column buildRunColumn(TokenKind kind, ByteStrings values, int[] runStarts, int valueCount) {
+        if (!kind.hasText()) {
+            return Column.ofCount(valueCount);
+        }
+        Column runs = parseValues(kind, values);
+        if (runs == null) {
+            runs = requireNonNull(buildDictionary(
+                    List.of(Column.ofStrings(values, false)), values.getCount(), /* isRequired= */ true));
+        }
+        return runs.expandRuns(runStarts, valueCount);
+    }
+
+    private static @Nullable Column parseValues(TokenKind kind, ByteStrings values) {
+        return switch (kind) {
+            case NUMBER -> NumericParser.parseNumbers(values);
+            case STRING -> NumericParser.parseTimestamps(values);
+            default -> null;
+        };
+    }
+
     static Column concatenateColumns(List<Column> allParts) {
         List<Column> parts =
                 allParts.stream().filter(part -> part.getValueCount() > 0).toList();
         int valueCount = parts.stream().mapToInt(Column::getValueCount).sum();
-        if (parts.isEmpty() || parts.getFirst().getType() == ValueType.NONE) {
+        if (parts.isEmpty() || parts.getFirst().getType() == ValueEncoding.NONE) {
             return Column.ofCount(valueCount);
         }
         if (parts.size() == 1) {
@@ -98,7 +120,7 @@ final class ColumnBuilder {
         if (column.isNumeric()) {
             return column.getValueCount() * Column.MAX_NUMERIC_TEXT_BYTES;
         }
-        if (column.getType() != ValueType.DICTIONARY) {
+        if (column.getType() != ValueEncoding.DICTIONARY) {
             return column.getStrings().countBytes();
         }
         int byteCount = 0;
@@ -114,13 +136,21 @@ final class ColumnBuilder {
      * @param isRequired whether to return a dictionary in any case
      */
     private static @Nullable Column buildDictionary(List<Column> parts, int valueCount, boolean isRequired) {
+        ByteTable entries = TABLES.acquireObject();
+        entries.clear(Math.min(valueCount, MAX_INITIAL_ENTRY_COUNT));
+        Column column = buildDictionary(parts, valueCount, isRequired, entries);
+        TABLES.releaseObject(entries);
+        return column;
+    }
+
+    private static @Nullable Column buildDictionary(
+            List<Column> parts, int valueCount, boolean isRequired, ByteTable entries) {
         int sampleCount = Math.max(MIN_SAMPLE_COUNT, valueCount / 8);
-        ByteTable entries = new ByteTable(Math.min(sampleCount, MAX_INITIAL_ENTRY_COUNT));
         int[] ordinals = new int[valueCount];
         int offset = 0;
         for (Column part : parts) {
             ByteStrings strings = part.getStrings();
-            if (part.getType() == ValueType.DICTIONARY) {
+            if (part.getType() == ValueEncoding.DICTIONARY) {
                 int[] mapping = new int[strings.getCount()];
                 internStrings(strings, 0, mapping.length, entries, mapping, 0);
                 for (int ordinal : part.getOrdinals()) {

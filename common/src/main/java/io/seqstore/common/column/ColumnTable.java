@@ -50,16 +50,6 @@ public final class ColumnTable {
         columns = new Column[schema.getColumnCount()];
     }
 
-    /** See {@link TableConcatenator}. */
-    public static ColumnTable concatenateTables(List<ColumnTable> tables) {
-        if (tables.size() == 1) {
-            return tables.getFirst();
-        }
-        TableConcatenator concatenator = new TableConcatenator();
-        tables.forEach(concatenator::addTable);
-        return concatenator.buildTable();
-    }
-
     public Schema getSchema() {
         return schema;
     }

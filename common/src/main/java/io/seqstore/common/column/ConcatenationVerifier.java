@@ -1,6 +1,7 @@
 package io.seqstore.common.column;
 
 import io.seqstore.common.column.ColumnBlock.StoredPage;
+import io.seqstore.common.column.ColumnTable.ColumnPart;
 import io.seqstore.common.column.Directory.ColumnLayout;
 import io.seqstore.common.column.StringPages.Encoding;
 import io.seqstore.common.column.bytes.Timestamps;
@@ -120,12 +121,12 @@ public final class ConcatenationVerifier {
         if (layout.keyColumn != Directory.NO_KEY) {
             ColumnLayout key = directory.columns[layout.keyColumn];
             require(
-                    key.type == ValueType.DICTIONARY && key.valueCount == layout.valueCount,
+                    key.type == ValueEncoding.DICTIONARY && key.valueCount == layout.valueCount,
                     "the key of column",
                     column);
         }
         PageIndex pages = layout.stringPages;
-        if (layout.type == ValueType.DICTIONARY && layout.stringEncoding != Encoding.INLINE) {
+        if (layout.type == ValueEncoding.DICTIONARY && layout.stringEncoding != Encoding.INLINE) {
             int capacity = 1 << Words.countBits(pages.getValueCount(0) - 1L);
             for (int page = 0; page < pages.getPageCount(); page++) {
                 require(
@@ -136,29 +137,54 @@ public final class ConcatenationVerifier {
         }
     }
 
-    /** Returns whether the column consists of exactly the stored pages of its inputs, which then need no decompression. */
+    /**
+     * Returns true only if each input has whole pages of the column, with its values. The pages that equal the input's stored ones
+     * need no decompression.
+     */
     private boolean hasCopiedFrames(int column) {
         ColumnLayout layout = directory.columns[column];
-        if (layout.type != ValueType.TEXT || layout.stringEncoding != Encoding.FRAMES) {
+        if (!layout.hasTextFrames()) {
             return false;
         }
         int page = 0;
-        for (int input = 0; input < inputs.size(); input++) {
-            if (inputColumns[input][column] == UNKNOWN) {
-                continue;
-            }
-            List<StoredPage> expected =
-                    new ColumnTable.ColumnPart(inputs.get(input), inputColumns[input][column]).findTextFrames();
-            if (expected.isEmpty() || page + expected.size() > layout.stringPages.getPageCount()) {
-                return false;
-            }
-            for (StoredPage frame : expected) {
-                if (!frame.hasSameContent(block.loadPage(layout.stringPages, page++))) {
-                    return false;
-                }
+        for (int input = 0; input < inputs.size() && page != UNKNOWN; input++) {
+            if (inputColumns[input][column] != UNKNOWN) {
+                ColumnPart part = new ColumnPart(inputs.get(input), inputColumns[input][column]);
+                List<StoredPage> frames = part.findTextFrames();
+                page = frames.isEmpty()
+                        ? matchValues(layout, page, part.loadColumn())
+                        : matchFrames(layout, page, frames);
             }
         }
         return page == layout.stringPages.getPageCount();
+    }
+
+    /** Returns the end of the pages from {@code startPage} on that equal {@code expected}, or {@link #UNKNOWN}. */
+    private int matchFrames(ColumnLayout layout, int startPage, List<StoredPage> expected) {
+        int page = startPage;
+        for (StoredPage frame : expected) {
+            if (page == layout.stringPages.getPageCount()
+                    || !frame.hasSameContent(block.loadPage(layout.stringPages, page++))) {
+                return UNKNOWN;
+            }
+        }
+        return page;
+    }
+
+    /** As {@link #matchFrames}, for the pages of an input that had none. */
+    private int matchValues(ColumnLayout layout, int startPage, Column expected) {
+        PageIndex pages = layout.stringPages;
+        int endIndex = pages.getFirstIndex(startPage) + expected.getValueCount();
+        int endPage = startPage;
+        while (endPage < pages.getPageCount() && pages.getFirstIndex(endPage) < endIndex) {
+            endPage++;
+        }
+        boolean isEqual = pages.getFirstIndex(endPage) == endIndex
+                && hasSameValues(
+                        expected,
+                        Column.ofStrings(block.readStrings(layout, startPage, endPage), /* isHex= */ false),
+                        0);
+        return isEqual ? endPage : UNKNOWN;
     }
 
     private void verifyValues(int column, Column actual) {
@@ -179,7 +205,7 @@ public final class ConcatenationVerifier {
     /** Compares the texts of all {@code expected} values with those of {@code actual} from {@code start} on. */
     private boolean hasSameValues(Column expected, Column actual, int start) {
         int count = expected.getValueCount();
-        if (expected.getType() == ValueType.DICTIONARY && actual.getType() == ValueType.DICTIONARY) {
+        if (expected.getType() == ValueEncoding.DICTIONARY && actual.getType() == ValueEncoding.DICTIONARY) {
             return hasSameEntries(expected, actual, start);
         }
         if (expected.isNumeric() && actual.isNumeric() && hasSameNumbers(expected, actual, start)) {
@@ -242,11 +268,11 @@ public final class ConcatenationVerifier {
     }
 
     private static boolean hasStrings(Column column) {
-        return !column.isNumeric() && column.getType() != ValueType.NONE;
+        return !column.isNumeric() && column.getType() != ValueEncoding.NONE;
     }
 
     private static int getEntry(Column column, int valueIndex) {
-        return column.getType() == ValueType.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex;
+        return column.getType() == ValueEncoding.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex;
     }
 
     private static boolean hasSameString(ByteStrings left, int leftIndex, ByteStrings right, int rightIndex) {

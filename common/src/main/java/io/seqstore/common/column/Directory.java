@@ -16,7 +16,7 @@ final class Directory {
     static final int HEAP_BYTES_PER_COLUMN = 512;
 
     private static final int CHECKPOINT_ROW_COUNT = 1024;
-    private static final ValueType[] VALUE_TYPES = ValueType.values();
+    private static final ValueEncoding[] VALUE_TYPES = ValueEncoding.values();
     private static final int[] NO_MAPPING = new int[0];
 
     final Schema schema;
@@ -38,7 +38,7 @@ final class Directory {
 
     /** The fields that do not apply to the column's type keep their initial values. */
     static final class ColumnLayout {
-        ValueType type = ValueType.NONE;
+        ValueEncoding type = ValueEncoding.NONE;
         int valueCount;
 
         int scale;
@@ -65,6 +65,10 @@ final class Directory {
         PageIndex templatePage = PageIndex.EMPTY;
 
         PageIndex stringPages = PageIndex.EMPTY;
+
+        boolean hasTextFrames() {
+            return type == ValueEncoding.TEXT && stringEncoding == Encoding.FRAMES;
+        }
     }
 
     /** The caller has verified the checksum. The result does not share the reader's array. */
@@ -140,7 +144,7 @@ final class Directory {
     private void readNumbers(WireReader structure, ColumnLayout column) {
         column.scale = structure.readByte();
         column.hasVaryingFractionDigits = structure.readBoolean();
-        if (column.type == ValueType.TIMESTAMP) {
+        if (column.type == ValueEncoding.TIMESTAMP) {
             column.timestampFormat = new TimestampFormat(structure.readBoolean(), structure.readString());
         }
         column.integerPages = readPageIndex(structure);

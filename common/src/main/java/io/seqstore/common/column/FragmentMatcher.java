@@ -4,7 +4,11 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.column.bytes.ByteTable;
 import io.seqstore.common.column.bytes.Words;
+import io.seqstore.common.wire.LittleEndian;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Splits documents of one padded array into skeletons and values. The fragment that followed the current one last time is compared
@@ -22,20 +26,7 @@ final class FragmentMatcher {
     /** Jackson's limit, which is above that of {@link JsonValidator}. */
     private static final int MAX_DEPTH = 1000;
 
-    /** The state before a document's first fragment. Every other state is the index of the previous fragment. */
-    private static final int START = -1;
-
-    private static final int NO_FRAGMENT = -1;
     private static final int[] NO_FRAGMENTS = {};
-
-    // The fields of a state in `states`.
-    private static final int SUCCESSOR = 0;
-    private static final int OTHER_SUCCESSOR = 1;
-    private static final int LITERAL_START = 2;
-    private static final int LITERAL_LENGTH = 3;
-    private static final int VALUE_SYNTAX = 4;
-    private static final int SPAN_CREDIT = 5;
-    private static final int STATE_INTS = 6;
 
     // A state compares the text with the previous row's until that has found no span this many times in a row.
     private static final int MAX_SPAN_CREDIT = 8;
@@ -58,9 +49,12 @@ final class FragmentMatcher {
     /** The fields of {@link SplitSources} for each row. */
     private final IntArrayList rows = new IntArrayList();
 
-    private int[] states = {NO_FRAGMENT, NO_FRAGMENT, 0, 0, NO_TEXT, 0};
-    private byte[] literals = new byte[0];
-    private byte[] bytes = literals;
+    /** The state before a document's first fragment. */
+    private final State startState = new State(-1, NO_TEXT, new byte[Words.PADDING_BYTES], 0, 0);
+    /** By fragment index. */
+    private final List<State> states = new ArrayList<>();
+
+    private byte[] bytes = new byte[0];
     private boolean mayAddFragment;
 
     /** The end of each value, row by row. */
@@ -72,6 +66,55 @@ final class FragmentMatcher {
 
     /** The fragments of the last row, or none if that is a literal row. */
     private int[] lastFragments = NO_FRAGMENTS;
+
+    /** Of the last row that {@link #splitDocument} has split; see {@link SplitSources#REPEATED_SLOTS}. */
+    private long repeatedSlots;
+
+    /** A fragment, and what followed it. */
+    private static final class State {
+        static final int PREFIX_BYTES = 3 * Long.BYTES;
+
+        final int fragment;
+        final int syntax;
+        final int literalStart;
+        final int literalLength;
+        // The first PREFIX_BYTES of the literal, and which of them it has, so that most literals are compared without a
+        // loop.
+        final long word0;
+        final long word1;
+        final long word2;
+        final long mask0;
+        final long mask1;
+        final long mask2;
+
+        @Nullable
+        State successor;
+
+        @Nullable
+        State otherSuccessor;
+
+        int spanCredit;
+
+        State(int fragment, int syntax, byte[] literals, int literalStart, int literalLength) {
+            this.fragment = fragment;
+            this.syntax = syntax;
+            this.literalStart = literalStart;
+            this.literalLength = literalLength;
+            word0 = LittleEndian.getLong(literals, literalStart);
+            word1 = LittleEndian.getLong(literals, literalStart + Long.BYTES);
+            word2 = LittleEndian.getLong(literals, literalStart + 2 * Long.BYTES);
+            mask0 = Words.getPrefixMask(Math.clamp(literalLength, 0, Long.BYTES));
+            mask1 = Words.getPrefixMask(Math.clamp(literalLength - (long) Long.BYTES, 0, Long.BYTES));
+            mask2 = Words.getPrefixMask(Math.clamp(literalLength - 2L * Long.BYTES, 0, Long.BYTES));
+        }
+
+        boolean matchPrefix(byte[] bytes, int position) {
+            return (((LittleEndian.getLong(bytes, position) ^ word0) & mask0)
+                            | ((LittleEndian.getLong(bytes, position + Long.BYTES) ^ word1) & mask1)
+                            | ((LittleEndian.getLong(bytes, position + 2 * Long.BYTES) ^ word2) & mask2))
+                    == 0;
+        }
+    }
 
     /** @param isLineDelimited whether a line feed, with or without a carriage return, ends a document */
     FragmentMatcher(boolean isLineDelimited, int expectedBytes, int maxValueCount) {
@@ -94,8 +137,7 @@ final class FragmentMatcher {
         if (sourceEnd < 0) {
             valueCount = firstValue;
         } else {
-            rows.add(lastSkeleton, firstValue);
-            rows.add(start, sourceEnd);
+            addRow(lastSkeleton, firstValue, start, sourceEnd, repeatedSlots);
         }
         return sourceEnd;
     }
@@ -106,8 +148,13 @@ final class FragmentMatcher {
         mayAddFragment = true;
         lastFragments = NO_FRAGMENTS;
         fragments[0] = internFragment(Schema.NO_COLUMN, start, end);
-        rows.add(schema.internSkeleton(fragments, 1), valueCount);
+        addRow(schema.internSkeleton(fragments, 1), valueCount, start, end, 0);
+    }
+
+    private void addRow(int skeleton, int firstValue, int start, int end, long repeatedSlotMask) {
+        rows.add(skeleton, firstValue);
         rows.add(start, end);
+        rows.add((int) repeatedSlotMask, (int) (repeatedSlotMask >>> Integer.SIZE));
     }
 
     int getRowCount() {
@@ -132,32 +179,34 @@ final class FragmentMatcher {
         boolean isAligned = previousFragments.length > 0;
         int position = start;
         int fragmentCount = 0;
-        for (int fragment = START; ; ) {
-            if (isAligned && (isProbing || states[getState(fragment) + SPAN_CREDIT] > 0)) {
-                int slotCount = copyRepeatedSlots(fragment, fragmentCount, position, end);
+        repeatedSlots = 0;
+        for (State state = startState; ; ) {
+            if (isAligned && (isProbing || state.spanCredit > 0)) {
+                int slotCount = copyRepeatedSlots(state, fragmentCount, position, end);
                 if (slotCount > 0) {
                     fragmentCount += slotCount;
-                    fragment = previousFragments[fragmentCount - 1];
+                    state = states.get(previousFragments[fragmentCount - 1]);
                     position = valueEnds[valueCount - 1];
                 }
             }
-            int next = states[getState(fragment) + SUCCESSOR];
-            if (!matchFragment(next, position, end)) {
-                next = findSuccessor(tokens, fragment, position, end);
-                if (next < 0) {
-                    return next;
+            State next = state.successor;
+            if (next == null || !matchFragment(next, position, end)) {
+                int fragment = findSuccessor(tokens, state, position, end);
+                if (fragment < 0) {
+                    return fragment;
                 }
+                next = states.get(fragment);
             }
-            fragment = next;
+            state = next;
             if ((fragmentCount == fragments.length || valueCount == valueEnds.length)
                     && !tryGrowArrays(fragmentCount)) {
                 return INVALID;
             }
             // Only a last fragment ends a skeleton, so an aligned row is no longer than the previous one.
-            isAligned = isAligned && previousFragments[fragmentCount] == fragment;
-            fragments[fragmentCount++] = fragment;
-            position += states[getState(fragment) + LITERAL_LENGTH];
-            int syntax = states[getState(fragment) + VALUE_SYNTAX];
+            isAligned = isAligned && previousFragments[fragmentCount] == state.fragment;
+            fragments[fragmentCount++] = state.fragment;
+            position += state.literalLength;
+            int syntax = state.syntax;
             if (syntax == STRING) {
                 position = tokens.skipString(position, /* isFieldName= */ false) - 1;
             } else if (syntax == NUMBER) {
@@ -180,7 +229,7 @@ final class FragmentMatcher {
      * Takes the slots from {@code firstSlot} on whose text, with the byte after it, equals that of the previous row, and returns
      * their number. Both rows have the same fragments before {@code firstSlot}, so equal text is parsed equally.
      */
-    private int copyRepeatedSlots(int previousFragment, int firstSlot, int position, int end) {
+    private int copyRepeatedSlots(State previous, int firstSlot, int position, int end) {
         int lastRow = rows.size() - SplitSources.ROW_INTS;
         int firstValue = rows.get(lastRow + SplitSources.FIRST_VALUE) + firstSlot;
         int earlierStart = firstSlot == 0 ? rows.get(lastRow + SplitSources.SOURCE_START) : valueEnds[firstValue - 1];
@@ -194,8 +243,10 @@ final class FragmentMatcher {
             fragments[firstSlot + slotCount] = lastFragments[firstSlot + slotCount];
         }
         valueCount += slotCount;
-        int credit = getState(previousFragment) + SPAN_CREDIT;
-        states[credit] = slotCount >= MIN_SPAN_SLOT_COUNT ? MAX_SPAN_CREDIT : Math.max(0, states[credit] - 1);
+        if (firstSlot < Long.SIZE) {
+            repeatedSlots |= (slotCount < Long.SIZE ? (1L << slotCount) - 1 : -1) << firstSlot;
+        }
+        previous.spanCredit = slotCount >= MIN_SPAN_SLOT_COUNT ? MAX_SPAN_CREDIT : Math.max(0, previous.spanCredit - 1);
         return slotCount;
     }
 
@@ -213,15 +264,14 @@ final class FragmentMatcher {
     }
 
     /** Returns the fragment at {@code position} after a wrong prediction, or a negative constant. */
-    private int findSuccessor(JsonValidator tokens, int previous, int position, int end) {
-        int state = getState(previous);
-        int next = states[state + OTHER_SUCCESSOR];
-        if (!matchFragment(next, position, end)) {
-            next = parseFragment(tokens, previous, position, end);
-        }
+    private int findSuccessor(JsonValidator tokens, State previous, int position, int end) {
+        State other = previous.otherSuccessor;
+        int next = other != null && matchFragment(other, position, end)
+                ? other.fragment
+                : parseFragment(tokens, previous, position, end);
         if (next >= 0) {
-            states[state + OTHER_SUCCESSOR] = states[state + SUCCESSOR];
-            states[state + SUCCESSOR] = next;
+            previous.otherSuccessor = previous.successor;
+            previous.successor = states.get(next);
         }
         return next;
     }
@@ -231,24 +281,26 @@ final class FragmentMatcher {
         return lineEnd == end || (isLineDelimited && bytes[lineEnd] == '\n');
     }
 
-    private static int getState(int fragment) {
-        return STATE_INTS * (fragment + 1);
+    /** Returns whether the fragment's literal is at {@code position}, and is followed by the start of its kind of value. */
+    private boolean matchFragment(State state, int position, int end) {
+        int literalLength = state.literalLength;
+        return literalLength <= end - position
+                && state.matchPrefix(bytes, position)
+                && (literalLength <= State.PREFIX_BYTES || matchSuffix(state, position))
+                && (state.syntax == STRING || matchValueStart(state.syntax, position + literalLength, end));
     }
 
-    /** Returns whether the fragment's literal is at {@code position}, and is followed by the start of its kind of value. */
-    private boolean matchFragment(int fragment, int position, int end) {
-        if (fragment == NO_FRAGMENT) {
-            return false;
-        }
-        int state = getState(fragment);
-        int literalLength = states[state + LITERAL_LENGTH];
-        return literalLength <= end - position
-                && Words.matchBytes(bytes, position, literals, states[state + LITERAL_START], literalLength)
-                && matchValueStart(states[state + VALUE_SYNTAX], position + literalLength, end);
+    private boolean matchSuffix(State state, int position) {
+        return Words.matchBytes(
+                bytes,
+                position + State.PREFIX_BYTES,
+                schema.getLiterals().getBytes(),
+                state.literalStart + State.PREFIX_BYTES,
+                state.literalLength - State.PREFIX_BYTES);
     }
 
     private boolean matchValueStart(int syntax, int position, int end) {
-        if (syntax == STRING || syntax == NO_TEXT) {
+        if (syntax == NO_TEXT) {
             return true;
         }
         int first = bytes[position];
@@ -259,17 +311,17 @@ final class FragmentMatcher {
     }
 
     /** Parses from the end of the value of {@code previous} to the start of the next. Returns the fragment, or a negative constant. */
-    private int parseFragment(JsonValidator tokens, int previous, int start, int end) {
+    private int parseFragment(JsonValidator tokens, State previous, int start, int end) {
         int path = Schema.ROOT_PATH;
         int position;
-        if (previous == START) {
+        if (previous.fragment < 0) {
             position = tokens.skipWhitespace(start);
             if (tokens.peekByte(position) != '{') {
                 return INVALID;
             }
         } else {
-            path = Schema.decodePathIndex(schema.getColumnCode(schema.getFragmentColumn(previous)));
-            position = tokens.skipWhitespace(states[getState(previous) + VALUE_SYNTAX] == STRING ? start + 1 : start);
+            path = Schema.decodePathIndex(schema.getColumnCode(schema.getFragmentColumn(previous.fragment)));
+            position = tokens.skipWhitespace(previous.syntax == STRING ? start + 1 : start);
             for (; path == Schema.ROOT_PATH || tokens.peekByte(position) != ','; path = schema.getParentPath(path)) {
                 if (path == Schema.ROOT_PATH) {
                     int sourceEnd = isLineDelimited && bytes[position - 1] == '\r' ? position - 1 : position;
@@ -281,7 +333,7 @@ final class FragmentMatcher {
                 position = tokens.skipWhitespace(position + 1);
             }
         }
-        return parseValueStart(tokens, path, start, position, /* isAtComma= */ previous != START);
+        return parseValueStart(tokens, path, start, position, /* isAtComma= */ previous.fragment >= 0);
     }
 
     /** Descends to the next leaf, from the value of {@code startPath} or from the comma after it. */
@@ -331,17 +383,7 @@ final class FragmentMatcher {
         int fragmentCount = schema.getFragmentCount();
         int fragment = schema.internFragment(column, bytes, start, end);
         if (fragment == fragmentCount) {
-            int state = getState(fragment);
-            if (state == states.length) {
-                states = Arrays.copyOf(states, 4 * state);
-            }
-            ByteTable table = schema.getLiterals();
-            literals = table.getBytes();
-            states[state + SUCCESSOR] = NO_FRAGMENT;
-            states[state + OTHER_SUCCESSOR] = NO_FRAGMENT;
-            states[state + LITERAL_START] = table.getStart(fragment);
-            states[state + LITERAL_LENGTH] = end - start;
-            states[state + VALUE_SYNTAX] = column == Schema.NO_COLUMN
+            int syntax = column == Schema.NO_COLUMN
                     ? END
                     : switch (Schema.decodeKind(schema.getColumnCode(column))) {
                         case STRING -> STRING;
@@ -349,6 +391,8 @@ final class FragmentMatcher {
                         case BOOLEAN -> BOOLEAN;
                         default -> NO_TEXT;
                     };
+            ByteTable literals = schema.getLiterals();
+            states.add(new State(fragment, syntax, literals.getBytes(), literals.getStart(fragment), end - start));
         }
         return fragment;
     }

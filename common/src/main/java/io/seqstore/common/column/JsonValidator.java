@@ -1,6 +1,7 @@
 package io.seqstore.common.column;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
 import java.util.HexFormat;
 
@@ -150,6 +151,19 @@ public final class JsonValidator {
     }
 
     int skipNumber(int start) {
+        if (start <= end - 2 * Long.BYTES) {
+            // Most numbers are short natural ones, which need no branch per digit.
+            long word = LittleEndian.getLong(bytes, start);
+            int digitCount = Words.findFirstMark(~Words.markRange(word, '0', '9') & HIGH_BITS);
+            int next = bytes[start + digitCount];
+            if (digitCount > 0 && ((byte) word != '0' || digitCount == 1) && (next == ',' || next == '}')) {
+                return start + digitCount;
+            }
+        }
+        return skipAnyNumber(start);
+    }
+
+    private int skipAnyNumber(int start) {
         int position = peekByte(start) == '-' ? start + 1 : start;
         position = peekByte(position) == '0' ? position + 1 : skipDigits(position, "a value");
         if (peekByte(position) == '.') {
@@ -182,22 +196,27 @@ public final class JsonValidator {
         return peekByte(position) == '"' ? position + 1 : skipStringRemainder(position, isFieldName);
     }
 
-    /** Advances to the first quote, backslash, control or non-ASCII byte. Stops early within 8 bytes of the end. */
-    private int findSpecialByte(int position) {
-        while (position <= end - Long.BYTES) {
-            long word = LittleEndian.getLong(bytes, position);
-            // Each subtraction sets the high bit of a matching byte. A borrow only disturbs bytes after a match.
-            long matches = (((word ^ (LOW_BITS * '"')) - LOW_BITS)
-                            | ((word ^ (LOW_BITS * '\\')) - LOW_BITS)
-                            | (word - LOW_BITS * ' ')
-                            | word)
-                    & HIGH_BITS;
-            if (matches != 0) {
-                return position + (Long.numberOfTrailingZeros(matches) >>> 3);
+    /** Advances to the first quote, backslash, control or non-ASCII byte. Stops early within 16 bytes of the end. */
+    private int findSpecialByte(int start) {
+        int position = start;
+        while (position <= end - 2 * Long.BYTES) {
+            long low = markSpecialBytes(LittleEndian.getLong(bytes, position));
+            long high = markSpecialBytes(LittleEndian.getLong(bytes, position + Long.BYTES));
+            if ((low | high) != 0) {
+                return position + Words.findFirstMark(low, high);
             }
-            position += Long.BYTES;
+            position += 2 * Long.BYTES;
         }
         return position;
+    }
+
+    /** Each subtraction sets the high bit of a matching byte. A borrow only disturbs bytes after a match. */
+    private static long markSpecialBytes(long word) {
+        // Flipping one bit exchanges the quote and the space, so that the quote follows the control characters.
+        return (((word ^ (LOW_BITS * ('"' ^ ' '))) - LOW_BITS * (' ' + 1))
+                        | ((word ^ (LOW_BITS * '\\')) - LOW_BITS)
+                        | word)
+                & HIGH_BITS;
     }
 
     private int skipStringRemainder(int position, boolean isFieldName) {

@@ -21,7 +21,7 @@ final class KeyColumns {
     static @Nullable Dependency[] findDependencies(Column[] columns) {
         List<Integer> order = new ArrayList<>();
         for (int index = 0; index < columns.length; index++) {
-            if (columns[index].getType() == ValueType.DICTIONARY
+            if (columns[index].getType() == ValueEncoding.DICTIONARY
                     && columns[index].getStrings().getCount() > 1) {
                 order.add(index);
             }

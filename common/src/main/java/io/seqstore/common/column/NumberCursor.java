@@ -4,7 +4,7 @@ import io.seqstore.common.column.ColumnBlock.StoredPage;
 import io.seqstore.common.column.Directory.ColumnLayout;
 import java.util.List;
 
-/** The current page of a column of {@link ValueType#NUMBER}. A scan loads its pages in joined ranges. Not thread-safe. */
+/** The current page of a column of {@link ValueEncoding#NUMBER}. A scan loads its pages in joined ranges. Not thread-safe. */
 public final class NumberCursor {
     /** They hold any 1,024 consecutive values. */
     private static final int LOOKUP_PAGE_COUNT = 3;

@@ -25,6 +25,19 @@ public final class PageBuffers {
         MessageDecoder decoder;
     }
 
+    /** Omits the decoders of templates. */
+    public long getHeapBytes() {
+        long byteCount = 0;
+        for (ColumnBuffers buffers : columns) {
+            byteCount += buffers == null
+                    ? 0
+                    : buffers.text.length
+                            + (long) Long.BYTES * buffers.numbers.length
+                            + (long) Integer.BYTES * buffers.ordinals.length;
+        }
+        return byteCount;
+    }
+
     ColumnBuffers getBuffers(int columnIndex) {
         if (columnIndex >= MAX_COLUMN_COUNT) {
             return new ColumnBuffers();

@@ -50,7 +50,8 @@ final class RepeatedSpan {
             for (end = start; end < spans.length; end++) {
                 int column = directory.schema.getColumnIndex(skeleton, end);
                 ColumnLayout layout = directory.columns[column];
-                if (!isRowColumn[column] || (layout.type != ValueType.DICTIONARY && layout.type != ValueType.NONE)) {
+                if (!isRowColumn[column]
+                        || (layout.type != ValueEncoding.DICTIONARY && layout.type != ValueEncoding.NONE)) {
                     break;
                 }
                 int key = layout.keyColumn == Directory.NO_KEY ? column : layout.keyColumn;

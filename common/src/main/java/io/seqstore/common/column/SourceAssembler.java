@@ -18,6 +18,10 @@ public final class SourceAssembler {
     private static final Column NO_NUMBERS = Column.ofCount(0);
 
     private static final int MIN_ROWS_PER_SKELETON = 16;
+    private static final int[] NO_COUNTS = {};
+
+    /** About this many single entries of a template page take as long as all of them. */
+    private static final int MAX_SINGLE_ENTRY_READ_COUNT = 4;
 
     // How a cursor writes a value.
     private static final int NOTHING = 0;
@@ -167,6 +171,9 @@ public final class SourceAssembler {
 
         private final int entryPageShift;
 
+        /** For each of {@link #entryPages}. Empty for a scan, and for pages that are decoded whole anyway. */
+        private int[] entryReadCounts = NO_COUNTS;
+
         /** A get reads one value per column, so a cursor decodes only its first value, unless that starts a scan. */
         private boolean hasLoaded;
 
@@ -217,7 +224,7 @@ public final class SourceAssembler {
         private int writePagedEntry(int ordinal, byte[] target, int offset) {
             int page = ordinal >>> entryPageShift;
             ByteStrings entries = entryPages[page];
-            if (entries == null && endIndex - startIndex == 1) {
+            if (entries == null && (endIndex - startIndex == 1 || isSingleEntryCheaper(page))) {
                 return readString(ordinal).copyString(0, target, offset);
             }
             if (entries == null) {
@@ -227,9 +234,17 @@ public final class SourceAssembler {
             return entries.copyString(ordinal - (page << entryPageShift), target, offset);
         }
 
+        /** A fetch needs few entries of most pages, and a template page spells only the requested ones. */
+        private boolean isSingleEntryCheaper(int page) {
+            return entryReadCounts.length > 0 && entryReadCounts[page]++ < MAX_SINGLE_ENTRY_READ_COUNT;
+        }
+
         private void loadPage(int valueIndex) {
             endIndex = 0;
             boolean isSingleValue = !hasLoaded && valueIndex > 0 && method != TEMPLATE;
+            if (isSingleValue && layout.stringEncoding == Encoding.TEMPLATES) {
+                entryReadCounts = new int[entryPages.length];
+            }
             hasLoaded = true;
             if (layout.keyColumn != Directory.NO_KEY) {
                 mapKeyPage(valueIndex);

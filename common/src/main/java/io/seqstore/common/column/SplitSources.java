@@ -10,13 +10,15 @@ public final class SplitSources {
     /** Stands for a source of no bytes, as a delete has, in {@link #selectRows}. */
     public static final int EMPTY_ROW = -1;
 
-    static final int ROW_INTS = 4;
+    static final int ROW_INTS = 6;
 
     // The fields of a row in `rows`.
     private static final int SKELETON = 0;
     static final int FIRST_VALUE = 1;
     static final int SOURCE_START = 2;
     static final int SOURCE_END = 3;
+    /** Two ints with a bit for each of the first 64 slots. It is set only if the previous row has the same value in the same column. */
+    static final int REPEATED_SLOTS = 4;
 
     // A new field costs about as much CPU as compressing this many bytes of rows (journal/630-column-blocks.md).
     private static final int SOURCE_BYTES_PER_FRAGMENT = 256;
@@ -103,6 +105,10 @@ public final class SplitSources {
             selected[to + FIRST_VALUE] = rows[from + FIRST_VALUE];
             selected[to + SOURCE_START] = rows[from + SOURCE_START];
             selected[to + SOURCE_END] = rows[from + SOURCE_END];
+            if (index > 0 && selectedRows[index - 1] == selectedRows[index] - 1) {
+                selected[to + REPEATED_SLOTS] = rows[from + REPEATED_SLOTS];
+                selected[to + REPEATED_SLOTS + 1] = rows[from + REPEATED_SLOTS + 1];
+            }
         }
         return new SplitSources(bytes, selectedSchema.build(), selected, valueEnds);
     }
@@ -121,23 +127,11 @@ public final class SplitSources {
             skeletonIndices[row] = rows[ROW_INTS * row + SKELETON];
             maxSourceLength = Math.max(maxSourceLength, getSourceLength(row));
         }
-        int[] valueCounts = schema.countValues(skeletonIndices, skeletonIndices.length);
-        int[][] bounds = new int[valueCounts.length][];
-        for (int column = 0; column < valueCounts.length; column++) {
-            bounds[column] = new int[2 * valueCounts[column]];
-        }
-        int[] boundCounts = new int[valueCounts.length];
-        for (int row = 0; row < skeletonIndices.length; row++) {
-            distributeValues(row, bounds, boundCounts);
-        }
-        Schema tableSchema = schema;
-        byte[] text = bytes;
         return new ColumnTable(
-                tableSchema,
+                schema,
                 skeletonIndices,
                 maxSourceLength,
-                column ->
-                        ColumnBuilder.buildColumn(tableSchema.getKind(column), new ByteStrings(text, bounds[column])));
+                new ValueTransposer(this, schema, skeletonIndices)::buildColumn);
     }
 
     /** As {@link #buildTable}, but the result has copies of the values, and so releases the array. */
@@ -146,27 +140,25 @@ public final class SplitSources {
         Column[] columns = new Column[schema.getColumnCount()];
         for (int index = 0; index < columns.length; index++) {
             Column column = table.loadColumn(index);
-            boolean isHex = column.getType() == ValueType.HEX;
-            columns[index] = isHex || column.getType() == ValueType.TEXT
+            boolean isHex = column.getType() == ValueEncoding.HEX;
+            columns[index] = isHex || column.getType() == ValueEncoding.TEXT
                     ? Column.ofStrings(ColumnBuilder.spellValues(List.of(column)), isHex)
                     : column;
         }
         return new ColumnTable(schema, table.getSkeletonIndices(), table.getMaxSourceLength(), index -> columns[index]);
     }
 
-    /** Appends the start and the end of each value of {@code row} to the bounds of its column. */
-    private void distributeValues(int row, int[][] bounds, int[] boundCounts) {
-        int[] fragments = schema.skeletons[rows[ROW_INTS * row + SKELETON]];
-        int firstValue = rows[ROW_INTS * row + FIRST_VALUE];
-        int position = getSourceOffset(row);
-        for (int slot = 0; slot < fragments.length - 1; slot++) {
-            int column = schema.fragmentColumns[fragments[slot]];
-            int[] columnBounds = bounds[column];
-            int bound = boundCounts[column];
-            columnBounds[bound] = position + schema.literals.getLength(fragments[slot]);
-            position = valueEnds[firstValue + slot];
-            columnBounds[bound + 1] = position;
-            boundCounts[column] = bound + 2;
-        }
+    int[] getValueEnds() {
+        return valueEnds;
+    }
+
+    /** Returns the index in {@link #getValueEnds} of the row's first value. */
+    int getFirstValue(int row) {
+        return rows[ROW_INTS * row + FIRST_VALUE];
+    }
+
+    long getRepeatedSlots(int row) {
+        int field = ROW_INTS * row + REPEATED_SLOTS;
+        return (long) rows[field + 1] << Integer.SIZE | Integer.toUnsignedLong(rows[field]);
     }
 }

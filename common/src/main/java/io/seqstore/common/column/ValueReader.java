@@ -33,10 +33,10 @@ public final class ValueReader {
         return valueCounts;
     }
 
-    /** Returns null unless the column has the type {@link ValueType#NUMBER}. */
+    /** Returns null unless the column has the type {@link ValueEncoding#NUMBER}. */
     public @Nullable NumberCursor openNumbers(int columnIndex) {
         Directory.ColumnLayout column = directory.columns[columnIndex];
-        return column.type == ValueType.NUMBER ? new NumberCursor(block, column) : null;
+        return column.type == ValueEncoding.NUMBER ? new NumberCursor(block, column) : null;
     }
 
     /** Returns the bytes that {@link #writeValue} may overwrite in its target. */

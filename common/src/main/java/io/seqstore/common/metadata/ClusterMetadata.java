@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.pcollections.TreePMap;
 
@@ -35,6 +36,7 @@ public final class ClusterMetadata {
 
     private final IndexTable indices;
     private final TreePMap<ShardId, ShardMetadata> shards;
+    private final AssignmentTable assignments;
     private final TreePMap<EntryKey, MetadataEntry> entries;
     private final TreePMap<String, Long> jsonLengthsByKind;
 
@@ -50,6 +52,7 @@ public final class ClusterMetadata {
         nodesByName = new HashMap<>();
         indices = IndexTable.EMPTY;
         shards = TreePMap.empty();
+        assignments = AssignmentTable.EMPTY;
         entries = TreePMap.empty();
         jsonLengthsByKind = TreePMap.empty();
         digestsMappings = false;
@@ -81,6 +84,13 @@ public final class ClusterMetadata {
                 ShardMetadata::shardId,
                 ShardMetadata::writeTo,
                 checksum);
+        assignments = base.assignments.applyChanges(
+                Stream.concat(
+                                deletedShards.stream(),
+                                delta.changedShards().stream().map(ShardMetadata::shardId))
+                        .toList(),
+                base.shards::get,
+                shards::get);
         entries = updateMap(
                 base.entries,
                 delta.deletedEntries(),
@@ -201,6 +211,11 @@ public final class ClusterMetadata {
 
     public Collection<ShardMetadata> getShards() {
         return shards.values();
+    }
+
+    /** Returns the shards that have an assigned copy on the node, in id order. */
+    public List<ShardMetadata> getShardsOfNode(String nodeName) {
+        return assignments.getShardIds(nodeName).stream().map(this::getShard).toList();
     }
 
     /** Returns the shards of {@code index} by shard number. */

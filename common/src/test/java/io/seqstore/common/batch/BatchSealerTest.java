@@ -253,6 +253,35 @@ class BatchSealerTest {
         }
     }
 
+    /** The notes of the large requests are copied pages, those of 60 and 40 documents are inline, and 10 documents are rows. */
+    @Test
+    void aDifferenceInAnyOfUnevenRequestsFallsBackToRows() {
+        int[] requestEnds = {2000, 2060, 4000, 4010, 6000, 6040};
+        List<String> sources = LOGS.subList(0, 6040);
+        List<Batch> batches = stampUnevenRequests(sources, requestEnds);
+        assertThat(batches)
+                .extracting(batch -> batch.getSources().hasColumnBlock())
+                .containsExactly(true, true, true, false, true, true);
+        assertThat(sealAs(batches, sources).getSources().hasColumnBlock()).isTrue();
+        for (int end : requestEnds) {
+            for (String field : List.of("\"note\":\"", "\"user\":\"")) {
+                List<String> altered = new ArrayList<>(sources);
+                altered.set(end - 1, sources.get(end - 1).replaceFirst(field + ".", field + "X"));
+                assertThat(sealAs(batches, altered).getSources().hasColumnBlock())
+                        .as("%s in row=%d", field, end - 1)
+                        .isFalse();
+            }
+        }
+    }
+
+    private static List<Batch> stampUnevenRequests(List<String> sources, int[] requestEnds) {
+        List<Batch> batches = new ArrayList<>();
+        for (int index = 0, start = 0; index < requestEnds.length; start = requestEnds[index++]) {
+            batches.add(stampBatch(encodeColumns(sources.subList(start, requestEnds[index])), start));
+        }
+        return batches;
+    }
+
     @ParameterizedTest
     @CsvSource(
             delimiter = '|',
@@ -279,9 +308,13 @@ class BatchSealerTest {
         assertThat(sealAs(batches, sources).getSources().hasColumnBlock()).isFalse();
     }
 
-    /** Seals {@code batches} with an encoder that stores {@code sources} instead, in requests of the same size. */
+    /** Seals {@code batches} with an encoder that stores {@code sources} instead, in requests of the same sizes. */
     private static Batch sealAs(List<Batch> batches, List<String> sources) {
-        List<Batch> requests = stampRequests(sources, batches.getFirst().getOperationCount());
+        List<Batch> requests = stampUnevenRequests(
+                sources,
+                batches.stream()
+                        .mapToInt(batch -> (int) batch.getLastSeqNo() + 1)
+                        .toArray());
         WireReader stored =
                 BatchSealer.sealBatches(requests).getSources().getBlock(0).openStoredBytes();
         byte[] block = Arrays.copyOfRange(

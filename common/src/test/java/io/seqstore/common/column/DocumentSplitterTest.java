@@ -46,7 +46,9 @@ class DocumentSplitterTest {
                 end = Math.min(sources.size(), start + 1 + random.nextInt(1 << random.nextInt(10)));
                 tables.add(splitSources(sources.subList(start, end)));
             }
-            assertThat(Leaves.listLeaves(ColumnTable.concatenateTables(tables)))
+            TableConcatenator concatenator = new TableConcatenator();
+            tables.forEach(concatenator::addTable);
+            assertThat(Leaves.listLeaves(concatenator.buildTable()))
                     .as("seed=%d", seed)
                     .isEqualTo(sources.stream().map(Leaves::parseLeaves).toList());
         }
@@ -60,9 +62,9 @@ class DocumentSplitterTest {
                         .getNumbers())
                 .startsWith(100, 110);
         assertThat(buildColumn(index -> "\"a" + index % 3 + '"').getOrdinals()).startsWith(0, 1, 2, 0);
-        assertThat(buildColumn(index -> "\"%016x\"".formatted(index)).getType()).isEqualTo(ValueType.HEX);
-        assertThat(buildColumn(index -> index + "e1").getType()).isEqualTo(ValueType.TEXT);
-        assertThat(buildColumn(_ -> "null").getType()).isEqualTo(ValueType.NONE);
+        assertThat(buildColumn(index -> "\"%016x\"".formatted(index)).getType()).isEqualTo(ValueEncoding.HEX);
+        assertThat(buildColumn(index -> index + "e1").getType()).isEqualTo(ValueEncoding.TEXT);
+        assertThat(buildColumn(_ -> "null").getType()).isEqualTo(ValueEncoding.NONE);
     }
 
     @Test

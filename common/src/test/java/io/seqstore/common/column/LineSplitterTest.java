@@ -119,6 +119,52 @@ class LineSplitterTest {
     }
 
     @Test
+    void runsOfRepeatedFieldsKeepEveryValue() {
+        List<String> values = List.of(
+                "1",
+                "20",
+                "-3.50",
+                "1e3",
+                "true",
+                "null",
+                "[]",
+                "[1,1]",
+                "\"a\"",
+                "\"0123abcd\"",
+                "\"2027-01-01T00:00:00Z\"",
+                "\"2027-01-01T00:00:00.25Z\"");
+        for (int seed = 0; seed < 200; seed++) {
+            Random random = new Random(seed);
+            int[] firstValues =
+                    random.ints(5 + random.nextInt(80), 0, values.size()).toArray();
+            int[] selectedValues = firstValues.clone();
+            int changeInterval = 1 + random.nextInt(20);
+            StringBuilder body = new StringBuilder();
+            for (int row = 0; row < 200; row++) {
+                if (random.nextInt(changeInterval) == 0) {
+                    int field = random.nextInt(firstValues.length);
+                    selectedValues[field] = (firstValues[field] + random.nextInt(2)) % values.size();
+                }
+                body.append("{\"row\":").append(row);
+                for (int field = 0; field < selectedValues.length; field++) {
+                    body.append(",\"a_long_field_name_" + field + "\":").append(values.get(selectedValues[field]));
+                }
+                body.append("}\n");
+            }
+            SplitSources sources = splitBody(body.toString(), 64);
+            int[] rows = IntStream.range(0, sources.getRowCount())
+                    .filter(_ -> random.nextInt(10) > 0)
+                    .toArray();
+            assertThat(rows.length).isGreaterThan(100);
+            assertThat(Leaves.listLeaves(sources.selectRows(rows).buildTable()))
+                    .as("seed=%d", seed)
+                    .isEqualTo(Arrays.stream(rows)
+                            .mapToObj(row -> Leaves.parseLeaves(getSource(sources, row)))
+                            .toList());
+        }
+    }
+
+    @Test
     void aBlockHasOnlyTheFieldsOfItsOwnSources() {
         SplitSources sources = splitBody(
                 "{\"mine\":\"a long enough value\"}\r\n{\"other\":\"a long enough value\"}\n".repeat(500), 64);

@@ -26,7 +26,7 @@ public final class NodeReadiness {
             return null;
         }
         boolean catchingUp = false;
-        for (ShardMetadata shard : metadata.getShards()) {
+        for (ShardMetadata shard : metadata.getShardsOfNode(nodeName)) {
             AssignedCopy copy = shard.findAssignedCopy(nodeName);
             if (nodeName.equals(shard.primaryNode()) && metadata.hasStartedPrimary(shard)) {
                 return null;

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Plans one round of relocations and primary handoffs. Copies leave draining and full nodes at once. Moves for rack
@@ -56,7 +57,6 @@ public final class Rebalancer {
     }
 
     private final ClusterMetadata metadata;
-    private final PlacementIndex placement;
     private final Map<ShardId, Double> writeRates;
     private final double referenceWriteRate;
     private final Predicate<NodeMetadata> isStable;
@@ -64,6 +64,9 @@ public final class Rebalancer {
     private final Map<String, NodeLoad> loads = new HashMap<>();
     private final Set<ShardId> busyShards = new HashSet<>();
     private final List<Move> moves = new ArrayList<>();
+
+    /** It costs several times the rest of a round, and only the relocation of a copy needs it. */
+    private @Nullable PlacementIndex placement;
 
     private Rebalancer(
             ClusterMetadata metadata,
@@ -74,7 +77,6 @@ public final class Rebalancer {
         this.metadata = metadata;
         this.writeRates = writeRates;
         this.isStable = isStable;
-        placement = PlacementIndex.of(metadata);
         double totalWriteRate =
                 writeRates.values().stream().mapToDouble(Double::doubleValue).sum();
         referenceWriteRate = Math.max(
@@ -116,7 +118,7 @@ public final class Rebalancer {
         if (nodes.stream()
                 .allMatch(node -> isStable.test(node)
                         && ((node.isLive() && node.diskState() != DiskState.FAILED)
-                                || placement.getShardIds(node.name()).isEmpty()))) {
+                                || metadata.getShardsOfNode(node.name()).isEmpty()))) {
             var copyLoads = nodes.stream()
                     .filter(node -> node.isLive() && !node.draining() && !node.isImpaired())
                     .mapToDouble(node -> getLoad(node.name()).copyLoad)
@@ -170,7 +172,7 @@ public final class Rebalancer {
 
     private void separateFailureDomains(NodeMetadata source, int rackCount) {
         for (ShardMetadata shard : listMovableShards(source, candidate -> sharesFailureDomain(candidate, rackCount))) {
-            List<NodePlacement> peers = NodeSelector.listPeers(placement, shard, source.name());
+            List<NodePlacement> peers = NodeSelector.listPeers(getPlacement(), shard, source.name());
             double conflictCost = NodeSelector.computeConflictCost(source, peers);
             moveCopy(shard, source, target -> NodeSelector.computeConflictCost(target, peers) < conflictCost);
         }
@@ -246,11 +248,11 @@ public final class Rebalancer {
             return;
         }
         // Waiting for the best rack is better than a second move out of a worse one.
-        String bestTarget = NodeSelector.selectNode(placement, shard, source.name(), targetFilter);
+        String bestTarget = NodeSelector.selectNode(getPlacement(), shard, source.name(), targetFilter);
         String target = bestTarget == null
                 ? null
                 : NodeSelector.selectNode(
-                        placement,
+                        getPlacement(),
                         shard,
                         source.name(),
                         targetFilter.and(
@@ -262,10 +264,13 @@ public final class Rebalancer {
             return;
         }
         moves.add(new Move(Move.Kind.COPY, shard.shardId(), source.name(), target));
-        placement.replaceShard(
-                shard,
-                shard.withAssignedCopy(AssignedCopy.of(
-                        requireNonNull(shard.findAssignedCopy(source.name())).copyId(), target)));
+        getPlacement()
+                .replaceShard(
+                        shard,
+                        shard.withAssignedCopy(AssignedCopy.of(
+                                requireNonNull(shard.findAssignedCopy(source.name()))
+                                        .copyId(),
+                                target)));
         busyShards.add(shard.shardId());
         sourceLoad.copyLoad -= computeWeight(shard);
         sourceLoad.relocatingCount++;
@@ -279,22 +284,30 @@ public final class Rebalancer {
     }
 
     private double computeConflictCost(ShardMetadata shard, NodeMetadata source, NodeMetadata target) {
-        return NodeSelector.computeConflictCost(target, NodeSelector.listPeers(placement, shard, source.name()));
+        return NodeSelector.computeConflictCost(target, NodeSelector.listPeers(getPlacement(), shard, source.name()));
     }
 
     /** Lists first the shards of the indices that have the most copies on {@code node}. */
     private List<ShardMetadata> listMovableShards(NodeMetadata node, Predicate<ShardMetadata> filter) {
-        Map<Long, Integer> copyCounts = placement.getPlacement(node.name()).copyCountsByIndex;
+        List<ShardMetadata> shards = metadata.getShardsOfNode(node.name());
+        Map<Long, Integer> copyCounts = new HashMap<>();
+        shards.forEach(shard -> copyCounts.merge(shard.shardId().indexId(), 1, Integer::sum));
         Comparator<ShardId> order = Comparator.comparingInt(
                         (ShardId shardId) -> -copyCounts.getOrDefault(shardId.indexId(), 0))
                 // Nodes order equal indices differently, so that a new node receives shards of all indices.
                 .thenComparingLong(shardId -> (shardId.indexId() + node.incarnation()) * 0x9E3779B97F4A7C15L);
-        return placement.getShardIds(node.name()).stream()
-                .filter(shardId -> node.isLive() && !busyShards.contains(shardId))
-                .map(metadata::getShard)
+        return shards.stream()
+                .filter(shard -> node.isLive() && !busyShards.contains(shard.shardId()))
                 .filter(shard -> filter.test(shard) && ClusterMetadata.isCopyStarted(shard, node))
                 .sorted(Comparator.comparing(ShardMetadata::shardId, order))
                 .toList();
+    }
+
+    private PlacementIndex getPlacement() {
+        if (placement == null) {
+            placement = PlacementIndex.of(metadata);
+        }
+        return placement;
     }
 
     private double computeWeight(ShardMetadata shard) {

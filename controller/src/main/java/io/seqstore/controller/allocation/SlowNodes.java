@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
@@ -73,8 +74,11 @@ public final class SlowNodes {
                 .collect(Collectors.toSet());
     }
 
-    /** Returns a handoff for each primary on {@code slowNodes} that has a started replica on a healthy node. */
-    public static List<Move> planHandoffs(ClusterMetadata metadata, Set<String> slowNodes) {
+    /**
+     * Returns a handoff for each primary on {@code slowNodes} that has a started replica on a healthy node. None goes from one loaded
+     * node to another, because the successor would also have to index the recent operations again.
+     */
+    public static List<Move> planHandoffs(ClusterMetadata metadata, Set<String> slowNodes, Predicate<String> isLoaded) {
         List<Move> moves = new ArrayList<>();
         Map<String, Integer> handoffCounts = new HashMap<>();
         for (ShardMetadata shard : slowNodes.isEmpty() ? List.<ShardMetadata>of() : metadata.getShards()) {
@@ -85,6 +89,7 @@ public final class SlowNodes {
             shard.assignedCopies().stream()
                     .filter(copy -> isHealthy(copy, metadata.getNode(copy.nodeName()))
                             && !slowNodes.contains(copy.nodeName())
+                            && !(isLoaded.test(source) && isLoaded.test(copy.nodeName()))
                             && metadata.isCopyStarted(shard, copy.nodeName()))
                     .min(Comparator.comparing(AssignedCopy::indexBehind)
                             .thenComparing(copy -> handoffCounts.getOrDefault(copy.nodeName(), 0)))

@@ -7,13 +7,12 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.controller.port.ControllerPorts;
-import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControllerMembership;
-import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.state.DivergedStateException;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -50,7 +49,7 @@ public final class MetadataSubscription {
     private final CompletableFuture<DivergedStateException> divergence = new CompletableFuture<>();
     private final ControllerPorts ports;
     private final Network network;
-    private final EventLoop loop;
+    private final MonitoredLoop loop;
     private final LeaderRequests leaderRequests;
     private final List<NodeAddress> configuredControllers;
     private final WitnessStore witnessStore;
@@ -65,12 +64,11 @@ public final class MetadataSubscription {
     private final Set<String> namesAtLearnedAddress = new HashSet<>();
     private volatile List<NodeAddress> controllers;
     private volatile ClusterMetadata metadata = ClusterMetadata.EMPTY;
-    private volatile long witnessWriteDeadlineMillis = Long.MAX_VALUE;
     private long nextWarningMillis;
 
     public MetadataSubscription(
             ControllerPorts ports,
-            EventLoop loop,
+            MonitoredLoop loop,
             LeaderRequests leaderRequests,
             List<NodeAddress> configuredControllers,
             WitnessStore witnessStore) {
@@ -94,11 +92,6 @@ public final class MetadataSubscription {
     /** Completes if this node's metadata differs from the leader's. No further version is then published. */
     public CompletableFuture<DivergedStateException> getDivergence() {
         return divergence;
-    }
-
-    /** Returns whether the event loop has waited too long for the disk. Any thread may call it. */
-    public boolean isStalledByDisk() {
-        return ports.getMonotonicMillis() > witnessWriteDeadlineMillis;
     }
 
     /** Omits the controllers that wait for the retry of a poll, so that only the polls try to reconnect. */
@@ -169,8 +162,8 @@ public final class MetadataSubscription {
             polledControllers.remove(controller);
             return;
         }
-        MetadataPoll poll =
-                new MetadataPoll(witnessStore.getWitness(), metadata.getVersion(), leaderRequests.getLeaderTerm());
+        MetadataPoll poll = new MetadataPoll(
+                witnessStore.getWitness(), metadata.getVersion(), leaderRequests.getLeaderTerm(), true);
         network.request(controller, MessageTypes.POLL_METADATA, poll.encode(), POLL_TIMEOUT)
                 .thenAcceptAsync(response -> handleResponse(controller, response), loop)
                 .whenCompleteAsync(
@@ -213,7 +206,7 @@ public final class MetadataSubscription {
         }
         ClusterWitness witness = ClusterWitness.readFrom(response);
         long checksum = response.readLong();
-        List<MetadataDelta> deltas = response.readList(MetadataDelta::readFrom);
+        List<MetadataDelta> deltas = MetadataPoll.readDeltas(response);
         List<Update> updates = computeUpdates(deltas);
         ClusterMetadata latest =
                 updates.isEmpty() ? metadata : updates.getLast().metadata();
@@ -272,12 +265,7 @@ public final class MetadataSubscription {
         if (metadata.getVersion() == 0
                 || (controllers.size() == 1 && !deltas.stream().allMatch(this::changesOnlyNodeStates))
                 || deltas.stream().anyMatch(delta -> !delta.changedIndices().isEmpty())) {
-            witnessWriteDeadlineMillis = ports.getMonotonicMillis() + DISK_STALL_MILLIS;
-            try {
-                witnessStore.persistWitness();
-            } finally {
-                witnessWriteDeadlineMillis = Long.MAX_VALUE;
-            }
+            loop.runWithTimeout(DISK_STALL_MILLIS, witnessStore::persistWitness);
         }
     }
 

@@ -4,7 +4,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.Network;
-import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

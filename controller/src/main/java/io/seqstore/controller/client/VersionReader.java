@@ -1,7 +1,7 @@
 package io.seqstore.controller.client;
 
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

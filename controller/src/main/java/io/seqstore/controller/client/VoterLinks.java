@@ -4,7 +4,7 @@ import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.Messenger;
-import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -11,27 +11,18 @@ import io.microraft.model.message.InstallSnapshotRequest;
 import io.microraft.model.message.RaftMessage;
 import io.seqstore.common.NodeAddress;
 import io.seqstore.common.StoreException;
-import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
-import io.seqstore.controller.protocol.MessageTypes;
-import io.seqstore.transport.Handshake;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import java.util.concurrent.Executor;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -42,8 +33,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class MicroRaftMember implements Raft {
     private static final Logger LOG = LoggerFactory.getLogger(MicroRaftMember.class);
-    private static final Duration STATUS_TIMEOUT = Duration.ofMillis(500);
     private static final long STATUS_INTERVAL_MILLIS = 100;
+    private static final long IDLE_STATUS_INTERVAL_MILLIS = 2_000;
     private static final long REOPEN_DELAY_MILLIS = 1_000;
     private static final long CLUSTER_CHECK_INTERVAL_MILLIS = 1_000;
     private static final long WARNING_INTERVAL_MILLIS = 10_000;
@@ -87,6 +78,7 @@ public final class MicroRaftMember implements Raft {
     private final NodeHost loop = new NodeHost();
     private final TickTimer tickTimer;
     private final TimeoutBackoff backoff = new TimeoutBackoff();
+    private final MemberStatusClient statusClient;
     private final VoterAddresses addresses;
     private final CompletableFuture<@Nullable Void> started = new CompletableFuture<>();
     private volatile List<NodeAddress> voters;
@@ -109,7 +101,8 @@ public final class MicroRaftMember implements Raft {
         this.stateMachine = stateMachine;
         tickTimer = new TickTimer(loop, ports.monotonicMillis(), this::runTick, this::countTicksUntilDue);
         nodeName = settings.localAddress().name();
-        addresses = new VoterAddresses(settings.initialVoters(), loop, this::requestStatus);
+        statusClient = new MemberStatusClient(settings.localAddress(), ports.messenger());
+        addresses = new VoterAddresses(settings.initialVoters(), loop, statusClient::requestStatus);
         voters = resolveVoters(settings.initialVoters());
     }
 
@@ -166,7 +159,7 @@ public final class MicroRaftMember implements Raft {
         return completedFuture(term)
                 .thenAccept(this::requireLeadership)
                 .thenApply(_ -> getOtherVoters())
-                .thenCompose(others -> waitForStatuses(
+                .thenCompose(others -> statusClient.waitForStatuses(
                         others,
                         (others.size() + 1) / 2,
                         Runnable::run,
@@ -203,7 +196,8 @@ public final class MicroRaftMember implements Raft {
             CompletableFuture<?> change;
             if (added.isPresent()) {
                 // The change takes effect at once, so a voter whose gate has not opened could cost the quorum.
-                change = waitForStatuses(List.of(added.get()), 1, loop, status -> status.term() > 0)
+                change = statusClient
+                        .waitForStatuses(List.of(added.get()), 1, loop, status -> status.term() > 0)
                         .thenCompose(_ -> {
                             addresses.setSelected(added.get(), true);
                             return changeVoter(added.get(), MembershipChangeMode.ADD_OR_PROMOTE_TO_FOLLOWER);
@@ -255,7 +249,8 @@ public final class MicroRaftMember implements Raft {
         if (!started.isDone()) {
             return completedFuture(statuses); // A connection that is opened now may name no cluster.
         }
-        return requestStatuses(voters, loop, (voter, status) -> statuses.put(voter.name(), status))
+        return statusClient
+                .requestStatuses(voters, loop, (voter, status) -> statuses.put(voter.name(), status))
                 .thenApply(_ -> statuses);
     }
 
@@ -350,21 +345,10 @@ public final class MicroRaftMember implements Raft {
         if (session == null || configured.size() == 1 || !getStatus(session).hasOnlyVoter(nodeName)) {
             return;
         }
-        Set<String> foreignNames = new TreeSet<>();
-        CompletableFuture.allOf(configured.stream()
-                        .map(voter -> requestStatus(voter)
-                                .whenCompleteAsync(
-                                        (_, failure) -> {
-                                            if (failure != null
-                                                    && Handshake.isClusterUuidRefusal(StoreException.from(failure)
-                                                            .getReason())) {
-                                                foreignNames.add(voter.name());
-                                            }
-                                        },
-                                        loop))
-                        .toArray(CompletableFuture[]::new))
-                .whenCompleteAsync(
-                        (_, _) -> {
+        statusClient
+                .findForeignMembers(configured, loop)
+                .thenAcceptAsync(
+                        foreignNames -> {
                             if (foreignNames.size() <= configured.size() / 2) {
                                 loop.schedule(CLUSTER_CHECK_INTERVAL_MILLIS, this::verifyConfiguredCluster);
                             } else if (!stopped) {
@@ -430,8 +414,8 @@ public final class MicroRaftMember implements Raft {
             return;
         }
         if (ports.directory().getState() != DirectoryState.CURRENT
-                && current.elapsedMillis % STATUS_INTERVAL_MILLIS == 0) {
-            requestStatuses(
+                && current.elapsedMillis % getStatusIntervalMillis(current) == 0) {
+            statusClient.requestStatuses(
                     resolveVoters(current.gate.findPeers(getStatus(current))), loop, current.gate::recordStatus);
         }
         current.elapsedMillis += MicroRaftScheduler.TICK_MILLIS;
@@ -448,11 +432,27 @@ public final class MicroRaftMember implements Raft {
         }
     }
 
-    /** Until the directory is current, the gate needs every tick. */
+    /** A non-voter's directory never becomes current, and the leader contacts it once it is added. */
+    private long getStatusIntervalMillis(Session current) {
+        return current.node != null && current.gate.isIdleNonVoter(getStatus(current))
+                ? IDLE_STATUS_INTERVAL_MILLIS
+                : STATUS_INTERVAL_MILLIS;
+    }
+
+    /** Until the directory is current, the gate needs every tick, or that of the next poll if it is idle. */
     private int countTicksUntilDue() {
-        return session == null || session.node == null || ports.directory().getState() != DirectoryState.CURRENT
-                ? 1
-                : session.node.countTicksUntilDue();
+        Session current = session;
+        if (current == null || current.node == null) {
+            return 1;
+        }
+        int nodeTickCount = current.node.countTicksUntilDue();
+        if (ports.directory().getState() == DirectoryState.CURRENT) {
+            return nodeTickCount;
+        }
+        long millisUntilPoll = Math.floorMod(-current.elapsedMillis, IDLE_STATUS_INTERVAL_MILLIS);
+        return current.gate.isIdleNonVoter(getStatus(current))
+                ? Math.min(nodeTickCount, 1 + (int) (millisUntilPoll / MicroRaftScheduler.TICK_MILLIS))
+                : 1;
     }
 
     /** Follows every task: runs what the task has queued in MicroRaft, and acts on the result. */
@@ -550,53 +550,14 @@ public final class MicroRaftMember implements Raft {
 
     /** The successor is the voter that answers first. */
     private CompletableFuture<Ordered<Object>> transferLeadership(RaftNode node) {
-        return waitForStatuses(getOtherVoters(), 1, loop, MemberStatus::isCurrent)
+        return statusClient
+                .waitForStatuses(getOtherVoters(), 1, loop, MemberStatus::isCurrent)
                 .thenCompose(successor -> node.transferLeadership(new Voter(successor)));
     }
 
     private CompletableFuture<?> changeVoter(NodeAddress voter, MembershipChangeMode mode) {
         return callLeader(node -> node.changeMembership(
                 new Voter(voter), mode, node.getCommittedMembers().getLogIndex()));
-    }
-
-    /** Completes with the last of the first {@code count} members that answer with a status that meets {@code condition}. */
-    private CompletableFuture<NodeAddress> waitForStatuses(
-            List<NodeAddress> members, int count, Executor executor, Predicate<MemberStatus> condition) {
-        CompletableFuture<NodeAddress> result =
-                count == 0 ? completedFuture(settings.localAddress()) : new CompletableFuture<>();
-        AtomicInteger missingCount = new AtomicInteger(count);
-        requestStatuses(members, executor, (member, status) -> {
-                    if (condition.test(status) && missingCount.decrementAndGet() == 0) {
-                        result.complete(member);
-                    }
-                })
-                .thenRun(() -> {
-                    if (!result.isDone()) {
-                        result.completeExceptionally(
-                                createUnavailableError("fewer than " + count + " of " + members + " are ready"));
-                    }
-                });
-        return result;
-    }
-
-    /** Passes each answer to {@code consumer} on {@code executor}, and completes when every request has ended. */
-    private CompletableFuture<?> requestStatuses(
-            List<NodeAddress> members, Executor executor, BiConsumer<NodeAddress, MemberStatus> consumer) {
-        return CompletableFuture.allOf(members.stream()
-                .map(member -> requestStatus(member)
-                        .handleAsync(
-                                (response, failure) -> {
-                                    if (failure == null) {
-                                        consumer.accept(member, MemberStatus.readFrom(response));
-                                    }
-                                    return member;
-                                },
-                                executor))
-                .toArray(CompletableFuture[]::new));
-    }
-
-    private CompletableFuture<WireReader> requestStatus(NodeAddress member) {
-        return ports.messenger().request(member, MessageTypes.RAFT_MEMBER_STATUS, new WireWriter(0), STATUS_TIMEOUT);
     }
 
     private MemberStatus getStatus(Session current) {

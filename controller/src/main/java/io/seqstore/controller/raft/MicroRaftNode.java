@@ -18,7 +18,7 @@ import io.seqstore.common.NodeAddress;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Messenger;
-import io.seqstore.controller.protocol.MessageTypes;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;

@@ -125,6 +125,11 @@ final class VotingGate {
                 .orElse(null);
     }
 
+    /** Returns whether this member is no voter, and does not ask to become one. */
+    boolean isIdleNonVoter(MemberStatus ownStatus) {
+        return open && isConfirmedNonVoter(selectMostAdvanced(ownStatus)) && findLeaderToJoin(ownStatus) == null;
+    }
+
     /**
      * Returns whether the log predates a recovery. It may then hold a snapshot, or entries with the same ids, that the
      * recovered log contradicts, and Raft replaces neither.

@@ -1,9 +1,7 @@
 package io.seqstore.controller.server;
 
 import io.seqstore.common.NodeAddress;
-import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -15,25 +13,20 @@ import io.seqstore.controller.port.Network;
 import io.seqstore.controller.protocol.ClusterWitness;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.Heartbeat;
-import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.protocol.NodeUsage;
-import io.seqstore.controller.raft.MemberStatus;
 import io.seqstore.controller.raft.Raft;
 import io.seqstore.controller.recovery.MetadataRecovery;
 import io.seqstore.controller.state.AppliedState;
 import io.seqstore.controller.state.Command;
 import io.seqstore.controller.state.Planner;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -44,10 +37,6 @@ import org.slf4j.LoggerFactory;
 public final class ControllerCore {
     private static final Logger LOG = LoggerFactory.getLogger(ControllerCore.class);
 
-    /** Exceeds the fsync of a slow disk, whose controller still completes a quorum. */
-    private static final long FOLLOWER_TIMEOUT_MILLIS = 2_000;
-
-    private static final long FOLLOWER_RETRY_MILLIS = 20;
     private static final int TICKS_PER_SECOND = (int) (1_000 / FailureDetector.TICK_MILLIS);
 
     private final ControllerPorts ports;
@@ -77,8 +66,6 @@ public final class ControllerCore {
     private volatile boolean elected;
     private long tickCount;
     private boolean stateChangeInFlight;
-    private CompletableFuture<?> voterChange = CompletableFuture.completedFuture(true);
-    private long voterChangeTerm;
 
     public ControllerCore(
             ControllerOptions options, ControllerPorts ports, Function<Raft.StateMachine, Raft> raftFactory) {
@@ -127,7 +114,8 @@ public final class ControllerCore {
         registerHandler(MessageTypes.HEARTBEAT, loop, this::handleHeartbeat);
         registerHandler(MessageTypes.POLL_METADATA, loop, this::handlePoll);
         registerHandler(MessageTypes.SUBMIT_COMMANDS, loop, this::handleCommands);
-        registerHandler(MessageTypes.CHANGE_VOTERS, loop, this::handleVoterChange);
+        var voterChanges = new VoterChangeHandler(this, ports, commandQueue);
+        registerHandler(MessageTypes.CHANGE_VOTERS, loop, (_, payload) -> voterChanges.handleRequest(payload));
         registerHandler(MessageTypes.READ_VERSION, loop, this::handleVersionRead);
         registerHandler(MessageTypes.READ_LOG_POSITION, loop, this::handlePositionRead);
         registerHandler(MessageTypes.REPORT_USAGE, rebalanceLoop, this::handleUsage);
@@ -256,90 +244,7 @@ public final class ControllerCore {
                         loop);
     }
 
-    private CompletableFuture<WireWriter> handleVoterChange(NodeAddress sender, WireReader payload) {
-        requireLeadership();
-        String addedAddress = payload.readOptionalString();
-        String removedName = payload.readOptionalString();
-        EntryConditions conditions = payload.hasRemaining() ? EntryConditions.readFrom(payload) : EntryConditions.NONE;
-        long requestId = payload.hasRemaining() ? payload.readLong() : 0;
-        long deadlineMillis = ports.getMonotonicMillis() + FOLLOWER_TIMEOUT_MILLIS;
-        return raft.fetchStatuses()
-                .thenComposeAsync(
-                        statuses -> {
-                            MemberStatus ownStatus = statuses.get(nodeName);
-                            if (ownStatus == null) {
-                                throw Raft.createUnavailableError(nodeName, "its Raft status is unknown");
-                            }
-                            return findInactiveVoters(ownStatus, statuses, deadlineMillis);
-                        },
-                        loop)
-                .thenComposeAsync(
-                        inactiveVoters -> {
-                            conditions.requireSatisfied(state.metadata());
-                            return changeVoters(addedAddress, removedName, requestId, inactiveVoters);
-                        },
-                        loop);
-    }
-
-    /** Returns the voters that do not answer, or have not reached {@code ownStatus} by {@code deadlineMillis}. */
-    private CompletableFuture<List<String>> findInactiveVoters(
-            MemberStatus ownStatus, Map<String, MemberStatus> statuses, long deadlineMillis) {
-        List<String> names = ownStatus.latestVoters().stream()
-                .map(NodeAddress::name)
-                .filter(name ->
-                        !statuses.containsKey(name) || !statuses.get(name).followsLeader(ownStatus))
-                .toList();
-        if (names.stream().noneMatch(statuses::containsKey) || deadlineMillis < 0) {
-            return CompletableFuture.completedFuture(names);
-        }
-        // The last round starts after the deadline, also if a silent voter has delayed this one.
-        long nextDeadlineMillis = ports.getMonotonicMillis() < deadlineMillis ? deadlineMillis : -1;
-        return CompletableFuture.completedFuture(raft)
-                .thenComposeAsync(Raft::fetchStatuses, retry -> loop.schedule(FOLLOWER_RETRY_MILLIS, retry))
-                .thenComposeAsync(newStatuses -> findInactiveVoters(ownStatus, newStatuses, nextDeadlineMillis), loop);
-    }
-
-    private CompletableFuture<WireWriter> changeVoters(
-            @Nullable String addedAddress, @Nullable String removedName, long requestId, List<String> inactiveVoters) {
-        requireLeadership();
-        String voterName = addedAddress == null
-                ? removedName
-                : NodeAddress.parse(addedAddress).name();
-        List<Command.RecordVoterChange> changes = voterName == null || requestId == 0
-                ? List.of()
-                : List.of(new Command.RecordVoterChange(voterName, requestId));
-        if (changes.stream().anyMatch(state.state()::isVoterChangeSuperseded)) {
-            // The retry would undo the later request, so it only reads the voters.
-            return changeVoters(null, null, 0, inactiveVoters);
-        }
-        Map<String, NodeAddress> voters = new TreeMap<>();
-        Stream.concat(raft.getVoters().stream(), Stream.ofNullable(addedAddress).map(NodeAddress::parse))
-                .filter(voter -> !voter.name().equals(removedName))
-                .forEach(voter -> voters.put(voter.name(), voter));
-        var membership = new ControllerMembership(nodeName, List.copyOf(voters.values()), inactiveVoters);
-        if (addedAddress == null && removedName == null) {
-            return CompletableFuture.completedFuture(membership.encode());
-        } else if (voterChangeTerm == leaderTerm && !voterChange.isDone()) {
-            // Each change names all voters, so it would undo a concurrent one.
-            throw Raft.createUnavailableError(nodeName, "it is changing the voters");
-        }
-        int liveCount = membership.listActiveVoters(state.metadata()).size();
-        // A repeated request finds its change in the log, and must not report a refusal.
-        if (liveCount <= voters.size() / 2 && !membership.voters().equals(raft.getVoters())) {
-            throw StoreException.ofIllegalArgument("only " + liveCount + " of the resulting controllers "
-                    + voters.keySet() + " are live and voting, which is not a majority");
-        }
-        // Also without a difference, since the voters may be those of an uncommitted change.
-        // Raft's entries for the voters carry no id. With the id recorded first, every later leader recognizes a retry.
-        voterChange = commandQueue.submitCommands(List.copyOf(changes)).thenCompose(_ -> {
-            requireLeadership();
-            return raft.setVoters(membership.voters());
-        });
-        voterChangeTerm = leaderTerm;
-        return voterChange.thenApply(_ -> membership.encode());
-    }
-
-    private void requireLeadership() {
+    void requireLeadership() {
         if (leaderTerm == 0) {
             throw Raft.createUnavailableError(nodeName, "it is not the leader");
         }

@@ -6,6 +6,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.protocol.ClusterWitness;
+import io.seqstore.controller.protocol.CompressedDelta;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.state.AppliedState;
@@ -20,7 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers {@link MetadataPoll}s. Each delta is encoded once. A node has at most one response in flight; one that is
+ * Answers {@link MetadataPoll}s. Each delta is compressed once. A node has at most one response in flight; one that is
  * behind the retained deltas receives a snapshot. Each response is a copy, so large ones share a limit. Not thread-safe.
  */
 public final class MetadataPublisher {
@@ -39,11 +40,11 @@ public final class MetadataPublisher {
             NodeAddress sender, MetadataPoll poll, CompletableFuture<WireWriter> response, long expiryMillis) {}
 
     private final Map<NodeAddress, OpenPoll> pollsByNode = new LinkedHashMap<>();
-    private final NavigableMap<Long, byte[]> deltasByBaseVersion = new TreeMap<>();
+    private final NavigableMap<Long, CompressedDelta> deltasByBaseVersion = new TreeMap<>();
     private final Map<NodeAddress, Transfer> transfersByNode = new HashMap<>();
     private final long maxTransferBytes;
     private AppliedState state = AppliedState.INITIAL;
-    private byte @Nullable [] snapshot;
+    private @Nullable CompressedDelta snapshot;
     /** An estimate, or -1 until a node needs the snapshot of this version. */
     private int snapshotBytes = -1;
 
@@ -98,13 +99,13 @@ public final class MetadataPublisher {
             deltasByBaseVersion.clear();
             historyBytes = 0;
         } else {
-            byte[] encoded = encodeDelta(delta);
+            CompressedDelta encoded = CompressedDelta.of(delta);
             deltasByBaseVersion.put(previousVersion, encoded);
-            historyBytes += encoded.length;
+            historyBytes += encoded.getRawLength();
         }
         pollsByNode.values().removeIf(this::answerPoll);
         while (historyBytes > MAX_HISTORY_BYTES || deltasByBaseVersion.size() > MAX_HISTORY_VERSIONS) {
-            historyBytes -= deltasByBaseVersion.pollFirstEntry().getValue().length;
+            historyBytes -= deltasByBaseVersion.pollFirstEntry().getValue().getRawLength();
         }
     }
 
@@ -129,11 +130,8 @@ public final class MetadataPublisher {
                 || !(behind || open.poll.leaderTerm() < leaderTerm)) {
             return false;
         }
-        Collection<byte[]> deltas = behind ? findDeltasAfter(open.poll.version()) : List.of();
-        int byteCount = 96
-                + (deltas == null
-                        ? snapshotBytes
-                        : deltas.stream().mapToInt(delta -> delta.length).sum());
+        Collection<CompressedDelta> deltas = behind ? findDeltasAfter(open.poll.version()) : List.of();
+        int byteCount = 96 + (deltas == null ? snapshotBytes : open.poll.estimateBytes(deltas));
         if (byteCount > MAX_SMALL_RESPONSE_BYTES) {
             if (transfersByNode.values().stream().mapToLong(Transfer::byteCount).sum() >= maxTransferBytes) {
                 return false;
@@ -147,7 +145,7 @@ public final class MetadataPublisher {
         if (deltas == null) {
             response.writeCollection(List.of(computeSnapshot()), MetadataDelta::writeTo);
         } else {
-            response.writeCollection(deltas, (delta, output) -> output.writeRawBytes(delta, 0, delta.length));
+            open.poll.writeDeltas(deltas, response);
         }
         open.response.complete(response);
         return true;
@@ -160,24 +158,18 @@ public final class MetadataPublisher {
     }
 
     /** Returns null for a snapshot that is too large to be kept beside a response. */
-    private @Nullable Collection<byte[]> findDeltasAfter(long version) {
+    private @Nullable Collection<CompressedDelta> findDeltasAfter(long version) {
         if (version > 0 && deltasByBaseVersion.containsKey(version)) {
             return deltasByBaseVersion.tailMap(version).values();
         }
         if (snapshotBytes < 0) {
             snapshotBytes = state.metadata().estimateEncodedBytes();
-            snapshot = snapshotBytes > maxTransferBytes ? null : encodeDelta(computeSnapshot());
+            snapshot = snapshotBytes > maxTransferBytes ? null : CompressedDelta.of(computeSnapshot());
         }
         return snapshot == null ? null : List.of(snapshot);
     }
 
     private MetadataDelta computeSnapshot() {
         return state.metadata().computeDeltaFrom(ClusterMetadata.EMPTY);
-    }
-
-    private static byte[] encodeDelta(MetadataDelta delta) {
-        WireWriter writer = new WireWriter();
-        delta.writeTo(writer);
-        return writer.toByteArray();
     }
 }

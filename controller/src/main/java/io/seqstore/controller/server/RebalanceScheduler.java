@@ -145,7 +145,7 @@ public final class RebalanceScheduler {
         Set<String> slowNodeNames = slowNodes.findSlowNodes(metadata, impairedLinks.getOutlierPeersByNode());
         // Primaries return by balancing, once the node has been healthy for the rebalance delay.
         slowNodeNames.forEach(nodeName -> lastFaultMillisByNode.put(nodeName, nowMillis));
-        List<Move> handoffs = SlowNodes.planHandoffs(metadata, slowNodeNames);
+        List<Move> handoffs = SlowNodes.planHandoffs(metadata, slowNodeNames, this::isLoaded);
         if (!handoffs.isEmpty()) {
             LOG.info(
                     "moving {} primaries off the nodes {}, which their peers find slow",
@@ -194,7 +194,7 @@ public final class RebalanceScheduler {
     }
 
     private void recordFilledTarget(ClusterMetadata metadata, String nodeName, long nowMillis) {
-        for (ShardMetadata shard : metadata.getShards()) {
+        for (ShardMetadata shard : metadata.getShardsOfNode(nodeName)) {
             AssignedCopy copy = shard.findAssignedCopy(nodeName);
             if (copy != null && copy.replacedCopyId() != 0) {
                 floodStageMillisByTarget.put(new MoveTarget(shard.shardId(), nodeName), nowMillis);

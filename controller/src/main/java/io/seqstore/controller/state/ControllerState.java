@@ -55,11 +55,6 @@ public final class ControllerState {
                 .withHistory(history);
     }
 
-    /** Returns a number that each planned change increments. */
-    public long getSequence() {
-        return sequence;
-    }
-
     /** Returns the leader's clock at the last change. */
     public long getTimeMillis() {
         return timeMillis;

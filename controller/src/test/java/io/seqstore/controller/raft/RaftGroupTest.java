@@ -233,6 +233,24 @@ class RaftGroupTest {
     }
 
     @Test
+    void nonVoterRarelyPollsAndCanStillBeAdded() {
+        SimulatedGroup group = createGroup(1, 3);
+        group.startMember("d");
+        group.runFor(1_000);
+        SimulatedGroup.Member nonVoter = group.getMember("d");
+        long initialRequestCount = nonVoter.requestCount;
+
+        group.runFor(60_000);
+
+        assertThat(nonVoter.requestCount - initialRequestCount).isLessThanOrEqualTo(3 * 31);
+        List<NodeAddress> voters = new ArrayList<>(group.configuredVoters);
+        voters.add(group.getMachine("d").address);
+        assertThat(group.succeeds(group.waitForLeader().raft.setVoters(voters))).isTrue();
+        group.runFor(500);
+        assertThat(group.isCurrent("d")).isTrue();
+    }
+
+    @Test
     void termAndVoteAreDurableAtEveryStepOfAnElection() throws IOException {
         SimulatedGroup group = createGroup(1, 3);
         List<String> followers = group.findFollowers();

@@ -10,8 +10,8 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
 import io.seqstore.controller.port.Messenger;
-import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.storage.io.MemoryDisk;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.lang.ref.WeakReference;
 import java.nio.file.Path;
@@ -261,6 +261,7 @@ final class SimulatedGroup {
 
     /** One process. Its state is a checksum of the applied entries. */
     final class Member implements EventLoop, Messenger, Raft.StateMachine {
+        long requestCount;
         final String name;
         final RaftDirectory directory;
         final Raft raft;
@@ -324,6 +325,7 @@ final class SimulatedGroup {
         @Override
         public CompletableFuture<WireReader> request(
                 NodeAddress destination, int messageType, WireWriter payload, Duration timeout) {
+            requestCount++;
             CompletableFuture<WireReader> result = new CompletableFuture<>();
             scheduleEvent(timeout.toMillis(), () -> result.completeExceptionally(new IOException("timeout")));
             transmit(

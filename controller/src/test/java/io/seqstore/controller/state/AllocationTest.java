@@ -19,6 +19,8 @@ import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.Move;
 import io.seqstore.controller.allocation.PlacementIndex;
 import io.seqstore.controller.allocation.Rebalancer;
+import io.seqstore.controller.allocation.SlowNodes;
+import io.seqstore.controller.protocol.CompressedDelta;
 import io.seqstore.controller.protocol.NodeUsage;
 import io.seqstore.controller.server.RebalanceScheduler;
 import java.time.Duration;
@@ -67,6 +69,7 @@ class AllocationTest {
                 .filter(node -> node.rack().equals("rack-3"))
                 .map(NodeMetadata::name)
                 .toList();
+        ClusterMetadata beforeFailure = cluster.getMetadata();
         cluster.setNodeState(NodeState.ABSENT, rack);
         assertThat(ClusterHealth.ofCluster(cluster.getMetadata()).status()).isEqualTo(ClusterHealth.Status.YELLOW);
         assertThat(cluster.getDeltaBytes()).isLessThan(snapshot.getLength() / 20);
@@ -79,6 +82,8 @@ class AllocationTest {
         cluster.settleShards();
         assertThat(cluster.getEntryCount()).isEqualTo(4);
         cluster.reportCost("removal, registration, admission and search readiness");
+        CompressedDelta admissions = CompressedDelta.of(cluster.getMetadata().computeDeltaFrom(beforeFailure));
+        assertThat(admissions.getStoredLength()).isLessThan(admissions.getRawLength() / 2);
         assertGreenOnDistinctRacks(cluster);
         PlacementIndex placementAfterRestart = PlacementIndex.of(cluster.getMetadata());
         assertThat(rack)
@@ -142,6 +147,21 @@ class AllocationTest {
             scheduler.recordUsage("n0", new NodeUsage(0, false, Map.of(), Set.of(), false, Set.of(), loaded));
             assertThat(countHandoffs.getAsLong()).isEqualTo(loaded ? 0 : 1);
         }
+    }
+
+    @Test
+    void movesNoPrimaryFromALoadedSlowNodeToAnotherLoadedNode() {
+        ClusterMetadata metadata = createSmallCluster().getMetadata();
+        Set<String> slowNodes = Set.of("n0");
+        int primaryCount =
+                SlowNodes.planHandoffs(metadata, slowNodes, _ -> false).size();
+
+        assertThat(primaryCount).isPositive();
+        assertThat(SlowNodes.planHandoffs(metadata, slowNodes, _ -> true)).isEmpty();
+        assertThat(SlowNodes.planHandoffs(metadata, slowNodes, "n0"::equals)).hasSize(primaryCount);
+        assertThat(SlowNodes.planHandoffs(metadata, slowNodes, name -> !name.equals("n0")))
+                .as("load does not explain why the node is slow")
+                .hasSize(primaryCount);
     }
 
     @Test

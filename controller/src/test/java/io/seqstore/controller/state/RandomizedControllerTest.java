@@ -93,6 +93,12 @@ class RandomizedControllerTest {
         ClusterMetadata after = delta == null ? before : before.applyDelta(delta);
         assertThat(after.computeDeltaFrom(ClusterMetadata.EMPTY))
                 .isEqualTo(cluster.getMetadata().computeDeltaFrom(ClusterMetadata.EMPTY));
+        for (NodeMetadata node : after.getNodes()) {
+            assertThat(after.getShardsOfNode(node.name()))
+                    .isEqualTo(after.getShards().stream()
+                            .filter(shard -> shard.findAssignedCopy(node.name()) != null)
+                            .toList());
+        }
         for (ShardMetadata previous : before.getShards()) {
             ShardMetadata shard = after.getShard(previous.shardId());
             assertThat(shard.inSyncCopies()).allMatch(copy -> shard.findAssignedCopy(copy.nodeName()) != null);

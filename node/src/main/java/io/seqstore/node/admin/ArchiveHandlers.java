@@ -3,9 +3,9 @@ package io.seqstore.node.admin;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.archive.ArchivedShards;
-import io.seqstore.node.shard.MessageTypes;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.storage.ArchivedHistory;
+import io.seqstore.transport.MessageTypes;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongUnaryOperator;
 

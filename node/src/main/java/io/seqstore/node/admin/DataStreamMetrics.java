@@ -6,7 +6,7 @@ import io.prometheus.metrics.model.snapshots.Labels;
 import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.name.IndexNames;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;

@@ -10,8 +10,8 @@ import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapsho
 import io.prometheus.metrics.model.snapshots.Labels;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.shard.NodePressure;
 import io.seqstore.node.shard.ShardRuntime;
+import io.seqstore.node.shard.health.NodePressure;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.RecoveryStatus;
 import io.seqstore.storage.StorageStatistics;

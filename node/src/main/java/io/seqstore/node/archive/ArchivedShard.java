@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** An open archived shard. It reads through the cache, until its last reference is released. Thread-safe. */
 public final class ArchivedShard {
 
+    private final String indexName;
     private final Path cacheDirectory;
     private final CachedBlob data;
     private final CachedFile search;
@@ -41,11 +42,13 @@ public final class ArchivedShard {
 
     ArchivedShard(
             Resources resources,
+            String indexName,
             String repositoryName,
             ShardDirectory directory,
             int searchFormatVersion,
             Function<History, OperationSource> sourceFactory)
             throws IOException {
+        this.indexName = indexName;
         Runnable damageListener = () -> hasDamagedCache = true;
         CachedFile.Context context =
                 new CachedFile.Context(resources.cache, resources.fetcher, repositoryName, damageListener);
@@ -79,7 +82,8 @@ public final class ArchivedShard {
     public ArchivedIndex getIndex() {
         if (index == null) {
             throw StoreException.ofIllegalArgument(
-                    "the search index of this archive has the format of another release; delete the index and mount its snapshot again, which rebuilds it");
+                    "the search index of the archived index [" + indexName
+                            + "] has the format of another release; delete the index and mount its snapshot again, which rebuilds it");
         }
         return index;
     }

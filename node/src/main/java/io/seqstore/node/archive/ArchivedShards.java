@@ -11,12 +11,12 @@ import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
-import io.seqstore.node.shard.BoundedExecutors;
+import io.seqstore.node.concurrent.BoundedExecutors;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import io.seqstore.search.index.OperationSource;
 import io.seqstore.storage.History;
-import io.seqstore.storage.StoredOperation;
+import io.seqstore.storage.HistoryOperation;
 import io.seqstore.storage.history.MetadataCache;
 import java.io.IOException;
 import java.time.Duration;
@@ -119,6 +119,7 @@ public final class ArchivedShards implements AutoCloseable {
                     shardId,
                     new ArchivedShard(
                             resources,
+                            controller.getMetadata().getIndex(shardId.indexId()).name(),
                             archive.repositoryName(),
                             StoreReads.waitForResult(directory),
                             shard.searchFormatVersion(),
@@ -129,9 +130,9 @@ public final class ArchivedShards implements AutoCloseable {
     }
 
     /** Returns the newest operation on {@code id}, which can be a delete. */
-    public CompletableFuture<Optional<StoredOperation>> findOperation(ShardId shardId, String id, Duration timeout) {
-        CompletableFuture<Optional<StoredOperation>> result =
-                new CompletableFuture<Optional<StoredOperation>>().orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
+    public CompletableFuture<Optional<HistoryOperation>> findOperation(ShardId shardId, String id, Duration timeout) {
+        CompletableFuture<Optional<HistoryOperation>> result = new CompletableFuture<Optional<HistoryOperation>>()
+                .orTimeout(timeout.toMillis(), TimeUnit.MILLISECONDS);
         // A supplier does not start once its future has timed out.
         return passReadBarrier()
                 .thenCompose(_ -> result.completeAsync(

@@ -2,7 +2,7 @@ package io.seqstore.node.archive;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.shard.BoundedExecutors;
+import io.seqstore.node.concurrent.BoundedExecutors;
 import io.seqstore.node.snapshot.blob.BlobStore;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.snapshot.blob.RepositoryLocations;

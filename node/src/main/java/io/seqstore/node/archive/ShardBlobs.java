@@ -7,11 +7,11 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.TimeBounds;
 import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.node.snapshot.blob.BlobStore;
-import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.search.index.ArchivedIndex;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.format.SegmentData;
-import io.seqstore.search.query.TimeFilter;
+import io.seqstore.search.query.field.TimeFilter;
 import io.seqstore.storage.ArchivedHistory;
 import io.seqstore.storage.history.MetadataCache;
 import java.io.IOException;
@@ -29,7 +29,8 @@ public record ShardBlobs(BlobStore store, String snapshotName) {
     private static final int WINDOW_COUNT = 2;
 
     /** Uploads a shard, then reads all of it back. {@code files} and {@code view} must hold its final history, through {@code checkpoint}. */
-    public IndexArchive.Shard uploadShard(FileSnapshot files, SearchView view, long historyId, long checkpoint)
+    public IndexArchive.Shard uploadShard(
+            FileCopyStream files, SearchView view, long historyId, long checkpoint, int featureLevel)
             throws IOException {
         UUID blobId = UUID.randomUUID();
         AtomicReference<ChunkedBlob> data = new AtomicReference<>();
@@ -61,7 +62,7 @@ public record ShardBlobs(BlobStore store, String snapshotName) {
                             requireNonNull(history.get()),
                             search,
                             searchIndex)
-                    .encodeDirectory();
+                    .encodeDirectory(featureLevel);
             output.write(directory);
             shard.set(new IndexArchive.Shard(
                     blobId,

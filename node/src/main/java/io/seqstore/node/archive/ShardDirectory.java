@@ -48,12 +48,12 @@ record ShardDirectory(
                 blobId, dataBlobId, data, descriptions.readByteArray(), search, descriptions.readByteArray());
     }
 
-    byte[] encodeDirectory() {
+    byte[] encodeDirectory(int featureLevel) {
         byte[] descriptions = new WireWriter()
                 .writeByteArray(history)
                 .writeByteArray(searchIndex)
                 .toByteArray();
-        return FileFormat.ARCHIVE_DIRECTORY.encodeContent(writer -> {
+        return FileFormat.ARCHIVE_DIRECTORY.encodeContent(featureLevel, writer -> {
             for (UUID id : List.of(blobId, dataBlobId)) {
                 writer.writeLong(id.getMostSignificantBits()).writeLong(id.getLeastSignificantBits());
             }

@@ -8,24 +8,25 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ArchiveRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.ControllerClient;
+import io.seqstore.node.concurrent.BoundedExecutors;
 import io.seqstore.node.indexing.IndexingService;
-import io.seqstore.node.shard.BoundedExecutors;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
-import io.seqstore.node.shard.MessageTypes;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.node.snapshot.blob.BlobStore;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import io.seqstore.replication.port.CopyStatus;
-import io.seqstore.replication.port.FileSnapshot;
+import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.replication.primary.WriteBlock;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -131,13 +132,14 @@ public final class ShardUploader {
         FaultPoints.hit("archive.before_upload");
         try (SearchView view = indexing.acquireView(shardId, checkpoint, /* searching= */ false)
                         .join();
-                FileSnapshot files = copy.store().openSnapshot()) {
+                FileCopyStream files = copy.store().openFileCopy()) {
             if (!copy.equals(copies.findCopy(shardId))) {
                 throw StoreException.ofUnavailableShard(
                         "the copy of shard " + shardId + " was replaced during its upload");
             }
 
-            return new ShardBlobs(store, upload.snapshotName).uploadShard(files, view, copy.historyId(), checkpoint);
+            return new ShardBlobs(store, upload.snapshotName)
+                    .uploadShard(files, view, copy.historyId(), checkpoint, FeatureLevels.getClusterLevel(metadata));
         }
     }
 

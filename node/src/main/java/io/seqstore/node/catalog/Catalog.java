@@ -9,6 +9,17 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
+import io.seqstore.node.catalog.name.AliasFilters;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.name.IndexNames;
+import io.seqstore.node.catalog.name.IndexOptions;
+import io.seqstore.node.catalog.name.IndexResolver;
+import io.seqstore.node.catalog.name.ResolutionCache;
+import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.node.catalog.template.Templates;
+import io.seqstore.node.catalog.transaction.ClockSample;
+import io.seqstore.node.catalog.transaction.CommitGuard;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.transport.Transport;
 import java.time.Duration;
 import java.util.HashSet;
@@ -50,7 +61,7 @@ public final class Catalog {
             AliasFilters filters,
             boolean isUnconfirmed,
             boolean hasRestoringIndex) {
-        ResolvedIndices(
+        public ResolvedIndices(
                 ClusterMetadata metadata, List<IndexMetadata> indices, AliasFilters filters, boolean isUnconfirmed) {
             this(metadata, indices, filters, isUnconfirmed, RestoreBlock.hasRestoringIndex(indices));
         }
@@ -220,8 +231,9 @@ public final class Catalog {
         return commitGroupPlan(null, acceptsDataLoss, plan);
     }
 
-    /** As {@link #commitPlan}. See {@link CatalogTransaction} for what a plan with a {@code groupName} may read and write. */
-    ClusterMetadata commitGroupPlan(@Nullable String groupName, boolean acceptsDataLoss, Consumer<IndexPlanner> plan) {
+    /** As {@link #commitPlan}. See {@link io.seqstore.node.catalog.transaction.CatalogTransaction} for what a plan with a {@code groupName} may read and write. */
+    public ClusterMetadata commitGroupPlan(
+            @Nullable String groupName, boolean acceptsDataLoss, Consumer<IndexPlanner> plan) {
         Set<String> changedNames = new HashSet<>();
         DeletionFence.Request deletions = deletionFence.new Request();
         // A sample can wait for a silent peer, so all attempts share one.

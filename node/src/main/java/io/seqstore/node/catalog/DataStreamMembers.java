@@ -7,6 +7,9 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.name.IndexNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -16,7 +19,7 @@ import java.util.Map;
 /** {@code _data_stream/_modify}. The name of a backing index states its data stream, unless {@link #STREAM_KEY} does. */
 public final class DataStreamMembers {
     /** The data stream to which an index was added, or {@link #NO_STREAM} after its removal. The group still decides on membership. */
-    static final String STREAM_KEY = "index.lifecycle.data_stream";
+    public static final String STREAM_KEY = "index.lifecycle.data_stream";
 
     private static final String NO_STREAM = "_none";
 

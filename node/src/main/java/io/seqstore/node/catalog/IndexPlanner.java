@@ -10,8 +10,19 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.Setting;
+import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
+import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
+import io.seqstore.node.catalog.lifecycle.ReplicaExpansion;
+import io.seqstore.node.catalog.name.AliasOptions;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.name.IndexNames;
+import io.seqstore.node.catalog.name.IndexResolver;
+import io.seqstore.node.catalog.template.ComposedMappings;
+import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.node.catalog.template.Templates;
+import io.seqstore.node.catalog.transaction.ClockSample;
 import io.seqstore.replication.primary.AliasFence;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +35,7 @@ import java.util.function.Supplier;
 
 /** Builds one transaction that creates or deletes indices and keeps aliases and data streams consistent with them. */
 public final class IndexPlanner {
-    static final String ALREADY_EXISTS_TYPE = "resource_already_exists_exception";
+    public static final String ALREADY_EXISTS_TYPE = "resource_already_exists_exception";
     /** The name before date math was resolved, from which a rollover derives the next name. */
     public static final String PROVIDED_NAME_KEY = "index.lifecycle.provided_name";
 
@@ -34,7 +45,7 @@ public final class IndexPlanner {
     private static final IndexDefinition DATA_STREAM_DEFAULTS = new IndexDefinition(
             Map.of(),
             Set.of(),
-            List.of(Mapping.EMPTY.toJson(List.of(FieldCatalog.createField("@timestamp", "date")))),
+            List.of(Mapping.EMPTY.toJson(List.of(MappedFields.createField("@timestamp", "date")))),
             Map.of());
 
     private final ClusterMetadata metadata;
@@ -47,7 +58,7 @@ public final class IndexPlanner {
     private final Set<String> rolledOverAliases = new HashSet<>();
     private long addedMemberBytes;
 
-    IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, Supplier<ClockSample> clockSampler) {
+    public IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, Supplier<ClockSample> clockSampler) {
         this.clockSampler = clockSampler;
         this.metadata = metadata;
         this.defaults = defaults;
@@ -125,7 +136,7 @@ public final class IndexPlanner {
     }
 
     /** Returns what the current templates would give the index or backing index {@code indexName}. */
-    static IndexDefinition getTemplateDefinition(ClusterMetadata metadata, String indexName) {
+    public static IndexDefinition getTemplateDefinition(ClusterMetadata metadata, String indexName) {
         if (indexName.startsWith(IndexNames.BACKING_INDEX_PREFIX)) {
             return getDataStreamDefinition(metadata, IndexNames.getResourceName(indexName));
         }
@@ -133,13 +144,13 @@ public final class IndexPlanner {
         return match.target() == Templates.Target.INDEX ? match.definition() : IndexDefinition.EMPTY;
     }
 
-    static IndexDefinition getDataStreamDefinition(ClusterMetadata metadata, String dataStreamName) {
+    public static IndexDefinition getDataStreamDefinition(ClusterMetadata metadata, String dataStreamName) {
         return DATA_STREAM_DEFAULTS.withOverrides(
                 Templates.matchTemplates(metadata, dataStreamName).definition());
     }
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
-    String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
+    public String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
         overrides.validateNewMappings();
         IndexDefinition definition =
                 getDataStreamDefinition(metadata, dataStreamName).withOverrides(overrides);
@@ -157,7 +168,7 @@ public final class IndexPlanner {
         return name;
     }
 
-    void appendBackingIndex(String dataStreamName, String indexName) {
+    public void appendBackingIndex(String dataStreamName, String indexName) {
         List<IndexGroup.Member> members = getGroup(dataStreamName)
                 .withMember(new IndexGroup.Member(indexName, null, null))
                 .members();
@@ -169,7 +180,7 @@ public final class IndexPlanner {
         deleteIndex(index, /* deletesArchive= */ false);
     }
 
-    void deleteIndex(IndexMetadata index, boolean deletesArchive) {
+    public void deleteIndex(IndexMetadata index, boolean deletesArchive) {
         for (String groupName : IndexGroup.findGroups(metadata, index.name()).keySet()) {
             IndexGroup group = getGroup(groupName);
             if (group.findMember(index.name()) == null) {
@@ -270,7 +281,7 @@ public final class IndexPlanner {
     }
 
     /** Makes {@code successorName} the write index of an alias. Without {@code is_write_index}, its predecessor leaves the alias. */
-    void rollOverAlias(String alias, String successorName) {
+    public void rollOverAlias(String alias, String successorName) {
         IndexGroup.Member previous = getGroup(alias).requireWriteMember(alias);
         if (previous.isWriteIndex() == null) {
             removeAliases(List.of(alias), previous.indexName());
@@ -286,7 +297,7 @@ public final class IndexPlanner {
         changes.add(change);
     }
 
-    List<MetadataChange> buildTransaction() {
+    public List<MetadataChange> buildTransaction() {
         List<MetadataChange> transaction = new ArrayList<>(changes);
         editedGroups.keySet().stream()
                 .flatMap(name -> listFencedIndices(name).stream())

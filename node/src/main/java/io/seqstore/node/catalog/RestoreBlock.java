@@ -15,7 +15,7 @@ public final class RestoreBlock {
         return index.settings().getValues().get(IndexSettings.RESTORE_SOURCE_KEY);
     }
 
-    static boolean hasRestoringIndex(List<IndexMetadata> indices) {
+    public static boolean hasRestoringIndex(List<IndexMetadata> indices) {
         return indices.stream().anyMatch(index -> findSource(index) != null);
     }
 

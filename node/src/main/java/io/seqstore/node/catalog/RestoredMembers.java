@@ -2,8 +2,9 @@ package io.seqstore.node.catalog;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.node.catalog.IndexGroup.Member;
-import io.seqstore.node.catalog.IndexGroup.Origin;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.name.IndexGroup.Member;
+import io.seqstore.node.catalog.name.IndexGroup.Origin;
 import java.util.Comparator;
 
 /**

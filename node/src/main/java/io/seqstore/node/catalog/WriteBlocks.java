@@ -6,6 +6,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.CopyStatistics;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.primary.WriteBlock;
 import java.time.Duration;

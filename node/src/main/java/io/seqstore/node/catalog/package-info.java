@@ -1,2 +1,2 @@
-/** Index names and lifetimes: expressions, templates, aliases, data streams, rollover and lifecycle policies. */
+/** Resolves names against current metadata, and creates, blocks and deletes indices. */
 package io.seqstore.node.catalog;

@@ -29,10 +29,10 @@ interface AggregateState {
     }
 
     /** Adds the values of {@code block} from index {@code start} to {@code end}, exclusive. */
-    long addValues(Block block, int start, int end);
+    long addValues(CellBlock block, int start, int end);
 
     /** Adds each row to the state of its group. {@code states} have the class of this one. */
-    default long addRows(Block block, int[] groups, AggregateState[] states) {
+    default long addRows(CellBlock block, int[] groups, AggregateState[] states) {
         long addedBytes = 0;
         for (int row = 0; row < block.rowCount; row++) {
             addedBytes += states[groups[row]].addValues(block, block.getStart(row), block.getEnd(row));
@@ -53,7 +53,7 @@ interface AggregateState {
         private long count;
 
         @Override
-        public long addValues(Block block, int start, int end) {
+        public long addValues(CellBlock block, int start, int end) {
             count += end - start;
             return 0;
         }
@@ -92,7 +92,7 @@ interface AggregateState {
         }
 
         @Override
-        public long addValues(Block block, int start, int end) {
+        public long addValues(CellBlock block, int start, int end) {
             long[] numbers = block.numbers;
             long lowest = minimum;
             long highest = maximum;
@@ -132,7 +132,7 @@ interface AggregateState {
         }
 
         @Override
-        public long addRows(Block block, int[] groups, AggregateState[] states) {
+        public long addRows(CellBlock block, int[] groups, AggregateState[] states) {
             if (!block.isDense() || doubleSum != null) {
                 return AggregateState.super.addRows(block, groups, states);
             }
@@ -203,7 +203,7 @@ interface AggregateState {
         private double squaredDistances;
 
         @Override
-        public long addValues(Block block, int start, int end) {
+        public long addValues(CellBlock block, int start, int end) {
             for (int index = start; index < end; index++) {
                 addMoments(1, block.type.decodeDouble(block.numbers[index]), 0);
             }
@@ -252,7 +252,7 @@ interface AggregateState {
         abstract Collection<Object> getValues();
 
         @Override
-        public long addValues(Block block, int start, int end) {
+        public long addValues(CellBlock block, int start, int end) {
             long addedBytes = 0;
             for (int index = start; index < end; index++) {
                 addedBytes += addValue(block.getValue(index));
@@ -335,7 +335,7 @@ interface AggregateState {
         private final QuantileSketch sketch = new QuantileSketch(BIN_COUNT);
 
         @Override
-        public long addValues(Block block, int start, int end) {
+        public long addValues(CellBlock block, int start, int end) {
             long addedBytes = 0;
             for (int index = start; index < end; index++) {
                 addedBytes += sketch.addValue(block.type.decodeDouble(block.numbers[index]));
@@ -344,7 +344,7 @@ interface AggregateState {
         }
 
         @Override
-        public long addRows(Block block, int[] groups, AggregateState[] states) {
+        public long addRows(CellBlock block, int[] groups, AggregateState[] states) {
             if (!block.isDense()) {
                 return AggregateState.super.addRows(block, groups, states);
             }
@@ -395,7 +395,7 @@ interface AggregateState {
         }
 
         @Override
-        public long addValues(Block block, int start, int end) {
+        public long addValues(CellBlock block, int start, int end) {
             TermDictionary terms = block.dictionary;
             if (terms != null && isOnlyGroup) {
                 if (!terms.equals(dictionary)) {

@@ -1,10 +1,10 @@
 package io.seqstore.node.esql;
 
-import io.seqstore.search.query.Column;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;
@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes minimums and maximums from the stored bounds of a segment in which every document matches. Not thread-safe. */
 final class BoundsReader implements SegmentShortcut {
-    private final Map<Variable, Column> columns;
+    private final Map<Variable, ValueColumn> columns;
     private final Evaluation evaluation;
 
-    private BoundsReader(Map<Variable, Column> columns, Evaluation evaluation) {
+    private BoundsReader(Map<Variable, ValueColumn> columns, Evaluation evaluation) {
         this.columns = columns;
         this.evaluation = evaluation;
     }
@@ -27,7 +27,7 @@ final class BoundsReader implements SegmentShortcut {
         if (!(plan.steps.getFirst() instanceof Step.Stats stats)) {
             return null;
         }
-        Map<Variable, Column> columns = new HashMap<>();
+        Map<Variable, ValueColumn> columns = new HashMap<>();
         for (Step.Aggregate aggregate : stats.aggregates()) {
             Step.Accumulation accumulation = aggregate.accumulation();
             if (accumulation == null
@@ -40,7 +40,7 @@ final class BoundsReader implements SegmentShortcut {
                 return null;
             }
             String name = input.field.name();
-            columns.computeIfAbsent(input, _ -> new Column(ValueSource.resolve(context, name, ValueType.LONG)));
+            columns.computeIfAbsent(input, _ -> new ValueColumn(ValueSource.resolve(context, name, ValueType.LONG)));
         }
         return new BoundsReader(columns, evaluation);
     }
@@ -51,7 +51,7 @@ final class BoundsReader implements SegmentShortcut {
             return false;
         }
         Page extremes = new Page(evaluation, 2);
-        for (Map.Entry<Variable, Column> entry : columns.entrySet()) {
+        for (Map.Entry<Variable, ValueColumn> entry : columns.entrySet()) {
             entry.getValue().openSegment(matches.getSegment());
             DocValuesSkipper bounds = entry.getValue().getSkipper();
             if (bounds == null) {
@@ -59,7 +59,7 @@ final class BoundsReader implements SegmentShortcut {
             }
             extremes.setBlock(
                     entry.getKey(),
-                    Block.ofNumbers(
+                    CellBlock.ofNumbers(
                             entry.getKey().type(), 2, null, new long[] {bounds.minValue(), bounds.maxValue()}, null));
         }
         collector.addPage(extremes);

@@ -11,13 +11,13 @@ record Call(String name, DataType type, List<Expression> arguments, Kernel kerne
     }
 
     @Override
-    public Block evaluate(Page page) {
+    public CellBlock evaluate(Page page) {
         page.evaluation.checkActive(8L * page.rowCount * arguments.size());
         return kernel.evaluate(this, page);
     }
 
-    Block[] evaluateArguments(Page page) {
-        Block[] blocks = new Block[arguments.size()];
+    CellBlock[] evaluateArguments(Page page) {
+        CellBlock[] blocks = new CellBlock[arguments.size()];
         for (int index = 0; index < blocks.length; index++) {
             blocks[index] = arguments.get(index).evaluate(page);
             page.evaluation.reserveTemporaryBytes(blocks[index].estimateBytes());

@@ -69,8 +69,8 @@ final class Casts {
                             target, number -> NumericUtils.doubleToSortableLong(source.decodeDouble(number))));
         }
         return invocation.bind(target, (call, page) -> {
-            Block block = call.evaluateArguments(page)[0];
-            return Block.ofCells(target, page.rowCount, page.evaluation, row -> {
+            CellBlock block = call.evaluateArguments(page)[0];
+            return CellBlock.ofCells(target, page.rowCount, page.evaluation, row -> {
                 List<Object> values = new ArrayList<>(1);
                 for (int index = block.getStart(row); index < block.getEnd(row); index++) {
                     try {

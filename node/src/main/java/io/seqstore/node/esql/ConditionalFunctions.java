@@ -60,7 +60,7 @@ final class ConditionalFunctions {
     }
 
     /** Evaluates each argument only for the rows that reach it, so that other rows cause no warnings. */
-    private static Block evaluateCase(Call call, Page page) {
+    private static CellBlock evaluateCase(Call call, Page page) {
         Object[] cells = new Object[page.rowCount];
         List<Expression> arguments = call.arguments();
         int[] openRows = IntStream.range(0, page.rowCount).toArray();
@@ -76,7 +76,7 @@ final class ConditionalFunctions {
                             .map(position -> rows[position])
                             .toArray();
             if (chosenRows.length > 0) {
-                Block results = arguments.get(isDefault ? index : index + 1).evaluate(page.selectRows(chosenRows));
+                CellBlock results = arguments.get(isDefault ? index : index + 1).evaluate(page.selectRows(chosenRows));
                 for (int position = 0; position < chosenRows.length; position++) {
                     cells[chosenRows[position]] = results.getCell(position);
                 }
@@ -85,6 +85,6 @@ final class ConditionalFunctions {
                         .toArray();
             }
         }
-        return Block.ofCells(call.type(), page.rowCount, page.evaluation, row -> cells[row]);
+        return CellBlock.ofCells(call.type(), page.rowCount, page.evaluation, row -> cells[row]);
     }
 }

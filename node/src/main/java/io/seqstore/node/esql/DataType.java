@@ -4,7 +4,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.IpAddresses;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.ValueType;
 import java.math.BigInteger;
 import java.time.Instant;
 import java.time.ZoneOffset;

@@ -168,7 +168,7 @@ final class DateFunctions {
                 ? invocation.derive("date_trunc", date, new Literal(DataType.LONG, grid.millis))
                 : invocation.derive("date_trunc", date);
         return truncation.bind(date.type(), (call, page) -> {
-            Block dates = date.evaluate(page);
+            CellBlock dates = date.evaluate(page);
             Truncation function = new Truncation(grid, unitsPerMillisecond);
             return Kernel.applyToNumbers(call, page, dates, dates, function);
         });

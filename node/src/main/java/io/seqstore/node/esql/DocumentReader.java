@@ -5,16 +5,16 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.query.QueryContext;
-import io.seqstore.search.query.QueryParser;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.query.parse.QueryParser;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
 final class DocumentReader {
     private final QueryContext context;
     private final Evaluation evaluation;
-    private final SourceReader sources;
+    private final StoredValueReader sources;
     private final Map<Variable, VariableReader> readers = new HashMap<>();
     private final List<TermDictionary> dictionaries = new ArrayList<>();
     private final DocumentBatch batch = new DocumentBatch();
@@ -44,7 +44,7 @@ final class DocumentReader {
     private boolean isSparse;
 
     private interface BlockReader {
-        Block readBlock(int[] documents, Page page) throws IOException;
+        CellBlock readBlock(int[] documents, Page page) throws IOException;
 
         /** Returns null unless the blocks have ordinals. */
         default @Nullable TermDictionary getDictionary() {
@@ -76,7 +76,7 @@ final class DocumentReader {
             throws IOException {
         this.context = context;
         this.evaluation = evaluation;
-        sources = new SourceReader(context, documentLoader);
+        sources = new StoredValueReader(context, documentLoader);
         for (Variable variable : variables) {
             readers.put(
                     variable,
@@ -84,7 +84,7 @@ final class DocumentReader {
                             variable.field != null ? createOpener(variable.field) : createQueryOpener(variable)));
         }
         readers.put(
-                SourceReader.DOCUMENT,
+                StoredValueReader.DOCUMENT,
                 new VariableReader(opened -> (documents, page) -> sources.readDocuments(opened, documents, page)));
     }
 
@@ -103,7 +103,7 @@ final class DocumentReader {
         readers.values().forEach(reader -> reader.current = null);
     }
 
-    Block readBlock(Variable variable, int[] documents, Page page) {
+    CellBlock readBlock(Variable variable, int[] documents, Page page) {
         try {
             return getBlockReader(variable).readBlock(documents, page);
         } catch (IOException e) {
@@ -131,7 +131,7 @@ final class DocumentReader {
         context.reserveBytes(context.getMaxSegmentSize() / Byte.SIZE);
         return opened -> {
             FixedBitSet matches = new SegmentMatches(context, opened, weight).toBitSet();
-            return (documents, _) -> Block.ofNumbers(
+            return (documents, _) -> CellBlock.ofNumbers(
                     DataType.BOOLEAN,
                     documents.length,
                     null,
@@ -146,16 +146,16 @@ final class DocumentReader {
         String name = field.name();
         DataType type = field.type();
         if (name.equals(Field.ID) || name.equals(Field.VERSION)) {
-            return _ -> (_, page) -> SourceReader.selectCells(name, type, page);
+            return _ -> (_, page) -> StoredValueReader.selectCells(name, type, page);
         }
         SearchField stored = type == DataType.UNSUPPORTED || name.equals(Field.INDEX)
                 ? null
                 : context.getView().getField(name);
         if (stored == null) {
             Object cell = name.equals(Field.INDEX) ? context.getIndex().name() : null;
-            return _ -> (_, page) -> Block.ofConstant(type, cell, page);
+            return _ -> (_, page) -> CellBlock.ofConstant(type, cell, page);
         }
-        if (!type.isString() || FieldCatalog.isMetadataName(name)) {
+        if (!type.isString() || MappedFields.isMetadataName(name)) {
             return createColumnOpener(name, type);
         }
         sources.addField(name, stored);
@@ -168,7 +168,7 @@ final class DocumentReader {
                 return columnOpener.openSegment(opened);
             }
             return isSparse
-                    ? (_, page) -> SourceReader.selectCells(name, type, page)
+                    ? (_, page) -> StoredValueReader.selectCells(name, type, page)
                     : (documents, page) -> sources.readField(field, opened, documents, page);
         };
     }
@@ -201,12 +201,12 @@ final class DocumentReader {
     private SegmentOpener createColumnOpener(String name, DataType type) {
         ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
         context.reserveBytes(12L * Page.CAPACITY);
-        Column column = new Column(type == DataType.DOUBLE ? source.withType(ValueType.DOUBLE) : source);
+        ValueColumn column = new ValueColumn(type == DataType.DOUBLE ? source.withType(ValueType.DOUBLE) : source);
         boolean scalesDates = type == DataType.DATE_NANOS && source.getType() == ValueType.DATE;
         return opened -> {
             column.openSegment(opened);
             if (!column.hasValues()) {
-                return (_, page) -> Block.ofConstant(type, null, page);
+                return (_, page) -> CellBlock.ofConstant(type, null, page);
             }
             TermDictionary dictionary = type.isEncoded() ? null : new TermDictionary(column, type, evaluation);
             if (dictionary != null) {
@@ -214,8 +214,8 @@ final class DocumentReader {
             }
             return new BlockReader() {
                 @Override
-                public Block readBlock(int[] documents, Page page) throws IOException {
-                    Block block = readColumn(column, type, dictionary, documents);
+                public CellBlock readBlock(int[] documents, Page page) throws IOException {
+                    CellBlock block = readColumn(column, type, dictionary, documents);
                     return scalesDates ? block.mapNumbers(type, TimeUnit.MILLISECONDS::toNanos) : block;
                 }
 
@@ -227,7 +227,8 @@ final class DocumentReader {
         };
     }
 
-    private Block readColumn(Column column, DataType type, @Nullable TermDictionary dictionary, int[] documents)
+    private CellBlock readColumn(
+            ValueColumn column, DataType type, @Nullable TermDictionary dictionary, int[] documents)
             throws IOException {
         System.arraycopy(documents, 0, batch.documents, 0, documents.length);
         batch.count = documents.length;
@@ -241,6 +242,7 @@ final class DocumentReader {
                 offsets[row + 1] += offsets[row];
             }
         }
-        return Block.ofNumbers(type, documents.length, offsets, Arrays.copyOf(column.values, valueCount), dictionary);
+        return CellBlock.ofNumbers(
+                type, documents.length, offsets, Arrays.copyOf(column.values, valueCount), dictionary);
     }
 }

@@ -11,10 +11,10 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.node.search.SearchResult;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.mapping.DateFormat;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.mapping.MappedFields;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +41,7 @@ public final class EsqlQuery {
         SearchResult executeSearch(ObjectNode body) throws IOException, InterruptedException;
     }
 
-    public record IndexFields(IndexMetadata index, FieldCatalog catalog) {}
+    public record IndexFields(IndexMetadata index, MappedFields catalog) {}
 
     private final String text;
     private final ParsedQuery parsedQuery;
@@ -111,7 +111,7 @@ public final class EsqlQuery {
 
     private Plan createPlan(
             List<IndexFields> indices, boolean requiresAllFields, SearchTask task, Evaluation evaluation) {
-        List<Field> fields = List.copyOf(Schema.resolveFields(
+        List<Field> fields = List.copyOf(FieldResolver.resolveFields(
                         parsedQuery.fieldPatterns(),
                         indices.stream().map(IndexFields::catalog).toList())
                 .values());
@@ -194,7 +194,7 @@ public final class EsqlQuery {
         }
         List<@Nullable Object[]> rows = new ArrayList<>();
         input.accept(page -> {
-            List<Block> blocks = plan.columns.values().stream()
+            List<CellBlock> blocks = plan.columns.values().stream()
                     .map(column -> column.evaluate(page))
                     .toList();
             for (int row = 0; row < page.rowCount; row++) {

@@ -3,7 +3,7 @@ package io.seqstore.node.esql;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;

@@ -7,5 +7,5 @@ sealed interface Expression permits Literal, Variable, Call {
     /** Returns the depth of the recursion that evaluates it. */
     int getDepth();
 
-    Block evaluate(Page page);
+    CellBlock evaluate(Page page);
 }

@@ -11,7 +11,7 @@ import io.seqstore.node.esql.EsqlParser.OperandContext;
 import io.seqstore.node.esql.EsqlParser.PredicateContext;
 import io.seqstore.node.esql.EsqlParser.PrimaryContext;
 import io.seqstore.node.esql.EsqlParser.SumContext;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

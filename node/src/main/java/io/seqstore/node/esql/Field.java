@@ -2,9 +2,9 @@ package io.seqstore.node.esql;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -31,8 +31,8 @@ record Field(String name, DataType type, String problem, String indexedName, int
     }
 
     /** Returns null if the index lacks the field. */
-    static @Nullable Field findInCatalog(String name, FieldCatalog catalog) {
-        if (FieldCatalog.isMetadataName(name)
+    static @Nullable Field findInCatalog(String name, MappedFields catalog) {
+        if (MappedFields.isMetadataName(name)
                 || !catalog.getMapping().getNestedPath(name).isEmpty()) {
             return null;
         }
@@ -74,7 +74,7 @@ record Field(String name, DataType type, String problem, String indexedName, int
     }
 
     /** Returns a multi-field of {@code text} that has its values unchanged, in every document, or null. */
-    static @Nullable FieldMapping findKeyword(FieldMapping text, FieldCatalog catalog) {
+    static @Nullable FieldMapping findKeyword(FieldMapping text, MappedFields catalog) {
         return text.multiFields().stream()
                 .filter(field ->
                         field.kind() == FieldKind.KEYWORD && hasExactQueries(field) && field.getNullValue() == null)

@@ -3,7 +3,7 @@ package io.seqstore.node.esql;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.search.query.QueryParser;
+import io.seqstore.search.query.parse.QueryParser;
 import java.util.Map;
 
 /** The functions that stand for a query of the index. */

@@ -83,13 +83,13 @@ final class GroupCollector implements Collector {
             }
             int[] rows = accumulation.condition().evaluate(page).listTrueRows();
             if (rows.length > 0) {
-                Block values = accumulation.input().evaluate(page.selectRows(rows));
+                CellBlock values = accumulation.input().evaluate(page.selectRows(rows));
                 addValues(values, Arrays.stream(rows).map(row -> groups[row]).toArray(), states[index]);
             }
         }
     }
 
-    private void addValues(Block block, int[] rowGroups, AggregateState[] groupStates) {
+    private void addValues(CellBlock block, int[] rowGroups, AggregateState[] groupStates) {
         evaluation.reserveRetainedBytes(
                 stats.keys().isEmpty()
                         ? groupStates[0].addValues(block, 0, block.getStart(block.rowCount))

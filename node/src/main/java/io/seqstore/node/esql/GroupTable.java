@@ -37,7 +37,7 @@ final class GroupTable {
     }
 
     /** Sets the group of each row. {@code keys} have at most one value per row. */
-    void assignGroups(List<Block> keys, int[] groups) {
+    void assignGroups(List<CellBlock> keys, int[] groups) {
         for (int index = 0; index < keys.size(); index++) {
             keyTables.get(index).assignIds(keys.get(index), index == 0 ? groups : keyIds);
             if (index > 0) {

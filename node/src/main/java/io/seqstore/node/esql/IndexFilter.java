@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.search.mapping.DateFormat;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.query.Queries;
-import io.seqstore.search.query.TermPatterns;
+import io.seqstore.search.query.field.TermPatterns;
 import java.math.BigInteger;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -220,7 +220,7 @@ final class IndexFilter {
 
     /** Matches the documents with a value that the keyword of a text field lacks. */
     private static JsonNode createOmissionQuery(Field field) {
-        return createQuery("term", NODES.objectNode().put(FieldCatalog.IGNORED.name(), field.indexedName()));
+        return createQuery("term", NODES.objectNode().put(MappedFields.IGNORED.name(), field.indexedName()));
     }
 
     private static JsonNode createFieldTest(String type, Field field) {

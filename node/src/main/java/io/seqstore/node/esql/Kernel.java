@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 interface Kernel {
     String MULTIPLE_VALUES_REASON = "single-value function encountered multi-value";
 
-    Block evaluate(Call call, Page page);
+    CellBlock evaluate(Call call, Page page);
 
     /** Computes the cell of one row. It must not retain {@code arguments}. */
     interface RowFunction {
@@ -50,7 +50,7 @@ interface Kernel {
                 applyToRows(call, page, call.evaluateArguments(page), (cells, _) -> function.apply(cells));
     }
 
-    private static Block applyToRows(Call call, Page page, Block[] blocks, RowFunction function) {
+    private static CellBlock applyToRows(Call call, Page page, CellBlock[] blocks, RowFunction function) {
         Object[] cells = new Object[blocks.length];
         IntFunction<@Nullable Object> computeCell = row -> {
             for (int index = 0; index < cells.length; index++) {
@@ -63,12 +63,12 @@ interface Kernel {
                 return null;
             }
         };
-        Block first = blocks[0];
+        CellBlock first = blocks[0];
         if (first.dictionary == null || !call.arguments().stream().skip(1).allMatch(Literal.class::isInstance)) {
-            return Block.ofCells(call.type(), page.rowCount, page.evaluation, computeCell);
+            return CellBlock.ofCells(call.type(), page.rowCount, page.evaluation, computeCell);
         }
         LongObjectHashMap<Object> resultsByOrdinal = new LongObjectHashMap<>();
-        return Block.ofCells(call.type(), page.rowCount, page.evaluation, row -> {
+        return CellBlock.ofCells(call.type(), page.rowCount, page.evaluation, row -> {
             if (first.getValueCount(row) != 1) {
                 return computeCell.apply(row);
             }
@@ -86,15 +86,16 @@ interface Kernel {
     /** As {@link #ofValues}, on the encoded values of one or two arguments, without boxing. One argument is passed twice. */
     static Kernel ofNumbers(LongBinaryOperator function) {
         return (call, page) -> {
-            Block[] blocks = call.evaluateArguments(page);
+            CellBlock[] blocks = call.evaluateArguments(page);
             return applyToNumbers(call, page, blocks[0], blocks[blocks.length - 1], function);
         };
     }
 
-    static Block applyToNumbers(Call call, Page page, Block left, Block right, LongBinaryOperator function) {
+    static CellBlock applyToNumbers(
+            Call call, Page page, CellBlock left, CellBlock right, LongBinaryOperator function) {
         long[] results = new long[page.rowCount];
         if (left.isDense() && right.isDense() && tryApplyToAll(function, left.numbers, right.numbers, results)) {
-            return Block.ofNumbers(call.type(), page.rowCount, null, results, null);
+            return CellBlock.ofNumbers(call.type(), page.rowCount, null, results, null);
         }
         int[] offsets = new int[page.rowCount + 1];
         int resultCount = 0;
@@ -113,7 +114,7 @@ interface Kernel {
             }
             offsets[row + 1] = resultCount;
         }
-        return Block.ofNumbers(
+        return CellBlock.ofNumbers(
                 call.type(), page.rowCount, resultCount == page.rowCount ? null : offsets, results, null);
     }
 

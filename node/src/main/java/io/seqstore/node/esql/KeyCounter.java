@@ -6,13 +6,13 @@ import io.seqstore.search.aggregation.AggregationContext;
 import io.seqstore.search.aggregation.Aggregations;
 import io.seqstore.search.aggregation.RenderContext;
 import io.seqstore.search.aggregation.ShardAggregator;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.query.QueryContext;
-import io.seqstore.search.query.QueryParser;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.query.parse.QueryParser;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.List;
@@ -29,7 +29,7 @@ final class KeyCounter implements SegmentShortcut {
     static final int MAX_TERM_COUNT = 4096;
 
     private final DataType type;
-    private final Column column;
+    private final ValueColumn column;
     private final ShardAggregator aggregator;
 
     /** 0 for a keyword. */
@@ -42,7 +42,7 @@ final class KeyCounter implements SegmentShortcut {
         QueryContext shard = context.getShard();
         this.type = field.type();
         this.bucketMillis = bucketMillis;
-        column = new Column(ValueSource.resolve(shard, field.indexedName(), ValueType.STRING));
+        column = new ValueColumn(ValueSource.resolve(shard, field.indexedName(), ValueType.STRING));
         ObjectNode body = Json.MAPPER.createObjectNode();
         ObjectNode options = body.putObject("aggs")
                 .putObject("keys")

@@ -25,7 +25,7 @@ sealed interface KeyTable {
     int getSize();
 
     /** Sets the id of each row. {@code block} has at most one value per row. */
-    void assignIds(Block block, int[] ids);
+    void assignIds(CellBlock block, int[] ids);
 
     int addValue(@Nullable Object value);
 
@@ -55,7 +55,7 @@ sealed interface KeyTable {
         }
 
         @Override
-        public void assignIds(Block block, int[] ids) {
+        public void assignIds(CellBlock block, int[] ids) {
             long[] values = block.numbers;
             if (block.isDense()) {
                 for (int row = 0; row < block.rowCount; row++) {
@@ -155,7 +155,7 @@ sealed interface KeyTable {
         }
 
         @Override
-        public void assignIds(Block block, int[] ids) {
+        public void assignIds(CellBlock block, int[] ids) {
             TermDictionary source = block.dictionary;
             if (source == null) {
                 for (int row = 0; row < block.rowCount; row++) {

@@ -34,7 +34,7 @@ record Literal(DataType type, @Nullable Object cell) implements Expression {
     }
 
     @Override
-    public Block evaluate(Page page) {
-        return Block.ofConstant(type, cell, page);
+    public CellBlock evaluate(Page page) {
+        return CellBlock.ofConstant(type, cell, page);
     }
 }

@@ -2,7 +2,7 @@ package io.seqstore.node.esql;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.value.DocumentBatch;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -21,7 +21,7 @@ final class Page {
 
     final Evaluation evaluation;
     final int rowCount;
-    private final Map<Variable, Block> blocks = new HashMap<>();
+    private final Map<Variable, CellBlock> blocks = new HashMap<>();
     private final @Nullable Documents documents;
     private final @Nullable Page parent;
     private final int[] parentRows;
@@ -65,7 +65,7 @@ final class Page {
                     int column = index;
                     page.setBlock(
                             variables.get(column),
-                            Block.ofCells(
+                            CellBlock.ofCells(
                                     variables.get(column).type(),
                                     page.rowCount,
                                     evaluation,
@@ -76,13 +76,13 @@ final class Page {
         }
     }
 
-    void setBlock(Variable variable, Block block) {
+    void setBlock(Variable variable, CellBlock block) {
         evaluation.reserveTemporaryBytes(block.estimateBytes());
         blocks.put(variable, block);
     }
 
-    Block getBlock(Variable variable) {
-        Block block = blocks.get(variable);
+    CellBlock getBlock(Variable variable) {
+        CellBlock block = blocks.get(variable);
         if (block == null) {
             block = createBlock(variable);
             setBlock(variable, block);
@@ -90,7 +90,7 @@ final class Page {
         return block;
     }
 
-    private Block createBlock(Variable variable) {
+    private CellBlock createBlock(Variable variable) {
         if (!hasBlock(variable)) {
             if (variable.definition != null) {
                 return variable.definition.evaluate(this);

@@ -1,7 +1,7 @@
 package io.seqstore.node.esql;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -9,7 +9,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.Json;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -13,8 +13,8 @@ import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
-import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -79,7 +79,7 @@ public final class PlannedSearch implements QueryDefinition {
                 var _ = Wildcards.isPattern(pattern) ? view.expandPattern(pattern) : view.getVariants(pattern);
             });
         }
-        Map<String, Field> shardFields = Schema.resolveFields(patterns, List.of(view.catalog()));
+        Map<String, Field> shardFields = FieldResolver.resolveFields(patterns, List.of(view.catalog()));
         for (Field planned : plan.definition.fields()) {
             Field actual = shardFields.remove(planned.name());
             if (actual != null && !planned.merge(actual).equals(planned)) {
@@ -123,9 +123,10 @@ public final class PlannedSearch implements QueryDefinition {
                                     window.stream()
                                             .mapToInt(hit -> hit.document() - segment.docBase)
                                             .toArray()));
-                    List<Block> blocks = variables.stream().map(page::getBlock).toList();
+                    List<CellBlock> blocks =
+                            variables.stream().map(page::getBlock).toList();
                     for (int row = 0; row < page.rowCount; row++) {
-                        for (Block block : blocks) {
+                        for (CellBlock block : blocks) {
                             block.type.writeCell(block.getCell(row), writer);
                         }
                         context.getTask().reserveBytes(2L * writer.getLength());

@@ -1,6 +1,6 @@
 package io.seqstore.node.esql;
 
-import io.seqstore.search.query.TermPatterns;
+import io.seqstore.search.query.field.TermPatterns;
 import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
@@ -45,10 +45,10 @@ final class Predicates {
         binders.put(
                 "is null",
                 invocation -> invocation.bind(DataType.BOOLEAN, (call, page) -> {
-                    Block block = call.evaluateArguments(page)[0];
+                    CellBlock block = call.evaluateArguments(page)[0];
                     long[] results = new long[page.rowCount];
                     Arrays.setAll(results, row -> block.getValueCount(row) == 0 ? 1 : 0);
-                    return Block.ofNumbers(DataType.BOOLEAN, page.rowCount, null, results, null);
+                    return CellBlock.ofNumbers(DataType.BOOLEAN, page.rowCount, null, results, null);
                 }));
         binders.put("in", Predicates::bindList);
         binders.put(
@@ -95,7 +95,7 @@ final class Predicates {
             boolean[] isUnknown = new boolean[page.rowCount];
             for (Expression argument : call.arguments()) {
                 page.evaluation.runPage(() -> {
-                    Block block = argument.evaluate(page);
+                    CellBlock block = argument.evaluate(page);
                     for (int row = 0; row < page.rowCount; row++) {
                         int valueCount = block.getValueCount(row);
                         isDecided[row] |= valueCount == 1 && block.numbers[block.getStart(row)] == decisiveValue;
@@ -106,7 +106,7 @@ final class Predicates {
                     }
                 });
             }
-            return Block.ofCells(
+            return CellBlock.ofCells(
                     DataType.BOOLEAN,
                     page.rowCount,
                     page.evaluation,

@@ -54,7 +54,7 @@ final class RowCollector implements Collector {
             return page;
         }
         Step.SortKey key = limit.keys().getFirst();
-        Block block = key.expression().evaluate(page);
+        CellBlock block = key.expression().evaluate(page);
         Object bottom = rows.element().keys[0];
         long bottomNumber = bottom != null && block.type.isEncoded() ? block.type.encodeValue(bottom) : 0;
         boolean comparesNumbers = bottom != null && block.type.isEncoded() && block.isDense();
@@ -76,7 +76,7 @@ final class RowCollector implements Collector {
         if (page.rowCount == 0) {
             return;
         }
-        List<Block> keyBlocks =
+        List<CellBlock> keyBlocks =
                 limit.listInputs().stream().map(key -> key.evaluate(page)).toList();
         long firstNumber = arrivalCount;
         List<Row> candidates = new ArrayList<>();
@@ -101,7 +101,7 @@ final class RowCollector implements Collector {
             Page selected = page.selectRows(candidates.stream()
                     .mapToInt(row -> (int) (row.arrivalNumber - firstNumber))
                     .toArray());
-            List<Block> blocks = variables.stream().map(selected::getBlock).toList();
+            List<CellBlock> blocks = variables.stream().map(selected::getBlock).toList();
             for (int row = 0; row < selected.rowCount; row++) {
                 @Nullable Object[] cells = new Object[blocks.size()];
                 for (int index = 0; index < cells.length; index++) {

@@ -14,14 +14,14 @@ final class StreamingSteps {
 
     static Consumer<Page> createExpansion(Step.Expansion expansion, Consumer<Page> next, Collector collector) {
         return page -> {
-            Block input = expansion.input().evaluate(page);
+            CellBlock input = expansion.input().evaluate(page);
             if (!input.hasMultipleValues()) {
                 page.setBlock(expansion.output(), input);
                 next.accept(page);
                 return;
             }
-            Block block = expansion.isDistinct()
-                    ? Block.ofCells(
+            CellBlock block = expansion.isDistinct()
+                    ? CellBlock.ofCells(
                             input.type,
                             page.rowCount,
                             page.evaluation,

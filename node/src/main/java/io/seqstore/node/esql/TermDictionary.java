@@ -4,7 +4,7 @@ import com.carrotsearch.hppc.LongObjectHashMap;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.seqstore.search.aggregation.DistinctCounter;
-import io.seqstore.search.query.Column;
+import io.seqstore.search.value.ValueColumn;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.HashMap;
@@ -18,7 +18,7 @@ final class TermDictionary {
 
     private static final int MAX_CACHED_TERM_COUNT = 16_384;
 
-    private final Column column;
+    private final ValueColumn column;
     private final DataType type;
     private final Evaluation evaluation;
     private final LongObjectHashMap<String> termsByOrdinal = new LongObjectHashMap<>();
@@ -30,7 +30,7 @@ final class TermDictionary {
     private long termBytes;
     private long reservedBytes;
 
-    TermDictionary(Column column, DataType type, Evaluation evaluation) {
+    TermDictionary(ValueColumn column, DataType type, Evaluation evaluation) {
         this.column = column;
         this.type = type;
         this.evaluation = evaluation;

@@ -83,7 +83,7 @@ final class Variable implements Expression {
     }
 
     @Override
-    public Block evaluate(Page page) {
+    public CellBlock evaluate(Page page) {
         return page.getBlock(this);
     }
 }

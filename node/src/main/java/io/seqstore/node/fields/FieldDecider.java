@@ -48,10 +48,10 @@ final class FieldDecider {
     static boolean needsDecision(ClusterMetadata metadata, long indexId, List<FieldProposal> proposals) {
         IndexMetadata index = metadata.findIndex(indexId);
         return index != null
-                && (FieldCatalogs.isUpgrading(metadata, indexId)
+                && (MappedFieldsReader.isUpgrading(metadata, indexId)
                         || proposals.stream()
                                 .anyMatch(
-                                        new DynamicFieldsBuilder(FieldCatalogs.getCatalog(metadata, index))
+                                        new DynamicFieldsBuilder(MappedFieldsReader.getCatalog(metadata, index))
                                                 ::acceptProposal));
     }
 
@@ -122,12 +122,12 @@ final class FieldDecider {
 
     /** Returns metadata in which the index has the fields that its shards of release 0.1.0 recorded. */
     private ClusterMetadata finishUpgrade(ClusterMetadata metadata, long indexId) {
-        if (!FieldCatalogs.isUpgrading(metadata, indexId)) {
+        if (!MappedFieldsReader.isUpgrading(metadata, indexId)) {
             return metadata;
         }
         List<FieldProposal> recordedFields = scans.collectRecordedFields(metadata, metadata.getIndex(indexId));
         ClusterMetadata latest = controller.getMetadata();
-        while (FieldCatalogs.isUpgrading(latest, indexId)) {
+        while (MappedFieldsReader.isUpgrading(latest, indexId)) {
             latest = commitFields(
                     latest,
                     indexId,
@@ -140,7 +140,7 @@ final class FieldDecider {
     private ClusterMetadata commitFields(
             ClusterMetadata metadata, long indexId, Consumer<DynamicFieldsBuilder> additions) {
         DynamicFieldsBuilder fields =
-                new DynamicFieldsBuilder(FieldCatalogs.getCatalog(metadata, metadata.getIndex(indexId)));
+                new DynamicFieldsBuilder(MappedFieldsReader.getCatalog(metadata, metadata.getIndex(indexId)));
         additions.accept(fields);
         List<MetadataChange> changes = FieldEntries.planUpdate(metadata, indexId, fields.build());
         try {

@@ -8,7 +8,7 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.transaction.EntryType;
 import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.DynamicFields;
 import java.io.ByteArrayInputStream;

@@ -10,11 +10,11 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.ControllerClient;
-import io.seqstore.node.shard.Futures;
-import io.seqstore.node.shard.MessageTypes;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -127,7 +127,7 @@ public final class FieldTypeService implements AutoCloseable {
 
     /** Throws status 503, and starts the decision, while an index of release 0.1.0 has no index-wide fields. */
     public void requireUpgradedFields(long indexId) {
-        if (FieldCatalogs.isUpgrading(peers.getMetadata(), indexId)) {
+        if (MappedFieldsReader.isUpgrading(peers.getMetadata(), indexId)) {
             CompletableFuture<Void> upgrade = upgrades.computeIfAbsent(indexId, _ -> startRequest(indexId, List.of()));
             upgrade.thenRun(() -> upgrades.remove(indexId, upgrade));
             throw StoreException.ofUnavailableShard(
@@ -138,7 +138,7 @@ public final class FieldTypeService implements AutoCloseable {
     /** Throws status 503 if the index is upgrading and lacks a primary, so that a search does not wait for the upgrade. */
     public void requireUpgradableFields(long indexId) {
         ClusterMetadata metadata = peers.getMetadata();
-        if (FieldCatalogs.isUpgrading(metadata, indexId)) {
+        if (MappedFieldsReader.isUpgrading(metadata, indexId)) {
             ShardScans.requireAllPrimaries(metadata, metadata.getIndex(indexId));
         }
     }

@@ -7,12 +7,12 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.shard.Futures;
-import io.seqstore.node.shard.MessageTypes;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldProposal;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -49,7 +49,7 @@ final class ShardScans {
     List<FieldProposal> collectRecordedFields(ClusterMetadata metadata, IndexMetadata index) {
         // The caller retries while a shard is down, which must not load the other shards.
         requireAllPrimaries(metadata, index);
-        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(FieldCatalogs.getCatalog(metadata, index));
+        DynamicFieldsBuilder fields = new DynamicFieldsBuilder(MappedFieldsReader.getCatalog(metadata, index));
         metadata.getShards(index).stream()
                 .gather(Gatherers.mapConcurrent(
                         MAX_CONCURRENT_UPGRADE_REQUESTS,

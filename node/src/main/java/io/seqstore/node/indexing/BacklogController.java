@@ -1,5 +1,8 @@
 package io.seqstore.node.indexing;
 
+import java.util.HashMap;
+import java.util.Map;
+
 /**
  * Turns a node's estimated backlog, as a fraction of its limit, into the pressure that slows writes. A proportional term
  * enforces the limit. An integral term paces sustained writes so that searches wait for far less than the limit.
@@ -17,6 +20,10 @@ final class BacklogController {
 
     private static final double MAX_PACING_PRESSURE = 0.98;
 
+    /** Pacing drains the backlog for moments, so the weights last about as long as the integral term does. */
+    private static final double WEIGHT_DECAY_FACTOR = 0.9;
+
+    private volatile Map<Long, Long> weightsByIndexId = Map.of();
     private double ratio;
     private double integral;
     private volatile double pressure;
@@ -27,6 +34,21 @@ final class BacklogController {
         double error = (paced ? Math.min(1, ratio) : 0) - TARGET_RATIO;
         integral = Math.clamp(integral + INTEGRAL_GAIN * error, 0, MAX_PACING_PRESSURE - MIN_PACING_PRESSURE);
         pressure = integral > 0 ? Math.max(ratio, MIN_PACING_PRESSURE + integral) : ratio;
+    }
+
+    void recordOverdueNanos(Map<Long, Long> nanosByIndexId) {
+        Map<Long, Long> weights = new HashMap<>(nanosByIndexId);
+        if (pressure > 0) {
+            weightsByIndexId.forEach(
+                    (indexId, weight) -> weights.merge(indexId, (long) (WEIGHT_DECAY_FACTOR * weight), Long::sum));
+        }
+        weights.values().removeIf(weight -> weight == 0);
+        weightsByIndexId = weights;
+    }
+
+    /** Returns a decaying sum of the overdue nanoseconds of each index. The caller must not change it. */
+    Map<Long, Long> getWeights() {
+        return weightsByIndexId;
     }
 
     double getPressure() {

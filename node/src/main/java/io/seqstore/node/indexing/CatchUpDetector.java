@@ -2,8 +2,6 @@ package io.seqstore.node.indexing;
 
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** Extends a node's catch-up until the other nodes of its host, which share its cores, have finished theirs. */
 final class CatchUpDetector {
@@ -22,18 +20,13 @@ final class CatchUpDetector {
 
     private boolean isColocatedNodeCatchingUp(ClusterMetadata metadata) {
         NodeMetadata localNode = metadata.findNode(localNodeName);
-        Set<String> nodeNames = metadata.getNodes().stream()
+        return metadata.getNodes().stream()
                 .filter(node -> localNode != null
                         && node.descriptor()
                                 .hostId()
                                 .equals(localNode.descriptor().hostId()))
                 .filter(node -> node.isLive() && !node.name().equals(localNodeName))
-                .map(NodeMetadata::name)
-                .collect(Collectors.toSet());
-        return !nodeNames.isEmpty()
-                && metadata.getShards().stream()
-                        .anyMatch(shard -> shard.assignedCopies().stream()
-                                .anyMatch(copy -> nodeNames.contains(copy.nodeName())
-                                        && !metadata.isCopyStarted(shard, copy.nodeName())));
+                .anyMatch(node -> metadata.getShardsOfNode(node.name()).stream()
+                        .anyMatch(shard -> !ClusterMetadata.isCopyStarted(shard, node)));
     }
 }

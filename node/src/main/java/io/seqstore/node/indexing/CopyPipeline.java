@@ -6,16 +6,16 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.node.indexing.SegmentExchange.Peer;
 import io.seqstore.node.indexing.plan.BacklogGauge;
+import io.seqstore.node.indexing.plan.IndexingPlan;
 import io.seqstore.node.indexing.plan.IndexingPlanner;
 import io.seqstore.node.indexing.plan.ListingRequest;
 import io.seqstore.node.indexing.plan.Observation;
 import io.seqstore.node.indexing.plan.Observation.Demand;
 import io.seqstore.node.indexing.plan.Observation.FieldTypes;
 import io.seqstore.node.indexing.plan.Observation.Role;
-import io.seqstore.node.indexing.plan.Plan;
 import io.seqstore.node.indexing.plan.Priority;
 import io.seqstore.node.indexing.plan.Task;
 import io.seqstore.node.indexing.plan.VoidRange;
@@ -91,6 +91,10 @@ final class CopyPipeline implements DerivedData {
         planner = new IndexingPlanner(maxDelayNanos, firstDelayNanos);
     }
 
+    ShardId getShardId() {
+        return shardId;
+    }
+
     CopyWorker getWorker() {
         return worker;
     }
@@ -132,7 +136,8 @@ final class CopyPipeline implements DerivedData {
     CompletableFuture<SearchView> acquireView(long seqNo) {
         OpenIndex opened = lifecycle.findOpenIndex();
         if (opened == null || opened.getVisibleSeqNo(source) < seqNo) {
-            return addWaiter(viewWaiters, seqNo).thenComposeAsync(_ -> acquireView(seqNo), Thread::startVirtualThread);
+            return addWaiter(viewWaiters, seqNo)
+                    .thenComposeAsync(_ -> acquireView(seqNo), pipeline.pool.getViewExecutor());
         }
         try {
             SearchView view = opened.index().acquireView();
@@ -220,11 +225,11 @@ final class CopyPipeline implements DerivedData {
         }
         answerCallers(opened);
         Observation observed = observeState(opened);
-        Plan plan = planner.createPlan(observed);
+        IndexingPlan plan = planner.createPlan(observed);
         for (Task task : plan.getTasks()) {
             startTask(task, opened);
         }
-        Plan.Pull pull = plan.getPull();
+        IndexingPlan.Pull pull = plan.getPull();
         if (pull != null) {
             startPull(pull, Objects.requireNonNull(opened).index());
         }
@@ -332,7 +337,7 @@ final class CopyPipeline implements DerivedData {
         }
     }
 
-    private void startPull(Plan.Pull pull, ShardIndex index) {
+    private void startPull(IndexingPlan.Pull pull, ShardIndex index) {
         Role role = copyRole.role();
         Peer peer = new Peer(Objects.requireNonNull(role.sourceNode()), shardId, role.historyId());
         pipeline.exchange
@@ -367,9 +372,12 @@ final class CopyPipeline implements DerivedData {
             case Task.Open _ -> throw new IllegalStateException("the index of shard " + shardId + " is open");
             case Task.Append append ->
                 withEvent(
-                        () -> index.appendOperations(append.toSeqNo(), bytes -> pipeline.tails.recordTail(this, bytes)),
+                        () -> index.appendOperations(
+                                append.toSeqNo(), bytes -> pipeline.tails.mayPublishTail(this, bytes)),
                         () -> {});
             case Task.Seal seal -> withEvent(() -> worker.sealOperations(index, seal, replicas), () -> {});
+            case Task.SealTail _ ->
+                withEvent(() -> index.sealTail(source.history().getStableCheckpoint()), () -> {});
             case Task.Merge merge -> withEvent(() -> index.getMerger().mergeSegments(merge.limitSeqNo()), () -> {});
             case Task.Reindex _ -> withEvent(index::reindexDocuments, () -> {});
             case Task.ForceMerge _ -> withWaiters(index.getMerger()::forceMerge, mergeWaiters.removeUpTo(-1));
@@ -430,7 +438,7 @@ final class CopyPipeline implements DerivedData {
             ImportPlan result = worker.importSegments(index, imported.peer, imported.segments);
             return () -> planner.recordImport(result.resumeSeqNo(), result.privateSeqNo());
         } catch (StoreException e) {
-            if (!isUnavailability(e) || e.getType().equals(FieldCatalogs.LOST_MAPPING_ERROR_TYPE)) {
+            if (!isUnavailability(e) || e.getType().equals(MappedFieldsReader.LOST_MAPPING_ERROR_TYPE)) {
                 throw e;
             }
             boolean sourceFailed = !e.getType().equals(SegmentExchange.REPLACED_ERROR_TYPE);
@@ -444,7 +452,7 @@ final class CopyPipeline implements DerivedData {
         long startSeqNo = opened == null ? 0 : opened.index().getIndexedSeqNo();
         try {
             boolean extending = task.getSlot() == Task.Slot.EXTEND || task instanceof Task.Import;
-            if (extending) {
+            if (extending || task instanceof Task.SealTail) {
                 FaultPoints.hit("index.before_extension");
             }
             Runnable event = work.get();
@@ -468,7 +476,7 @@ final class CopyPipeline implements DerivedData {
                 if (!isUnavailability(e)) {
                     closeFailedIndex(opened, e);
                 } else if (e instanceof StoreException error
-                        && error.getType().equals(FieldCatalogs.LOST_MAPPING_ERROR_TYPE)) {
+                        && error.getType().equals(MappedFieldsReader.LOST_MAPPING_ERROR_TYPE)) {
                     viewWaiters.failAll(error);
                 }
             };

@@ -4,15 +4,15 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.fields.FieldTypeService;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.search.index.OperationSource;
 import io.seqstore.search.index.RangeRequest;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.storage.History;
-import io.seqstore.storage.StoredOperation;
+import io.seqstore.storage.HistoryOperation;
 import java.io.Closeable;
 import java.util.Collection;
 import java.util.HashSet;
@@ -65,7 +65,7 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
         for (String id : ids) {
             long seqNo = history.findLatestSeqNo(id);
             while (seqNo > maxSeqNo) {
-                StoredOperation newer = history.readOperation(seqNo);
+                HistoryOperation newer = history.readOperation(seqNo);
                 long previousSeqNo = newer == null ? -1 : newer.operation().previousSeqNo();
                 if (previousSeqNo < 0) {
                     laterCreatedIds.add(id);
@@ -107,7 +107,7 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
             if (fieldTypes.isMappingLost(indexId, mappingVersion)) {
                 throw new StoreException(
                         503,
-                        FieldCatalogs.LOST_MAPPING_ERROR_TYPE,
+                        MappedFieldsReader.LOST_MAPPING_ERROR_TYPE,
                         "documents of index [" + index.name() + "] have mappingVersion=" + mappingVersion
                                 + ", but the recovered metadata ends at version " + index.getMappingVersion()
                                 + "; repeat the lost mapping updates, and then the last one until this error ends");
@@ -115,7 +115,7 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
             throw StoreException.ofUnavailableShard(
                     "mappingVersion=" + mappingVersion + " of index [" + index.name() + "] has not reached this node");
         }
-        return FieldCatalogs.getMapping(index, (int) mappingVersion);
+        return MappedFieldsReader.getMapping(index, (int) mappingVersion);
     }
 
     @Override
@@ -124,9 +124,9 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
     }
 
     @Override
-    public FieldCatalog getCatalog() {
+    public MappedFields getCatalog() {
         ClusterMetadata current = metadata.get();
-        return FieldCatalogs.getCatalog(current, current.getIndex(indexId));
+        return MappedFieldsReader.getCatalog(current, current.getIndex(indexId));
     }
 
     @Override

@@ -3,7 +3,7 @@ package io.seqstore.node.indexing;
 import io.seqstore.common.FatalErrors;
 import io.seqstore.common.ShardId;
 import io.seqstore.node.indexing.plan.ThreadSlots;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.node.peer.Peers;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -61,7 +61,7 @@ final class IndexingPipeline implements AutoCloseable {
         pool = new IndexingPool(settings.threadCount());
         exchange = new SegmentExchange(peers, pool, settings.threadCount(), copies);
         slots = new ThreadSlots<>(settings.threadCount());
-        tails = new TailBudget<>(settings.tailBytes());
+        tails = new TailBudget<>(settings.tailBytes(), settings.bufferBytes());
         catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
         thread.setRemoveOnCancelPolicy(true);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -69,6 +69,10 @@ final class IndexingPipeline implements AutoCloseable {
 
     double getBacklogRatio() {
         return backlogController.getPressure();
+    }
+
+    Map<Long, Long> getBacklogWeights() {
+        return backlogController.getWeights();
     }
 
     /** Runs {@code event} on the pipeline's thread, and then plans {@code copy}. */
@@ -115,12 +119,16 @@ final class IndexingPipeline implements AutoCloseable {
         long maxNanos = 0;
         long totalNanos = 0;
         boolean searched = false;
-        for (CopyLoad overdue : overdueCopies.values()) {
+        Map<Long, Long> nanosByIndexId = new HashMap<>();
+        for (Map.Entry<CopyPipeline, CopyLoad> entry : overdueCopies.entrySet()) {
+            CopyLoad overdue = entry.getValue();
+            nanosByIndexId.merge(entry.getKey().getShardId().indexId(), overdue.overdueNanos, Long::sum);
             maxNanos = Math.max(maxNanos, overdue.overdueNanos);
             totalNanos += overdue.overdueNanos;
             searched |= overdue.searched;
         }
         double drainNanos = (double) Math.max(maxNanos, totalNanos / settings.threadCount());
+        backlogController.recordOverdueNanos(nanosByIndexId);
         backlogController.recordEstimate(
                 drainNanos / (double) Math.max(1, settings.backlogLimit().toNanos()),
                 searched && degradedCopies.isEmpty());

@@ -43,6 +43,12 @@ final class IndexingPool implements AutoCloseable {
     /** For tasks that mostly wait for the disk, and so would leave an indexing thread idle. */
     private final ExecutorService fileExecutor;
 
+    /**
+     * A view's callers take monitors that network threads take too. A virtual thread that is next in line for one keeps them all waiting
+     * until it has a carrier, which under overload takes seconds (journal/843-overload-without-a-fault.md).
+     */
+    private final ExecutorService viewExecutor;
+
     private final ExecutorService transferExecutor = Executors.newThreadPerTaskExecutor(
             Thread.ofVirtual().name("indexing-transfer").factory());
 
@@ -65,6 +71,8 @@ final class IndexingPool implements AutoCloseable {
         tailExecutor = Executors.newFixedThreadPool(threadCount, createThreadFactory("indexing-tail-"));
         fileExecutor =
                 Executors.newFixedThreadPool(Math.clamp(threadCount, 2, 4), createThreadFactory("indexing-files-"));
+        viewExecutor =
+                Executors.newFixedThreadPool(Math.clamp(threadCount, 2, 8), createThreadFactory("indexing-view-"));
     }
 
     Executor getExecutor(Task task) {
@@ -72,7 +80,7 @@ final class IndexingPool implements AutoCloseable {
             case Task.Open _, Task.Commit _ -> fileExecutor;
             case Task.Append _ -> action -> tailExecutor.execute(countOwnTask(action));
             case Task.Import _ -> transferExecutor;
-            case Task.Seal seal -> getExecutor(seal.priority());
+            case Task.Seal _, Task.SealTail _ -> getExecutor(task.getPriority());
             case Task.Merge _, Task.ForceMerge _, Task.Reindex _ ->
                 action -> mergeExecutor.execute(countOwnTask(action));
         };
@@ -87,6 +95,10 @@ final class IndexingPool implements AutoCloseable {
     /** Returns the executor of building for another node. */
     Executor getDelegationExecutor() {
         return action -> submitAction(0, action);
+    }
+
+    Executor getViewExecutor() {
+        return viewExecutor;
     }
 
     /** Returns the executor of actions that wait for the network or read a file for it. */
@@ -111,7 +123,7 @@ final class IndexingPool implements AutoCloseable {
     /** Does not wait: the running tasks belong to closed indices, which refuse further changes. */
     @Override
     public void close() {
-        List.of(buildExecutor, tailExecutor, mergeExecutor, fileExecutor, transferExecutor)
+        List.of(buildExecutor, tailExecutor, mergeExecutor, fileExecutor, viewExecutor, transferExecutor)
                 .forEach(ExecutorService::shutdown);
     }
 

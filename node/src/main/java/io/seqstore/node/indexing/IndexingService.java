@@ -8,11 +8,11 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.node.fields.FieldTypeService;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.DerivedIndices;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
-import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
@@ -36,7 +36,6 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final IndexingPipeline pipeline;
     private final FieldTypeService fieldTypes;
     private final Map<ShardId, CopyPipeline> copiesByShard = new ConcurrentHashMap<>();
-    private volatile BooleanSupplier isProcessPausing = () -> false;
 
     public IndexingService(Settings nodeSettings, Peers peers, ControllerClient controller, LocalCopies copies) {
         this.peers = peers;
@@ -100,9 +99,7 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     /** Returns whether the copy is search-ready, and this node has extended an index within the last {@code period}. */
     public boolean isIndexingProgressing(ShardId shardId, Duration period) {
-        return !isProcessPausing.getAsBoolean()
-                && isSearchReady(shardId)
-                && System.nanoTime() - pipeline.lastExtensionNanos < period.toNanos();
+        return isSearchReady(shardId) && System.nanoTime() - pipeline.lastExtensionNanos < period.toNanos();
     }
 
     /** Returns the shards whose primary is here, has been searched recently, and has operations that no segment covers. */
@@ -130,9 +127,9 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
         getCopy(shardId).getWorker().getOpenIndex().index().indexAndDiscard(fromSeqNo, toSeqNo);
     }
 
-    /** A process that keeps being paused makes progress too, but far less than another copy would. */
-    public void setPauseSource(BooleanSupplier source) {
-        isProcessPausing = source;
+    /** Returns the executor on which threads that must not block call {@link #acquireView}. */
+    public Executor getViewExecutor() {
+        return pipeline.pool.getViewExecutor();
     }
 
     public FieldTypeService getFieldTypes() {
@@ -152,6 +149,11 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     @Override
     public double getBacklogRatio() {
         return pipeline.getBacklogRatio();
+    }
+
+    @Override
+    public Map<Long, Long> getBacklogWeights() {
+        return pipeline.getBacklogWeights();
     }
 
     /** Returns, without blocking, whether the copy is in sync, and a search would wait no longer than on a copy that never left. */

@@ -43,9 +43,17 @@ public record IndexingSettings(
     private static final long MIN_BUFFER_BYTES = 16 << 20;
     private static final long MAX_BUFFER_BYTES = 320 << 20;
 
+    /** Holds a full batch of typical logs. Segments of a third of one take a fifth more space (journal/810-index-bytes.md). */
+    private static final long FULL_BATCH_BUFFER_BYTES = 256 << 20;
+
+    /** Indexing takes about a quarter of the CPU of an ingest, so this fraction of the processors keeps up with it. */
+    private static final int MIN_THREAD_DIVISOR = 3;
+
     static IndexingSettings from(Settings settings) {
         long memoryBytes = settings.get(MEMORY_LIMIT);
-        int threadCount = Math.clamp(memoryBytes / MIN_BUFFER_BYTES, 1, settings.get(NodeSettings.NODE_PROCESSORS));
+        int maxThreadCount = Math.clamp(memoryBytes / MIN_BUFFER_BYTES, 1, settings.get(NodeSettings.NODE_PROCESSORS));
+        int minThreadCount = Math.max(Math.min(2, maxThreadCount), Math.ceilDiv(maxThreadCount, MIN_THREAD_DIVISOR));
+        int threadCount = Math.clamp(memoryBytes / FULL_BATCH_BUFFER_BYTES, minThreadCount, maxThreadCount);
         return new IndexingSettings(
                 threadCount,
                 Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),

@@ -11,11 +11,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class TailBudget<C> {
     private final long limitBytes;
+    private final long bufferBytes;
     private final Map<C, Long> bytesByCopy = new HashMap<>();
     private long totalBytes;
     private long retainedBytes;
 
-    TailBudget(long limitBytes) {
+    /** @param bufferBytes by how much tails may exceed the limit while they wait for an indexing thread */
+    TailBudget(long limitBytes, long bufferBytes) {
+        this.bufferBytes = bufferBytes;
         this.limitBytes = limitBytes;
     }
 
@@ -26,6 +29,11 @@ final class TailBudget<C> {
         return tailBytes == 0
                 || (retainedBytes <= limitBytes
                         && (totalBytes <= limitBytes || tailBytes * bytesByCopy.size() < totalBytes));
+    }
+
+    /** As {@link #recordTail}, but also returns true if views may use the tail until an indexing thread has sealed it. */
+    synchronized boolean mayPublishTail(C copy, long tailBytes) {
+        return recordTail(copy, tailBytes) || (retainedBytes <= limitBytes && totalBytes <= limitBytes + bufferBytes);
     }
 
     synchronized void addRetainedBytes(long byteCount) {

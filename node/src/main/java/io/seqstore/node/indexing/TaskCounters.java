@@ -15,7 +15,7 @@ final class TaskCounters {
         if (task.getPriority() == Priority.MERGE) {
             mergeCount++;
             mergeNanos += durationNanos;
-        } else if (task.getSlot() == Task.Slot.EXTEND || task instanceof Task.Import) {
+        } else if (task.getSlot() == Task.Slot.EXTEND || task instanceof Task.SealTail || task instanceof Task.Import) {
             indexingNanos += durationNanos;
         }
     }

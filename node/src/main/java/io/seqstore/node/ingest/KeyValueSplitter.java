@@ -2,7 +2,7 @@ package io.seqstore.node.ingest;
 
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.List;
 import java.util.Set;
 

@@ -2,7 +2,7 @@ package io.seqstore.node.search;
 
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.concurrent.CompletableFuture;

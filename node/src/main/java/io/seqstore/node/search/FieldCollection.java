@@ -3,12 +3,12 @@ package io.seqstore.node.search;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.MappedFieldsReader;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.search.execution.SliceExecutor;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -69,7 +69,7 @@ final class FieldCollection implements ShardRunner.ShardOperation {
     public CompletableFuture<?> processShard(int shardIndex, ShardView shard, SliceExecutor executor) {
         shard.view().getFields().requireAllSettled();
         metadataVersion.accumulateAndGet(
-                FieldCatalogs.getFieldsVersion(
+                MappedFieldsReader.getFieldsVersion(
                         peers.getMetadata(), shard.index().indexId()),
                 Math::max);
         return CompletableFuture.completedFuture(shard);

@@ -6,8 +6,10 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.archive.ArchivedShard;
 import io.seqstore.node.archive.ArchivedShards;
-import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.search.scheduling.SearchScheduler;
+import io.seqstore.node.search.view.ViewRenewer;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.index.SearchView;
@@ -50,7 +52,7 @@ record LocalViews(
         return CompletableFuture.completedFuture(shardId)
                 .thenComposeAsync(
                         _ -> indexing.acquireView(shardId, seqNo, searching).thenAccept(SearchView::close),
-                        Thread::startVirtualThread);
+                        indexing.getViewExecutor());
     }
 
     /** Opens a prepared view without waiting. Throws status 503 if the copy or its search index was replaced since. */

@@ -1,7 +1,7 @@
 package io.seqstore.node.search;
 
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.node.peer.Peers;
 
 /** Names the {@link SearchContext} that a data node holds for a search. */
 public record RemoteContext(String nodeName, long contextId) {

@@ -9,13 +9,13 @@ import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.read.ReadRouter;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.storage.History;
-import io.seqstore.storage.StoredOperation;
+import io.seqstore.storage.HistoryOperation;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -185,7 +185,7 @@ final class RemoteSources {
         long byteCount = 0;
         for (int index = 0; index < seqNos.size() && byteCount < MAX_RESPONSE_BYTES; index++) {
             requireStable(copy, seqNos.get(index));
-            StoredOperation stored = copy.history().readOperation(seqNos.get(index));
+            HistoryOperation stored = copy.history().readOperation(seqNos.get(index));
             if (stored == null) {
                 throw SearchContexts.createMissingError(copy.shardId());
             }

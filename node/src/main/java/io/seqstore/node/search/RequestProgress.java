@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.node.search.scheduling.SearchScheduler;
 import io.seqstore.search.execution.SliceExecutor;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;

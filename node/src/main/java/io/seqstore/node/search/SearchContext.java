@@ -1,7 +1,7 @@
 package io.seqstore.node.search;
 
 import io.seqstore.search.execution.SearchSource;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

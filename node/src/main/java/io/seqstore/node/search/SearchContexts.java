@@ -2,7 +2,7 @@ package io.seqstore.node.search;
 
 import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Deque;

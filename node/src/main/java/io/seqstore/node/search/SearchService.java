@@ -18,20 +18,25 @@ import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.archive.ArchivedShards;
-import io.seqstore.node.fields.FieldCatalogs;
 import io.seqstore.node.fields.FieldTypeService;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.search.idle.IdleIndexFilter;
 import io.seqstore.node.search.idle.IdleShardReporter;
+import io.seqstore.node.search.scheduling.FairQueue;
+import io.seqstore.node.search.scheduling.SearchScheduler;
+import io.seqstore.node.search.view.CoalescingTimer;
+import io.seqstore.node.search.view.PendingBarriers;
+import io.seqstore.node.search.view.ViewRenewer;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
-import io.seqstore.node.shard.Peers;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TimeFilter;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.mapping.MappedFields;
+import io.seqstore.search.query.field.TimeFilter;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -81,7 +86,12 @@ public final class SearchService implements AutoCloseable {
     private final IdleIndexFilter idleIndexFilter;
 
     public SearchService(
-            Settings settings, Peers peers, LocalCopies copies, IndexingService indexing, ArchivedShards archives) {
+            Settings settings,
+            Peers peers,
+            LocalCopies copies,
+            IndexingService indexing,
+            ArchivedShards archives,
+            BooleanSupplier isPausedAlone) {
         long memoryLimit = settings.get(SearchSettings.MEMORY_LIMIT);
         int maxScrollCount = settings.get(SearchSettings.MAX_OPEN_SCROLLS);
         this.peers = peers;
@@ -119,7 +129,8 @@ public final class SearchService implements AutoCloseable {
                 renewer.invalidateBarrier(copy.shardId());
             }
         });
-        ShardRunner runner = new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, scheduler);
+        ShardRunner runner =
+                new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, scheduler, isPausedAlone);
         pointsInTime = new PointsInTime(peers, chooser, runner);
         QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata, statistics);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
@@ -315,7 +326,7 @@ public final class SearchService implements AutoCloseable {
     }
 
     /** Returns the explicit and dynamic fields of each index by its name, including those of every acknowledged write. Blocks. */
-    public Map<String, FieldCatalog> collectFieldCatalogs(Collection<IndexMetadata> indices) {
+    public Map<String, MappedFields> collectFieldCatalogs(Collection<IndexMetadata> indices) {
         refresher
                 .invalidateViews(indices.stream()
                         .flatMap(index -> index.getShardIds().stream())
@@ -324,11 +335,11 @@ public final class SearchService implements AutoCloseable {
         try (SearchTask task = createTask()) {
             ClusterMetadata metadata =
                     fieldTypes.waitForMetadata(new FieldCollection(peers).findMetadataVersion(indices, chooser, task));
-            Map<String, FieldCatalog> catalogs = new TreeMap<>();
+            Map<String, MappedFields> catalogs = new TreeMap<>();
             for (IndexMetadata index : indices) {
                 catalogs.put(
                         index.name(),
-                        FieldCatalogs.getCatalog(
+                        MappedFieldsReader.getCatalog(
                                 metadata, Objects.requireNonNullElse(metadata.findIndex(index.indexId()), index)));
             }
             return catalogs;

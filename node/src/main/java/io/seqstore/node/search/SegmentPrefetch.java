@@ -6,7 +6,7 @@ import io.seqstore.node.archive.ArchivedShard;
 import io.seqstore.search.execution.QueryPhase;
 import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.index.SearchView;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.function.Function;

@@ -3,7 +3,7 @@ package io.seqstore.node.search;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import org.jspecify.annotations.Nullable;
 
 /** Why a shard contributed nothing. */

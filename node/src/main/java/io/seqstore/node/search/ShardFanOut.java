@@ -7,11 +7,12 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.RestoreBlock;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.node.search.view.ViewRenewer;
 import io.seqstore.search.index.ViewFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -30,7 +31,7 @@ abstract class ShardFanOut {
     /** Longer than a failover takes. */
     private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
     /** How long a copy may make no progress towards its view while another copy has not been tried. */
-    private static final Duration SHORT_VIEW_TIMEOUT = Duration.ofSeconds(3);
+    static final Duration SHORT_VIEW_TIMEOUT = Duration.ofSeconds(3);
 
     static final Duration LONG_VIEW_TIMEOUT = Duration.ofSeconds(30);
     /** Lets a node report which of its shards finished before the timeout. */

@@ -4,9 +4,13 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.shard.Futures;
+import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.search.scheduling.SearchScheduler;
+import io.seqstore.node.search.view.PendingBarriers;
+import io.seqstore.node.search.view.ViewRenewer;
+import io.seqstore.replication.health.HealthPolicy;
 import io.seqstore.search.execution.SliceExecutor;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import io.seqstore.transport.InboundMessage;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,6 +21,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,8 +33,10 @@ record ShardRunner(
         ViewRenewer renewer,
         PendingBarriers barriers,
         SearchContexts contexts,
-        SearchScheduler scheduler) {
+        SearchScheduler scheduler,
+        BooleanSupplier isPausedAlone) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRunner.class);
+    private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(HealthPolicy.SAMPLE_INTERVAL_MILLIS);
 
     /** The work of one request. Shards are processed concurrently. */
     interface ShardOperation {
@@ -143,6 +150,9 @@ record ShardRunner(
                     () -> barrier.isDone() && views.indexing().isIndexingProgressing(target.shardId(), viewTimeout));
             progress.trackView(view, barrier);
         }
+        if (!request.readsOpenViews() && request.viewTimeout().equals(ShardFanOut.SHORT_VIEW_TIMEOUT)) {
+            view = failIfDetected(view, PAUSE_POLL_INTERVAL, this::findPauseError);
+        }
         SliceExecutor executor = progress.createExecutor(target.shardId().indexId());
         // A failure also continues on a search thread, because the last shard completes the response.
         return view.handleAsync(
@@ -177,6 +187,30 @@ record ShardRunner(
                                 && isProgressing.getAsBoolean()
                         ? awaitWhileProgressing(future, timeout, remainder, isProgressing)
                         : CompletableFuture.failedFuture(failure));
+    }
+
+    /** Completes as {@code future} does, unless {@code findError} returns an error now or after an {@code interval} before that. */
+    static <T> CompletableFuture<T> failIfDetected(
+            CompletableFuture<T> future, Duration interval, Supplier<Optional<StoreException>> findError) {
+        Optional<StoreException> error = findError.get();
+        if (error.isPresent()) {
+            return CompletableFuture.failedFuture(error.get());
+        }
+        return future.isDone()
+                ? future
+                : future.copy()
+                        .orTimeout(interval.toMillis(), TimeUnit.MILLISECONDS)
+                        .exceptionallyCompose(_ -> failIfDetected(future, interval, findError));
+    }
+
+    /** A process that keeps being paused makes progress too, but far less than a copy that the coordinator has not tried. */
+    private Optional<StoreException> findPauseError() {
+        return isPausedAlone.getAsBoolean()
+                ? Optional.of(new StoreException(
+                        503,
+                        ViewRenewer.NOT_READY_ERROR_TYPE,
+                        "the process of node [" + nodeName + "] keeps being paused"))
+                : Optional.empty();
     }
 
     /** @param openView null if the request opens the view */

@@ -5,7 +5,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.catalog.IndexNames;
+import io.seqstore.node.catalog.name.IndexNames;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;

@@ -6,8 +6,8 @@ import io.seqstore.node.archive.ArchivedShard;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.storage.HistoryOperation;
 import io.seqstore.storage.RetainedHistory;
-import io.seqstore.storage.StoredOperation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -44,7 +44,7 @@ record ShardView(
 
     private List<StoredDocument> loadLocalDocuments(long[] seqNos) {
         List<StoredDocument> documents = new ArrayList<>(seqNos.length);
-        for (StoredOperation stored : history.readOperations(seqNos, MAX_LOADED_BYTES)) {
+        for (HistoryOperation stored : history.readOperations(seqNos, MAX_LOADED_BYTES)) {
             if (stored == null) {
                 throw StoreException.ofUnavailableShard(
                         "a copy of index [" + index.name() + "] no longer holds seqNo=" + seqNos[documents.size()]);

@@ -14,13 +14,38 @@ import java.util.function.Predicate;
  * The position of a live tail in each shard. A sequence number names the same operation on every copy for as long as the history
  * lasts, so the cursor is valid on any node. A client can forge one, which only selects among the documents that it may read. Pure.
  *
+ * <p>Pages take the lowest sequence numbers, so a backlog is read in rounds: its first full page fixes a limit in each shard, and later
+ * writes wait until every shard has reached its limit. Otherwise a busy new index would starve the older ones.
+ *
  * @param positions a shard without one is read from its beginning
  */
 record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
     private static final int FORMAT_VERSION = 1;
 
-    /** @param seqNo every match up to it has been delivered */
-    record Position(long historyId, long seqNo) {}
+    private static final long NO_LIMIT = Long.MAX_VALUE;
+
+    /**
+     * @param seqNo every match up to it has been delivered
+     * @param limitSeqNo the end of the current round, which is at least {@code seqNo}
+     */
+    record Position(long historyId, long seqNo, long limitSeqNo) {
+        Position(long historyId, long seqNo) {
+            this(historyId, seqNo, NO_LIMIT);
+        }
+
+        static Position readFrom(WireReader reader) {
+            long historyId = reader.readVarLong();
+            long seqNo = reader.readVarLong() - 1;
+            long limitDistance = reader.readVarLong() - 1;
+            return new Position(historyId, seqNo, limitDistance < 0 ? NO_LIMIT : Math.addExact(seqNo, limitDistance));
+        }
+
+        void writeTo(WireWriter writer) {
+            writer.writeVarLong(historyId)
+                    .writeVarLong(seqNo + 1)
+                    .writeVarLong(limitSeqNo == NO_LIMIT ? 0 : limitSeqNo - seqNo + 1);
+        }
+    }
 
     record Delivery(ShardId shardId, long seqNo) {}
 
@@ -35,9 +60,7 @@ record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
             String clusterUuid = reader.readString();
             Map<ShardId, Position> positions = new HashMap<>();
             for (int count = reader.readVarInt(); count > 0; count--) {
-                positions.put(
-                        new ShardId(reader.readVarLong(), reader.readVarInt()),
-                        new Position(reader.readVarLong(), reader.readVarLong() - 1));
+                positions.put(new ShardId(reader.readVarLong(), reader.readVarInt()), Position.readFrom(reader));
             }
             return new TailCursor(clusterUuid, positions);
         } catch (RuntimeException e) {
@@ -51,16 +74,24 @@ record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
                 .writeVarInt(FORMAT_VERSION)
                 .writeString(clusterUuid)
                 .writeVarInt(positions.size());
-        positions.forEach((shardId, position) -> writer.writeVarLong(shardId.indexId())
-                .writeVarInt(shardId.shardNumber())
-                .writeVarLong(position.historyId)
-                .writeVarLong(position.seqNo + 1));
+        positions.forEach((shardId, position) ->
+                position.writeTo(writer.writeVarLong(shardId.indexId()).writeVarInt(shardId.shardNumber())));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
     }
 
     long getSeqNo(ShardId shardId) {
         Position position = positions.get(shardId);
         return position == null ? -1 : position.seqNo;
+    }
+
+    long getLimitSeqNo(ShardId shardId) {
+        Position position = positions.get(shardId);
+        return position == null ? NO_LIMIT : position.limitSeqNo;
+    }
+
+    /** Returns whether a view has operations that only the next round reads. */
+    boolean excludesOperations(Map<ShardId, Position> viewEnds) {
+        return viewEnds.entrySet().stream().anyMatch(end -> end.getValue().seqNo > getLimitSeqNo(end.getKey()));
     }
 
     /**
@@ -75,12 +106,18 @@ record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
         Map<ShardId, Long> deliveredSeqNos = new HashMap<>();
         deliveries.forEach(delivery -> deliveredSeqNos.merge(delivery.shardId, delivery.seqNo, Math::max));
         Map<ShardId, Position> advanced = new HashMap<>(positions);
-        viewEnds.forEach((shardId, end) -> advanced.merge(
-                shardId,
-                new Position(
-                        end.historyId,
-                        Math.max(Math.min(end.seqNo, completeSeqNo), deliveredSeqNos.getOrDefault(shardId, -1L))),
-                (previous, next) -> new Position(previous.historyId, Math.max(previous.seqNo, next.seqNo))));
+        viewEnds.forEach((shardId, end) -> {
+            Position previous = positions.getOrDefault(shardId, new Position(end.historyId, -1));
+            long searchedSeqNo = Math.min(end.seqNo, previous.limitSeqNo);
+            long seqNo = Math.max(
+                    Math.max(previous.seqNo, Math.min(searchedSeqNo, completeSeqNo)),
+                    deliveredSeqNos.getOrDefault(shardId, -1L));
+            long limitSeqNo = previous.limitSeqNo == NO_LIMIT ? Math.max(seqNo, end.seqNo) : previous.limitSeqNo;
+            advanced.put(shardId, new Position(previous.historyId, seqNo, limitSeqNo));
+        });
+        if (!isTruncated) {
+            advanced.replaceAll((_, position) -> new Position(position.historyId, position.seqNo));
+        }
         return new TailCursor(clusterUuid, advanced);
     }
 

@@ -12,9 +12,9 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.search.execution.SearchSource;
-import io.seqstore.search.query.SearchTask;
 import io.seqstore.search.query.TailQuery;
 import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.task.SearchTask;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -82,7 +82,7 @@ public final class TailSearch {
                                 shards.get(hit.shardIndex()),
                                 requireNonNull(hit.sortValues()[0]).number()))
                         .toList();
-        boolean hasMore = !isFirstPage && hits.size() == size;
+        boolean isTruncated = !isFirstPage && hits.size() == size;
         // Index ids ascend, so an unknown index below a known one was deleted. A later one can be unknown only to this
         // node.
         long knownIndexId = shards.stream()
@@ -90,10 +90,13 @@ public final class TailSearch {
                 .filter(indexId -> currentMetadata.findIndex(indexId) != null)
                 .max()
                 .orElse(-1);
-        TailCursor next = cursor.advance(viewEnds, deliveries, hasMore)
+        TailCursor next = cursor.advance(viewEnds, deliveries, isTruncated)
                 .withoutShards(shardId ->
                         shardId.indexId() < knownIndexId && currentMetadata.findIndex(shardId.indexId()) == null);
-        return new Page(orderByTime(hits, result.getRenderedHits()), next.encode(), hasMore);
+        return new Page(
+                orderByTime(hits, result.getRenderedHits()),
+                next.encode(),
+                isTruncated || cursor.excludesOperations(viewEnds));
     }
 
     private List<BytesRef> orderByTime(List<Hit> hits, List<BytesRef> renderedHits) {
@@ -144,17 +147,21 @@ public final class TailSearch {
             return body;
         }
         ObjectNode remoteBody = body.objectNode().setAll(body);
-        ArrayNode seqNos = remoteBody.putArray(BODY_KEY);
-        shards.forEach(shardId -> seqNos.add(cursor.getSeqNo(shardId)));
+        ArrayNode ranges = remoteBody.putArray(BODY_KEY);
+        shards.forEach(
+                shardId -> ranges.addArray().add(cursor.getSeqNo(shardId)).add(cursor.getLimitSeqNo(shardId)));
         return remoteBody;
     }
 
     /** Parses the body of any search that a coordinator has sent. */
     static SearchSource parseRemoteBody(JsonNode body, long nowMillis, SearchTask task) {
-        return body.get(BODY_KEY) instanceof ArrayNode seqNos
+        return body.get(BODY_KEY) instanceof ArrayNode ranges
                 ? createSource(
                         (ObjectNode) body,
-                        seqNos.valueStream().map(JsonNode::asLong).toList(),
+                        ranges.valueStream()
+                                .map(range -> new TailQuery.Range(
+                                        range.path(0).asLong(), range.path(1).asLong()))
+                                .toList(),
                         nowMillis)
                 : PlannedSearch.parseRemoteBody(body, nowMillis, task);
     }
@@ -165,9 +172,9 @@ public final class TailSearch {
                 : null;
     }
 
-    private static SearchSource createSource(ObjectNode body, List<Long> afterSeqNos, long nowMillis) {
+    private static SearchSource createSource(ObjectNode body, List<TailQuery.Range> ranges, long nowMillis) {
         SearchSource source =
                 SearchSource.parse(body.objectNode().<ObjectNode>setAll(body).without(BODY_KEY), nowMillis);
-        return source.withQueryAndAggregations(new TailQuery(source.query(), afterSeqNos), source.aggregations());
+        return source.withQueryAndAggregations(new TailQuery(source.query(), ranges), source.aggregations());
     }
 }

@@ -1,2 +1,2 @@
-/** Distributed search: copy selection, query then fetch, scrolls, and the recency of views. */
+/** Distributed search: copy selection, query then fetch, scrolls and points in time. */
 package io.seqstore.node.search;

@@ -2,6 +2,7 @@ package io.seqstore.node.shard;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.shard.health.NodePressure;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;

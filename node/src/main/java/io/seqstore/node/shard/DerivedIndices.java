@@ -3,6 +3,7 @@ package io.seqstore.node.shard;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The search indices of this node's copies, as write admission and administration see them. Thread-safe. */
@@ -52,6 +53,9 @@ public interface DerivedIndices {
      * copy on this node are delayed from 0.5, and wait and are finally refused from 1.
      */
     double getBacklogRatio();
+
+    /** Returns, by index id, how much each index has recently added to that backlog. Operations that wait on purpose do not count. */
+    Map<Long, Long> getBacklogWeights();
 
     Statistics getStatistics(ShardId shardId);
 

@@ -3,6 +3,7 @@ package io.seqstore.node.shard;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.concurrent.Futures;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.CopyListener;
 import io.seqstore.replication.port.CopyListener.CloseReason;
@@ -52,7 +53,7 @@ public final class LocalCopies {
         return copy;
     }
 
-    Collection<ShardId> getShardIds() {
+    public Collection<ShardId> getShardIds() {
         return Collections.unmodifiableSet(copies.keySet());
     }
 

@@ -5,12 +5,16 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.peer.Peers;
+import io.seqstore.node.shard.health.NodePressure;
+import io.seqstore.node.shard.health.PressureMonitor;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.transport.Disconnection;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import io.seqstore.transport.Transport;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -51,7 +55,7 @@ public final class ShardLoops {
         return Math.floorMod(shardId.indexId() + shardId.shardNumber(), loops.size());
     }
 
-    void notifyHosts(Consumer<ShardHost> event) {
+    public void notifyHosts(Consumer<ShardHost> event) {
         for (ShardLoop loop : loops) {
             loop.notifyHost(event);
         }
@@ -83,9 +87,12 @@ public final class ShardLoops {
         }
     }
 
-    /** An inbound connection that the peer gave up during a partition closes here up to a minute after it has healed. */
+    /**
+     * An inbound connection that the peer gave up during a partition closes here up to a minute after it has healed. The RECOVERY lane
+     * says nothing about an in-sync copy, and falls silent with the threads that it shares with searches. A catch-up resends what it lost.
+     */
     private void dispatchDisconnection(Disconnection disconnection) {
-        if (disconnection.inbound() || (disconnection.lane() != Lane.DATA && disconnection.lane() != Lane.RECOVERY)) {
+        if (disconnection.inbound() || disconnection.lane() != Lane.DATA) {
             return;
         }
         for (NodeMetadata node : peers.getMetadata().getNodes()) {

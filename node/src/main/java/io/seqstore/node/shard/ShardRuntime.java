@@ -13,6 +13,12 @@ import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.controller.ControllerSettings;
 import io.seqstore.controller.state.Command;
+import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.peer.Peers;
+import io.seqstore.node.shard.health.FloodStageMonitor;
+import io.seqstore.node.shard.health.HealthMonitor;
+import io.seqstore.node.shard.health.PressureMonitor;
+import io.seqstore.node.update.DocumentUpdater;
 import io.seqstore.replication.CopyFilePolicy;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.BackgroundExecutor;
@@ -193,6 +199,11 @@ public final class ShardRuntime implements Closeable {
 
     public LocalCopies getLocalCopies() {
         return copies;
+    }
+
+    /** See {@link HealthMonitor#isPausedAlone}. */
+    public boolean isPausedAlone() {
+        return health.isPausedAlone();
     }
 
     public PressureMonitor getPressureMonitor() {

@@ -9,11 +9,11 @@ import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.node.archive.ArchiveKeys;
-import io.seqstore.node.catalog.ArchivePlanner;
 import io.seqstore.node.catalog.IndexPlanner;
-import io.seqstore.node.fields.FieldCatalogs;
-import io.seqstore.node.shard.Futures;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
+import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.fields.MappedFieldsReader;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +154,7 @@ final class ArchiveProcedure {
             ClusterMetadata metadata, IndexMetadata index, String name, List<IndexArchive.Shard> shards) {
         Snapshot started = Snapshot.describeIndices(
                 name, metadata, List.of(index), ArchivePlanner.findGroups(metadata, index), Map.of());
-        FieldCatalog fields = FieldCatalogs.getCatalog(metadata, index);
+        MappedFields fields = MappedFieldsReader.getCatalog(metadata, index);
         Snapshot.Index content = started.indices()
                 .getFirst()
                 .withContent(

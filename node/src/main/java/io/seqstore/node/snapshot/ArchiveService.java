@@ -12,12 +12,12 @@ import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.Node;
 import io.seqstore.node.archive.ShardUploader;
-import io.seqstore.node.catalog.ArchivePlanner;
-import io.seqstore.node.catalog.ArchiveRelease;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.RestoreBlock;
-import io.seqstore.node.shard.Peers;
+import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
+import io.seqstore.node.catalog.lifecycle.ArchiveRelease;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import java.io.IOException;
 import java.time.Duration;
@@ -71,7 +71,7 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
 
     private void startJobs() {
         ClusterMetadata metadata = node.getMetadata();
-        boolean isLowest = node.isReady() && RestoreCoordinator.isLowestDataNode(metadata, node.getName());
+        boolean isLowest = node.isReady() && RepositoryNodes.isLowestDataNode(metadata, node.getName());
         if (!isLowest && uploads.jobs.isEmpty() && releases.jobs.isEmpty()) {
             return;
         }

@@ -4,9 +4,10 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.node.archive.ArchiveKeys;
-import io.seqstore.node.catalog.ArchivePlanner;
-import io.seqstore.node.catalog.ArchiveRelease;
+import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
+import io.seqstore.node.catalog.lifecycle.ArchiveRelease;
 import io.seqstore.node.snapshot.blob.BlobStore;
+import io.seqstore.node.snapshot.restore.RestorePlan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -26,7 +27,7 @@ import org.slf4j.LoggerFactory;
  * <p>It takes no lock of the repository, so any number of archives are written at once. A mount commits its index, writes its pin, and then checks for
  * the marker of a deletion. A deletion writes its marker, and then checks for indices and pins. So at most one of them proceeds.
  */
-record ArchiveSnapshot(Repository repository, String name) {
+public record ArchiveSnapshot(Repository repository, String name) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSnapshot.class);
     private static final String PIN_SUFFIX = ".mount";
     private static final String MARKER_SUFFIX = ".deletion";
@@ -81,7 +82,7 @@ record ArchiveSnapshot(Repository repository, String name) {
     }
 
     /** Call it once the index is in the metadata. Throws status 404 if a deletion has begun. */
-    void pinSnapshot(String clusterUuid, long indexId) throws IOException {
+    public void pinSnapshot(String clusterUuid, long indexId) throws IOException {
         repository.runBlocking(() -> {
             try {
                 writeEmptyBlob(getPinName(clusterUuid, indexId));

@@ -7,7 +7,8 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.catalog.RestoreBlock;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.MappedFieldsReader;
+import io.seqstore.node.snapshot.restore.RestorePlan;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -17,7 +18,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Carries the mapping versions of an index through a snapshot, so that each restored document is indexed as it was. */
-final class MappingHistory {
+public final class MappingHistory {
     private MappingHistory() {}
 
     /** Returns the value of {@link Snapshot.Index#earlierMappings} for an index whose snapshot has {@code latest}. */
@@ -28,7 +29,7 @@ final class MappingHistory {
         }
         List<String> mappings = IntStream.rangeClosed(0, index.getMappingVersion())
                 .mapToObj(version ->
-                        FieldCatalogs.getMapping(index, version).toJson().toString())
+                        MappedFieldsReader.getMapping(index, version).toJson().toString())
                 .toList();
         String latestJson = latest.toJson().toString();
         int earlierCount = mappings.lastIndexOf(latestJson);
@@ -42,7 +43,8 @@ final class MappingHistory {
      * Returns a transaction that adds the next mapping versions of {@code source}, or none if the target has all. The last
      * transaction ends with the latest mapping.
      */
-    static List<MetadataChange> planNextVersions(Snapshot.Index source, ClusterMetadata metadata, long targetId) {
+    public static List<MetadataChange> planNextVersions(
+            Snapshot.Index source, ClusterMetadata metadata, long targetId) {
         IndexMetadata target = metadata.getIndex(targetId);
         if (RestoreBlock.findSource(target) == null) {
             // Another request has completed the restore, and clients may have updated the mapping since.
@@ -71,7 +73,8 @@ final class MappingHistory {
     }
 
     /** As {@link #planNextVersions}, for one version and under its number in {@code source}, which the segments of an archive record. */
-    static List<MetadataChange> planExactVersion(Snapshot.Index source, ClusterMetadata metadata, long targetId) {
+    public static List<MetadataChange> planExactVersion(
+            Snapshot.Index source, ClusterMetadata metadata, long targetId) {
         IndexMetadata target = metadata.getIndex(targetId);
         List<String> mappings = listMappings(source);
         if (RestoreBlock.findSource(target) == null || target.getMappingVersion() + 1 >= mappings.size()) {
@@ -84,7 +87,7 @@ final class MappingHistory {
     }
 
     /** Returns the version in {@code target} of each mapping version of {@code source}, or none if that has no history. */
-    static List<Integer> translateVersions(Snapshot.Index source, IndexMetadata target) {
+    public static List<Integer> translateVersions(Snapshot.Index source, IndexMetadata target) {
         return listMappings(source).stream()
                 .map(listMappings(target)::lastIndexOf)
                 .toList();

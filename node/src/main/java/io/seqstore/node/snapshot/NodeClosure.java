@@ -5,7 +5,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Ends the waits of threads that hold a lock. The futures of a closed node never complete, and its process may go on. */
-final class NodeClosure {
+public final class NodeClosure {
     private final CompletableFuture<Void> closure = new CompletableFuture<>();
 
     /** Returns the result of {@code future}, or throws a status 503 error once the node is closed. */
@@ -18,7 +18,7 @@ final class NodeClosure {
     }
 
     /** Runs the blocking {@code action} on another thread, and waits as {@link #waitForResult} does. */
-    <T> T callAction(Supplier<T> action) {
+    public <T> T callAction(Supplier<T> action) {
         return waitForResult(CompletableFuture.supplyAsync(action, Thread::startVirtualThread));
     }
 

@@ -1,7 +1,7 @@
 package io.seqstore.node.snapshot;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.transaction.EntryType;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 

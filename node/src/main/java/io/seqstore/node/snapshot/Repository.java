@@ -253,7 +253,7 @@ public final class Repository {
     }
 
     /** Keeps {@code snapshot} from being deleted, by any cluster, until the result is closed or the process ends. */
-    Closeable acquireRestoreLock(Snapshot snapshot) throws IOException {
+    public Closeable acquireRestoreLock(Snapshot snapshot) throws IOException {
         return callBlocking(() -> {
             // Snapshots of releases before 0.3.0 have no lock yet.
             store.createSharedLock(getLockKey(snapshot.name()));

@@ -10,16 +10,16 @@ import io.seqstore.common.batch.Operation;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.archive.ArchivedShards;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.read.ReadRouter;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
-import io.seqstore.node.shard.MessageTypes;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.storage.History;
-import io.seqstore.storage.StoredOperation;
+import io.seqstore.storage.HistoryOperation;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the snapshot or the restore of each shard on a node that holds a copy of it. */
-final class ShardTasks {
+public final class ShardTasks {
     static final Duration TASK_TIMEOUT = Duration.ofHours(24);
     private static final long LIVENESS_CHECK_MILLIS = 5000;
     private static final int CONCURRENT_TASK_COUNT = 2;
@@ -91,7 +91,7 @@ final class ShardTasks {
                 new Task(repository.getLocation(), shardId, previous, verifiesReusedFiles, List.of()));
     }
 
-    CompletableFuture<Snapshot.Shard> restoreShard(
+    public CompletableFuture<Snapshot.Shard> restoreShard(
             Repository repository, ShardId shardId, Snapshot.Shard shard, List<Integer> mappingVersions) {
         return sendTask(
                 MessageTypes.RESTORE_SHARD, new Task(repository.getLocation(), shardId, shard, false, mappingVersions));
@@ -240,7 +240,7 @@ final class ShardTasks {
         if (expected == null || checkpoint > history.getStableCheckpoint()) {
             return false;
         }
-        StoredOperation actual = history.readOperation(expected.seqNo());
+        HistoryOperation actual = history.readOperation(expected.seqNo());
         return actual != null
                 && Snapshot.OperationIdentity.of(actual.operation()).equals(expected)
                 && history.readOverlappingBatches(expected.seqNo() + 1, checkpoint, 1).stream()

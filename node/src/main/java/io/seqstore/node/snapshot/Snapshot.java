@@ -15,9 +15,9 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.search.mapping.DynamicFields;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Collection;
@@ -99,7 +99,7 @@ public record Snapshot(
 
             @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable
             String dynamicFields) {
-        Index(
+        public Index(
                 String name,
                 long indexId,
                 Map<String, String> settings,
@@ -132,12 +132,12 @@ public record Snapshot(
                     Base64.getEncoder().encodeToString(writer.toByteArray()));
         }
 
-        DynamicFields decodeDynamicFields() {
+        public DynamicFields decodeDynamicFields() {
             return DynamicFields.readFrom(new WireReader(Base64.getDecoder().decode(requireNonNull(dynamicFields))));
         }
 
         /** Returns no shards unless the snapshot is an archive. */
-        List<IndexArchive.Shard> listArchivedShards() {
+        public List<IndexArchive.Shard> listArchivedShards() {
             return shards.stream()
                     .map(Shard::archived)
                     .filter(Objects::nonNull)
@@ -155,7 +155,7 @@ public record Snapshot(
             return setting.parseValue(settings.getOrDefault(setting.key(), setting.defaultValue()));
         }
 
-        Index withContent(List<Shard> newShards, FieldCatalog fields, List<String> newEarlierMappings) {
+        Index withContent(List<Shard> newShards, MappedFields fields, List<String> newEarlierMappings) {
             String json = fields.getMapping()
                     .toRestorableJson(fields.getDynamicFields())
                     .toString();

@@ -12,8 +12,8 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.node.archive.ArchiveKeys;
-import io.seqstore.node.catalog.MetadataAccess;
-import io.seqstore.node.catalog.SnapshotEvidence;
+import io.seqstore.node.catalog.lifecycle.SnapshotEvidence;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -155,7 +155,7 @@ public final class SnapshotScheduler implements AutoCloseable {
 
     private void startDuePolicies(String nodeName) {
         ClusterMetadata metadata = metadataAccess.getMetadata();
-        if (!RestoreCoordinator.isLowestDataNode(metadata, nodeName)) {
+        if (!RepositoryNodes.isLowestDataNode(metadata, nodeName)) {
             return;
         }
         PolicyEntry.ENTRIES.getValues(metadata).forEach((name, entry) -> {

@@ -13,23 +13,26 @@ import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.node.Node;
 import io.seqstore.node.archive.ArchiveKeys;
-import io.seqstore.node.catalog.ArchivePlanner;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.EntryType;
-import io.seqstore.node.catalog.IndexGroup;
-import io.seqstore.node.catalog.LifecyclePolicy;
-import io.seqstore.node.catalog.MetadataAccess;
 import io.seqstore.node.catalog.RestoreBlock;
-import io.seqstore.node.catalog.Templates;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
+import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.template.Templates;
+import io.seqstore.node.catalog.transaction.EntryType;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
+import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.node.ingest.Pipeline;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.search.SearchService;
-import io.seqstore.node.shard.Futures;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.node.snapshot.blob.BlobStore;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.snapshot.blob.RepositoryLocations;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.node.snapshot.restore.RestoreCoordinator;
+import io.seqstore.node.snapshot.restore.RestorePlan;
+import io.seqstore.node.snapshot.restore.RestoreRequest;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.HashMap;
@@ -58,7 +61,7 @@ public final class SnapshotService implements AutoCloseable {
     private static final EntryType<String> LOCATIONS = RepositoryLocations.ENTRIES;
 
     /** Each type precedes those that refer to it. */
-    static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES = List.of(
+    public static final List<EntryType<JsonNode>> GLOBAL_ENTRY_TYPES = List.of(
             Pipeline.ENTRIES, LifecyclePolicy.ENTRIES, Templates.COMPONENTS, Templates.LEGACY, Templates.COMPOSABLE);
 
     private final MetadataAccess metadataAccess;
@@ -353,11 +356,11 @@ public final class SnapshotService implements AutoCloseable {
                                 IndexMetadata::indexId,
                                 index -> requireNonNull(shardsByIndexId.get(index.indexId()))
                                         .join()));
-                Map<String, FieldCatalog> fields = collectFieldCatalogs(sources);
+                Map<String, MappedFields> fields = collectFieldCatalogs(sources);
                 return started.indices().stream()
                         .filter(index -> shards.containsKey(index.indexId()))
                         .map(index -> {
-                            FieldCatalog indexFields = requireNonNull(fields.get(index.name()));
+                            MappedFields indexFields = requireNonNull(fields.get(index.name()));
                             return index.withContent(
                                     requireNonNull(shards.get(index.indexId())),
                                     indexFields,
@@ -377,19 +380,19 @@ public final class SnapshotService implements AutoCloseable {
     }
 
     /** If a search index is unavailable, as during its rebuild, the restore decides the types that no search has seen yet. */
-    private Map<String, FieldCatalog> collectFieldCatalogs(List<IndexMetadata> indices) {
+    private Map<String, MappedFields> collectFieldCatalogs(List<IndexMetadata> indices) {
         try {
             return searchService.collectFieldCatalogs(indices);
         } catch (StoreException failure) {
             ClusterMetadata metadata = metadataAccess.fetchConfirmedMetadata().join();
             if (failure.getStatus() != 503
-                    || indices.stream().anyMatch(index -> FieldCatalogs.isUpgrading(metadata, index.indexId()))) {
+                    || indices.stream().anyMatch(index -> MappedFieldsReader.isUpgrading(metadata, index.indexId()))) {
                 throw failure;
             }
             return indices.stream()
                     .collect(Collectors.toMap(
                             IndexMetadata::name,
-                            index -> FieldCatalogs.getCatalog(metadata, metadata.getIndex(index.indexId()))));
+                            index -> MappedFieldsReader.getCatalog(metadata, metadata.getIndex(index.indexId()))));
         }
     }
 
@@ -419,7 +422,7 @@ public final class SnapshotService implements AutoCloseable {
                         Thread::startVirtualThread);
     }
 
-    static <T> CompletableFuture<T> runInBackground(String description, Callable<T> action) {
+    public static <T> CompletableFuture<T> runInBackground(String description, Callable<T> action) {
         LOGGER.info("{} started", description);
         return CompletableFuture.supplyAsync(() -> callRepository(action), Thread::startVirtualThread)
                 .whenComplete((result, failure) -> {

@@ -1,2 +1,2 @@
-/** Incremental snapshots of operation history to a shared directory, and restore. {@code docs/backup.md} is the manual. */
+/** Incremental snapshots of operation history, and archives, in a repository. {@code docs/backup.md} is the manual. */
 package io.seqstore.node.snapshot;

@@ -2,11 +2,10 @@ package io.seqstore.node.warmup;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.LocalCopies;
-import io.seqstore.node.shard.Peers;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -95,7 +94,7 @@ public final class PrimaryWarmup implements AutoCloseable {
                 copies.getCopies().stream()
                         .mapToLong(copy -> copy.history().getStableCheckpoint())
                         .sum(),
-                ManagementFactory.getCompilationMXBean().getTotalCompilationTime(),
+                steps.getBuildCpuNanos(),
                 steps.getSearchCount(),
                 indexing.hasHadPrimaryRole());
     }

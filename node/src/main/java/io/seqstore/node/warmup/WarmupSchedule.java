@@ -1,7 +1,6 @@
 package io.seqstore.node.warmup;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 
 /** Decides when a warm-up ends. It has no clock. Not thread-safe. */
@@ -9,21 +8,26 @@ final class WarmupSchedule {
     /** A rolling restart waits for the warm-up of each node. */
     static final long MAX_DURATION_MILLIS = 30_000;
 
-    /** The compilers are judged over this time, which is also the shortest warm-up. */
+    /** The write rate is first judged after this time, which is also the shortest warm-up. */
     static final long WINDOW_MILLIS = 3_000;
 
     /** Interpreted code indexes this many operations per second on a fraction of a core. It is an average over the whole warm-up, since an overloaded cluster stalls. */
     private static final long MIN_WRITE_RATE = 2_000;
 
-    /** The share of the time for which a JVM compiles under real traffic, once its hot code is compiled. */
-    private static final double SETTLED_COMPILATION_SHARE = 0.3;
+    /** The median of this many builds is compared with that of as many before them, so that no single one decides. */
+    private static final int COMPARED_BUILD_COUNT = 3;
+
+    /** Compilation makes the first builds several times cheaper. The compilers then stay busy for minutes, with little effect. */
+    private static final double SETTLED_COST_RATIO = 0.85;
+
+    /** The builds can settle while the first, slow searches still take all the time between them. */
+    private static final int MIN_SEARCH_COUNT = 200;
 
     /**
      * @param operationCount the operations that the node's copies have stored
-     * @param compilationMillis the total time of the JIT compilers
-     * @param searchCount the searches of the warm-up, which are its last kind of work to start
+     * @param buildCpuNanos the processor time of each build so far. Searches take as much time between the builds.
      */
-    record Sample(long nowMillis, long operationCount, long compilationMillis, int searchCount, boolean hasPrimary) {}
+    record Sample(long nowMillis, long operationCount, List<Long> buildCpuNanos, int searchCount, boolean hasPrimary) {}
 
     enum Outcome {
         /** Real work needs the processor, and has the same effect. */
@@ -34,35 +38,36 @@ final class WarmupSchedule {
         STOPPED
     }
 
-    private final Deque<Sample> samples = new ArrayDeque<>();
     private final Sample first;
-    private Sample windowStart;
 
     WarmupSchedule(Sample first) {
         this.first = first;
-        windowStart = first;
     }
 
     /** Returns nothing while the warm-up continues. */
     Optional<Outcome> evaluateSample(Sample sample) {
-        samples.add(sample);
-        while (sample.nowMillis - samples.getFirst().nowMillis >= WINDOW_MILLIS) {
-            windowStart = samples.removeFirst();
-        }
-        long elapsedMillis = sample.nowMillis - windowStart.nowMillis;
+        long elapsedMillis = sample.nowMillis - first.nowMillis;
         if (sample.hasPrimary) {
             return Optional.of(Outcome.PROMOTED);
         } else if (elapsedMillis >= WINDOW_MILLIS
-                && 1_000 * (sample.operationCount - first.operationCount)
-                        < MIN_WRITE_RATE * (sample.nowMillis - first.nowMillis)) {
+                && 1_000 * (sample.operationCount - first.operationCount) < MIN_WRITE_RATE * elapsedMillis) {
             return Optional.of(Outcome.FEW_WRITES);
-        } else if (elapsedMillis >= WINDOW_MILLIS
-                && windowStart.searchCount > 0
-                && sample.searchCount > windowStart.searchCount
-                && sample.compilationMillis - windowStart.compilationMillis
-                        < SETTLED_COMPILATION_SHARE * elapsedMillis) {
+        } else if (sample.searchCount >= MIN_SEARCH_COUNT && hasSettled(sample.buildCpuNanos)) {
             return Optional.of(Outcome.COMPILED);
         }
         return Optional.empty();
+    }
+
+    private static boolean hasSettled(List<Long> costs) {
+        return costs.size() >= 2 * COMPARED_BUILD_COUNT
+                && computeMedian(costs, costs.size())
+                        >= SETTLED_COST_RATIO * computeMedian(costs, costs.size() - COMPARED_BUILD_COUNT);
+    }
+
+    private static double computeMedian(List<Long> costs, int endIndex) {
+        return costs.subList(endIndex - COMPARED_BUILD_COUNT, endIndex).stream()
+                .sorted()
+                .toList()
+                .get(COMPARED_BUILD_COUNT / 2);
     }
 }

@@ -5,9 +5,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -61,7 +61,7 @@ final class WarmupSearches {
     }
 
     static List<ObjectNode> createSearches(
-            FieldCatalog catalog, JsonNode sampleHit, long stableSeqNo, RandomGenerator random)
+            MappedFields catalog, JsonNode sampleHit, long stableSeqNo, RandomGenerator random)
             throws JsonProcessingException {
         List<Value> values = new ArrayList<>();
         for (Map.Entry<String, JsonNode> entry : sampleHit.path("fields").properties()) {

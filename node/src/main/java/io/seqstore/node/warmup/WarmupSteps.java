@@ -9,18 +9,21 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
-import io.seqstore.node.shard.Peers;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 final class WarmupSteps {
     private static final int INDEXED_OPERATION_COUNT = 20_000;
     private static final int MAX_SEALED_BYTES = 2 << 20;
+    private static final ThreadMXBean THREAD_CLOCKS = ManagementFactory.getThreadMXBean();
 
     private final Peers peers;
     private final LocalCopies copies;
@@ -41,6 +45,7 @@ final class WarmupSteps {
     private final SearchService searches;
     private final Map<ShardId, Long> checkpointsByShard = new HashMap<>();
     private final Queue<ObjectNode> pendingSearches = new ArrayDeque<>();
+    private final List<Long> buildCpuNanos = new ArrayList<>();
 
     /** Searches stay on one copy, because each searched copy builds a tail. */
     private @Nullable LocalCopy searchedCopy;
@@ -48,7 +53,6 @@ final class WarmupSteps {
     private @Nullable LocalCopy busiestCopy;
     private long buildNanos;
     private long searchNanos;
-    private int buildCount;
     private int searchCount;
 
     WarmupSteps(Peers peers, LocalCopies copies, IndexingService indexing, SearchService searches) {
@@ -84,12 +88,17 @@ final class WarmupSteps {
         return true;
     }
 
+    /** Returns the processor time that indexing took in each build. */
+    List<Long> getBuildCpuNanos() {
+        return List.copyOf(buildCpuNanos);
+    }
+
     int getSearchCount() {
         return searchCount;
     }
 
     String describeWork() {
-        return buildCount + " segments and " + searchCount + " searches";
+        return buildCpuNanos.size() + " segments and " + searchCount + " searches";
     }
 
     /**
@@ -112,7 +121,9 @@ final class WarmupSteps {
     private void buildAndDiscard(LocalCopy copy) throws IOException {
         long toSeqNo = copy.history().getStableCheckpoint();
         long fromSeqNo = Math.max(0, toSeqNo - INDEXED_OPERATION_COUNT);
+        long startCpuNanos = THREAD_CLOCKS.getCurrentThreadCpuTime();
         indexing.indexAndDiscard(copy.shardId(), fromSeqNo, toSeqNo);
+        buildCpuNanos.add(THREAD_CLOCKS.getCurrentThreadCpuTime() - startCpuNanos);
         List<Batch> batches = copy.history().readOverlappingBatches(fromSeqNo, toSeqNo, MAX_SEALED_BYTES);
         List<Batch> unsealedBatches = batches.stream()
                 .filter(batch -> !batch.isSealed()
@@ -122,7 +133,6 @@ final class WarmupSteps {
         if (!unsealedBatches.isEmpty()) {
             var _ = BatchSealer.sealBatches(unsealedBatches);
         }
-        buildCount++;
     }
 
     private void runNextSearch(LocalCopy copy) throws IOException, InterruptedException {
@@ -136,7 +146,7 @@ final class WarmupSteps {
         for (BytesRef hit : runSearch(copy, WarmupSearches.createSampleSearch())) {
             JsonNode sampleHit = Json.MAPPER.readTree(hit.bytes, hit.offset, hit.length);
             pendingSearches.addAll(WarmupSearches.createSearches(
-                    FieldCatalogs.getCatalog(metadata, index),
+                    MappedFieldsReader.getCatalog(metadata, index),
                     sampleHit,
                     copy.history().getStableCheckpoint(),
                     ThreadLocalRandom.current()));

@@ -7,16 +7,13 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.DerivedIndices;
-import io.seqstore.node.shard.LocalCopies;
-import io.seqstore.node.shard.LocalCopy;
-import io.seqstore.node.shard.MessageTypes;
-import io.seqstore.node.shard.NodePressure;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.node.shard.ShardLoop;
+import io.seqstore.node.shard.health.NodePressure;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
@@ -40,19 +37,17 @@ public final class BacklogCharges {
 
     private final Peers peers;
     private final int messageType;
-    private final LocalCopies copies;
     private final DerivedIndices searchIndices;
     private final Map<String, NodeCharges> chargesByNode = new ConcurrentHashMap<>();
 
-    public BacklogCharges(Peers peers, LocalCopies copies, DerivedIndices searchIndices) {
-        this(peers, copies, searchIndices, MessageTypes.BACKLOG_CHARGES);
+    public BacklogCharges(Peers peers, DerivedIndices searchIndices) {
+        this(peers, searchIndices, MessageTypes.BACKLOG_CHARGES);
     }
 
     /** A transport has one handler per type, so a second instance on a node needs another {@code messageType}. */
-    public BacklogCharges(Peers peers, LocalCopies copies, DerivedIndices searchIndices, int messageType) {
+    public BacklogCharges(Peers peers, DerivedIndices searchIndices, int messageType) {
         this.messageType = messageType;
         this.peers = peers;
-        this.copies = copies;
         this.searchIndices = searchIndices;
         peers.registerHandler(
                 messageType, _ -> CompletableFuture.supplyAsync(this::encodeLocalCharges, Thread::startVirtualThread));
@@ -74,18 +69,16 @@ public final class BacklogCharges {
     }
 
     /** Returns the ids of the charged indices. The one with the largest backlog is always among them. */
-    static Set<Long> selectChargedIndices(Map<Long, Long> operationCountsByIndexId) {
+    static Set<Long> selectChargedIndices(Map<Long, Long> weightsByIndexId) {
         double exemptLimit = EXEMPT_FRACTION
-                * operationCountsByIndexId.values().stream()
-                        .mapToLong(Long::longValue)
-                        .sum();
+                * weightsByIndexId.values().stream().mapToLong(Long::longValue).sum();
         Set<Long> chargedIds = new HashSet<>();
-        long cumulativeCount = 0;
-        for (var entry : operationCountsByIndexId.entrySet().stream()
+        long cumulativeWeight = 0;
+        for (var entry : weightsByIndexId.entrySet().stream()
                 .sorted(Map.Entry.comparingByValue())
                 .toList()) {
-            cumulativeCount += entry.getValue();
-            if (cumulativeCount > exemptLimit) {
+            cumulativeWeight += entry.getValue();
+            if (cumulativeWeight > exemptLimit) {
                 chargedIds.add(entry.getKey());
             }
         }
@@ -93,21 +86,13 @@ public final class BacklogCharges {
     }
 
     private WireWriter encodeLocalCharges() {
-        Map<Long, Long> operationCounts = new HashMap<>();
         // A node that delays no write charges nobody, or a small tenant that is alone on it would wait for another
         // node's backlog.
-        if (100 * searchIndices.getBacklogRatio() > NodePressure.DELAY_THRESHOLD_PERCENT / 2.0) {
-            for (LocalCopy copy : copies.getCopies()) {
-                long operationCount =
-                        searchIndices.getStatistics(copy.shardId()).backlogOperationCount();
-                if (operationCount > 0) {
-                    operationCounts.merge(copy.shardId().indexId(), operationCount, Long::sum);
-                }
-            }
-        }
+        Map<Long, Long> weights = 100 * searchIndices.getBacklogRatio() > NodePressure.DELAY_THRESHOLD_PERCENT / 2.0
+                ? searchIndices.getBacklogWeights()
+                : Map.of();
         return new WireWriter()
-                .writeCollection(
-                        selectChargedIndices(operationCounts), (indexId, writer) -> writer.writeVarLong(indexId));
+                .writeCollection(selectChargedIndices(weights), (indexId, writer) -> writer.writeVarLong(indexId));
     }
 
     private final class NodeCharges {

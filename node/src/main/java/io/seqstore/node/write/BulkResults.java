@@ -6,6 +6,7 @@ import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.GeneratedIds;
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.replication.primary.AliasFence;
@@ -152,9 +153,9 @@ public final class BulkResults {
         return id != null ? id : GeneratedIds.formatId(getResponse(itemIndex).requestId(), getResultIndex(itemIndex));
     }
 
-    /** Writes the {@link GeneratedIds#ID_LENGTH} characters of the id that was generated for an item without one. */
-    public void writeGeneratedId(int itemIndex, byte[] target, int offset) {
-        GeneratedIds.writeId(getResponse(itemIndex).requestId(), getResultIndex(itemIndex), target, offset);
+    /** Returns the request that stored an item. With {@link #getResultIndex}, it forms a generated id. */
+    public RequestId getRequestId(int itemIndex) {
+        return getResponse(itemIndex).requestId();
     }
 
     private ItemGroup getGroup(int itemIndex) {
@@ -165,7 +166,8 @@ public final class BulkResults {
         return getGroup(itemIndex).getResponse();
     }
 
-    private int getResultIndex(int itemIndex) {
+    /** Returns the index of an item in its shard request. */
+    public int getResultIndex(int itemIndex) {
         return getGroup(itemIndex).getFirstResultIndex() + bulk.getIndexInGroup(itemIndex);
     }
 }

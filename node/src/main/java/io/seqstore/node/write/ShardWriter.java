@@ -8,7 +8,7 @@ import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.shard.ShardLoop;
-import io.seqstore.node.shard.StallWatchdog;
+import io.seqstore.node.shard.health.StallWatchdog;
 import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashMap;

@@ -10,10 +10,10 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.node.shard.NodePressure;
-import io.seqstore.node.shard.PressureMonitor;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
+import io.seqstore.node.shard.health.NodePressure;
+import io.seqstore.node.shard.health.PressureMonitor;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
@@ -202,6 +202,7 @@ final class WriteAdmission {
                 limiter.submitWrite(this);
             } else if (ShardLoop.getMonotonicMillis() + delayMillis < getDeadlineMillis()) {
                 delayed = true;
+                metrics.recordDelay(delayMillis);
                 loop.scheduleTask(this::checkPressure, delayMillis);
             } else {
                 rejectAttempt(

@@ -24,6 +24,7 @@ final class WriteMetrics {
     private final Counter failedItems;
     private final Counter sourceBytes;
     private final Counter retries;
+    private final Counter delaySeconds;
     private final Counter rejections;
     private final Histogram latency;
 
@@ -35,6 +36,10 @@ final class WriteMetrics {
         sourceBytes = createCounter("ingest_bytes", "Uncompressed source bytes that this node coordinated")
                 .register(registry);
         retries = createCounter("write_retries", "Repeated attempts of shard requests")
+                .register(registry);
+        delaySeconds = createCounter(
+                        "write_delay_seconds",
+                        "Time that this node's primaries delayed shard requests for an indexing backlog")
                 .register(registry);
         rejections = createCounter(
                         "write_rejections", "Shard requests that this node's primaries refused with status 429")
@@ -73,6 +78,10 @@ final class WriteMetrics {
 
     void recordRetry() {
         retries.inc();
+    }
+
+    void recordDelay(long delayMillis) {
+        delaySeconds.inc(delayMillis / 1e3);
     }
 
     void recordRejection(Rejection rejection) {

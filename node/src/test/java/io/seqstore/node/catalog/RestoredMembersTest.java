@@ -5,7 +5,8 @@ import static io.seqstore.node.catalog.RestoredMembers.WriteIndexState.ROLLS_OVE
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Json;
-import io.seqstore.node.catalog.IndexGroup.Member;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.name.IndexGroup.Member;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.io.InputStream;
 import java.time.Duration;

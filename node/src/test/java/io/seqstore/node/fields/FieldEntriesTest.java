@@ -15,8 +15,8 @@ import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.DynamicRules;
 import io.seqstore.search.mapping.DynamicRules.ValueType;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.List;
@@ -82,7 +82,7 @@ class FieldEntriesTest {
     /** Otherwise a rebuilt copy would index earlier documents under the updated definition, and the others would not. */
     @Test
     void keepsTheRestoredFieldsWhenTheMappingIsUpdated() {
-        FieldMapping field = FieldCatalog.createField("message", "text");
+        FieldMapping field = MappedFields.createField("message", "text");
         String restored = Mapping.EMPTY
                 .toRestorableJson(new DynamicFields(List.of(new DynamicField(List.of(field)))))
                 .toString();
@@ -90,7 +90,7 @@ class FieldEntriesTest {
                 {"properties":{"message":{"type":"text","fields":{"raw":{"type":"keyword"}}}}}""";
         putIndex(1, restored);
 
-        List<MetadataChange> changes = FieldCatalogs.planMappingUpdate(
+        List<MetadataChange> changes = MappedFieldsReader.planMappingUpdate(
                 metadata, metadata.getIndex(1), Mapping.parse(updated).toJson());
         assertThat(applyTransaction(changes.subList(1, changes.size()))).isTrue();
         putIndex(1, restored, updated);
@@ -117,13 +117,13 @@ class FieldEntriesTest {
         return "group_" + random.nextInt(40) + ".field_" + Long.toString(random.nextLong(1L << 50), 36);
     }
 
-    private FieldCatalog getCatalog(long indexId) {
-        return FieldCatalogs.getCatalog(metadata, metadata.getIndex(indexId));
+    private MappedFields getCatalog(long indexId) {
+        return MappedFieldsReader.getCatalog(metadata, metadata.getIndex(indexId));
     }
 
     private DynamicFields createFields(long indexId, Stream<String> addedPaths) {
         DynamicFieldsBuilder fields = new DynamicFieldsBuilder(getCatalog(indexId));
-        addedPaths.forEach(path -> fields.proposeField(FieldCatalog.createField(path, "keyword"), 0));
+        addedPaths.forEach(path -> fields.proposeField(MappedFields.createField(path, "keyword"), 0));
         return fields.build();
     }
 

@@ -2,6 +2,7 @@ package io.seqstore.node.indexing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class BacklogControllerTest {
@@ -20,6 +21,18 @@ class BacklogControllerTest {
         assertThat(recordEstimates(1, 50, false)).isLessThan(1);
         assertThat(recordEstimates(2, 50, false)).isGreaterThan(1);
         assertThat(recordEstimates(1, 0, false)).isZero();
+    }
+
+    @Test
+    void anIndexKeepsItsWeightWhilePacingDrainsItsBacklog() {
+        recordEstimates(100, 0.45, true);
+        controller.recordOverdueNanos(Map.of(1L, 1_000_000L, 2L, 1_000L));
+        controller.recordOverdueNanos(Map.of(2L, 1_000L));
+        assertThat(controller.getWeights()).isEqualTo(Map.of(1L, 900_000L, 2L, 1_900L));
+
+        recordEstimates(30, 0, true);
+        controller.recordOverdueNanos(Map.of());
+        assertThat(controller.getWeights()).isEmpty();
     }
 
     private double recordEstimates(int tickCount, double ratio, boolean paced) {

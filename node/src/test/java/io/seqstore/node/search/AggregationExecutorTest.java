@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

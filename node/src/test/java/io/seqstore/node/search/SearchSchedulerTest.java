@@ -3,8 +3,10 @@ package io.seqstore.node.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.node.search.scheduling.FairQueue;
+import io.seqstore.node.search.scheduling.SearchScheduler;
 import io.seqstore.search.execution.SliceExecutor;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -60,6 +62,38 @@ class SearchSchedulerTest {
                             .join())
                     .isEqualTo("task_cancelled_exception");
             successorRelease.complete(true);
+        }
+    }
+
+    @Test
+    void lastSubmittedJobTakesTheThreadOfItsSubmitter() {
+        try (SearchScheduler scheduler = createScheduler(4)) {
+            SliceExecutor executor = createExecutor(scheduler, 1, createTask());
+            CompletableFuture<Boolean> isSameThread = CompletableFuture.supplyAsync(
+                            () -> {
+                                Thread submitter = Thread.currentThread();
+                                return CompletableFuture.supplyAsync(
+                                        () -> submitter.equals(Thread.currentThread()), executor);
+                            },
+                            executor)
+                    .thenCompose(successor -> successor);
+            assertThat(isSameThread).succeedsWithin(Duration.ofSeconds(30)).isEqualTo(true);
+        }
+    }
+
+    @Test
+    void submittedJobStartsAtTheNextCheckOfItsSubmitter() {
+        SearchTask task = createTask();
+        try (SearchScheduler scheduler = createScheduler(2)) {
+            SliceExecutor executor = createExecutor(scheduler, 1, task);
+            CompletableFuture<Void> submitter = CompletableFuture.runAsync(
+                    () -> {
+                        CompletableFuture<Void> successor = CompletableFuture.runAsync(() -> {}, executor);
+                        task.checkActive();
+                        successor.join();
+                    },
+                    executor);
+            assertThat(submitter).succeedsWithin(Duration.ofSeconds(30));
         }
     }
 

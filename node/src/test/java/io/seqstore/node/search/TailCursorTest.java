@@ -26,8 +26,8 @@ class TailCursorTest {
             List<Delivery> matches = new ArrayList<>();
             List<Delivery> delivered = new ArrayList<>();
             TailCursor cursor = new TailCursor("cluster", Map.of());
-            boolean isTruncated = true;
-            for (int round = 0; round < 40 || isTruncated; round++) {
+            boolean hasMore = true;
+            for (int round = 0; round < 40 || hasMore; round++) {
                 boolean isWriting = round < 39;
                 Map<ShardId, Position> viewEnds = new HashMap<>();
                 for (int shard = 0; shard < Math.min(operationCounts.length, 1 + round / 3); shard++) {
@@ -42,22 +42,51 @@ class TailCursorTest {
                     viewEnds.put(shardId, new Position(1, Math.max(-1, operationCounts[shard] - 1 - lag)));
                 }
                 int size = 1 + random.nextInt(8);
-                TailCursor previous = cursor;
                 Collections.shuffle(matches, random);
-                List<Delivery> page = matches.stream()
-                        .filter(match -> match.seqNo() > previous.getSeqNo(match.shardId())
-                                && match.seqNo()
-                                        <= viewEnds.get(match.shardId()).seqNo())
-                        .sorted(Comparator.comparingLong(Delivery::seqNo))
-                        .limit(size)
-                        .toList();
+                List<Delivery> page = selectPage(matches, cursor, viewEnds, size);
                 delivered.addAll(page);
-                isTruncated = page.size() == size;
+                boolean isTruncated = page.size() == size;
+                hasMore = isTruncated || cursor.excludesOperations(viewEnds);
                 cursor = TailCursor.parse(
                         cursor.advance(viewEnds, page, isTruncated).encode());
             }
             assertThat(delivered).as("seed=%d", seed).containsExactlyInAnyOrderElementsOf(matches);
         }
+    }
+
+    @Test
+    void busyNewShardDoesNotStarveAnOldOne() {
+        ShardId oldShard = new ShardId(1, 0);
+        ShardId newShard = new ShardId(2, 0);
+        Delivery oldMatch = new Delivery(oldShard, 1_000_000);
+        List<Delivery> matches = new ArrayList<>(List.of(oldMatch));
+        List<Delivery> delivered = new ArrayList<>();
+        TailCursor cursor = new TailCursor("cluster", Map.of(oldShard, new Position(1, oldMatch.seqNo() - 1)));
+        long operationCount = 0;
+        for (int pageNumber = 0; pageNumber < 3; pageNumber++) {
+            for (int count = 0; count < 20; count++) {
+                matches.add(new Delivery(newShard, operationCount++));
+            }
+            Map<ShardId, Position> viewEnds =
+                    Map.of(oldShard, new Position(1, oldMatch.seqNo()), newShard, new Position(1, operationCount - 1));
+            List<Delivery> page = selectPage(matches, cursor, viewEnds, 10);
+            delivered.addAll(page);
+            cursor = TailCursor.parse(
+                    cursor.advance(viewEnds, page, page.size() == 10).encode());
+        }
+
+        assertThat(delivered).contains(oldMatch);
+    }
+
+    private static List<Delivery> selectPage(
+            List<Delivery> matches, TailCursor cursor, Map<ShardId, Position> viewEnds, int size) {
+        return matches.stream()
+                .filter(match -> match.seqNo() > cursor.getSeqNo(match.shardId())
+                        && match.seqNo() <= cursor.getLimitSeqNo(match.shardId())
+                        && match.seqNo() <= viewEnds.get(match.shardId()).seqNo())
+                .sorted(Comparator.comparingLong(Delivery::seqNo))
+                .limit(size)
+                .toList();
     }
 
     @Test

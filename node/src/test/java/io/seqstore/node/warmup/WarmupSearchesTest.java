@@ -6,7 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.search.mapping.DynamicFields;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.List;
@@ -15,7 +15,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class WarmupSearchesTest {
-    private static final FieldCatalog CATALOG = new FieldCatalog(
+    private static final MappedFields CATALOG = new MappedFields(
             Mapping.parse("{\"properties\":{\"id\":{\"type\":\"keyword\"},\"message\":{\"type\":\"text\"}}}"),
             DynamicFields.EMPTY,
             1_000);

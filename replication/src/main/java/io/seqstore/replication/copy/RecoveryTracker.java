@@ -58,7 +58,7 @@ public final class RecoveryTracker {
         counters.receivedBytes += receivedBytes;
     }
 
-    public void beginFileCopy(ToReplica.SnapshotOffer offer) {
+    public void beginFileCopy(ToReplica.FileCopyOffer offer) {
         stage = RecoveryStatus.Stage.FILE_COPY;
         counters.mode = RecoveryStatus.Mode.FILES;
         counters.reason = offer.reason();

@@ -34,6 +34,9 @@ public final class HealthPolicy {
     /** Above this share of pauses, as a moving average over the window, a slow ping may be the fault of its sender. */
     private static final double MAX_PAUSED_SHARE = 0.15;
 
+    /** One pause below the node timeout stays under this share, and a second one exceeds it. */
+    private static final double MIN_IMPAIRING_PAUSED_SHARE = 2 * MAX_PAUSED_SHARE;
+
     private static final double PAUSE_WINDOW_MILLIS = 3_000;
 
     /** The round trips that a peer reports count for this long, which covers one lost keep-alive. */
@@ -48,6 +51,7 @@ public final class HealthPolicy {
      * @param verdict for the shard hosts
      * @param load for the peers
      * @param logStalled writes to the WAL neither complete nor fail, as on a frozen file system
+     * @param pausedAlone this process keeps being paused and another data node is not, so clients and searches should use others
      * @param pingTargets each ping must be followed by {@link #recordPing}
      * @param keepAliveTargets the receivers of {@link #createKeepAlive}
      * @param silentReplicaNodes the nodes that the local primaries must test
@@ -56,11 +60,12 @@ public final class HealthPolicy {
             HealthVerdict verdict,
             NodeLoad load,
             boolean logStalled,
+            boolean pausedAlone,
             List<String> pingTargets,
             List<String> keepAliveTargets,
             List<String> silentReplicaNodes) {
         public static final Decision INITIAL =
-                new Decision(HealthVerdict.NORMAL, NodeLoad.NONE, false, List.of(), List.of(), List.of());
+                new Decision(HealthVerdict.NORMAL, NodeLoad.NONE, false, false, List.of(), List.of(), List.of());
 
         public KeepAlive createKeepAlive() {
             return new KeepAlive(verdict.roundTripsMillis());
@@ -81,6 +86,10 @@ public final class HealthPolicy {
     private final Map<String, Long> newRoundTripsMillis = new HashMap<>();
     private final Map<String, LoadHistory> loadsByNode = new HashMap<>();
     private final Map<String, PeerReport> reportsByNode = new HashMap<>();
+
+    /** The nodes that have answered a ping, and so reported their own pauses, since this process began to be paused. */
+    private final Set<String> answeringNodes = new HashSet<>();
+
     private @Nullable NodeSample previousSample;
     private @Nullable NodeSample cpuIntervalStart;
     private boolean cpuBound;
@@ -104,12 +113,21 @@ public final class HealthPolicy {
         }
         reportsByNode.put(senderNode, new PeerReport(roundTripsMillis, nowMillis));
         watchNodes(List.of(senderNode), nowMillis);
-        watchNodes(
-                roundTripsMillis.keySet().stream()
-                        .filter(nodeName -> !nodeName.equals(localNode)
-                                && roundTripsMillis.getOrDefault(nodeName, 0L) > Timeouts.LAG_MILLIS)
-                        .toList(),
-                nowMillis);
+        roundTripsMillis.forEach((nodeName, roundTripMillis) -> {
+            if (roundTripMillis > Timeouts.LAG_MILLIS) {
+                watchReportedNode(nodeName, nowMillis);
+            }
+        });
+    }
+
+    /**
+     * Reports spread from node to node. If all followed them, the whole cluster would ping each slow node, and the pings would keep it slow
+     * (journal/893-ping-storm-on-400-nodes.md).
+     */
+    private void watchReportedNode(String nodeName, long nowMillis) {
+        if (keepAlives.isNeighbor(nodeName)) {
+            watchNodes(List.of(nodeName), nowMillis);
+        }
     }
 
     /** Starts to measure the links to {@code nodeNames}. A healthy cluster sends no pings. */
@@ -121,6 +139,9 @@ public final class HealthPolicy {
     /** {@code roundTripMillis} is {@link #PING_TIMEOUT_MILLIS} for a ping that failed. */
     public void recordPing(String nodeName, long roundTripMillis) {
         newRoundTripsMillis.put(nodeName, roundTripMillis);
+        if (roundTripMillis < PING_TIMEOUT_MILLIS) {
+            answeringNodes.add(nodeName);
+        }
     }
 
     public Decision evaluateSample(NodeSample sample) {
@@ -135,6 +156,14 @@ public final class HealthPolicy {
         sample.peerLoads().forEach((nodeName, peerLoad) -> recordLoad(nodeName, peerLoad, nowMillis));
         loadsByNode.values().removeIf(history -> history.isExpired(nowMillis));
         List<String> pingTargets = updateLinks(sample);
+        if (pausedShare < MAX_PAUSED_SHARE) {
+            answeringNodes.clear();
+        } else {
+            // An idle peer sends no frame that would report its pauses.
+            keepAlives.getWitnessNodes().stream()
+                    .filter(nodeName -> !linksByNode.containsKey(nodeName))
+                    .forEach(pingTargets::add);
+        }
 
         // The keep-alives of a node with a blocked shard thread stop, so that its idle replicas are tested.
         boolean keepAlivesDue = nowMillis - lastKeepAliveMillis >= KeepAliveHistory.INTERVAL_MILLIS
@@ -148,6 +177,7 @@ public final class HealthPolicy {
                 verdict,
                 load,
                 logStallMillis > Timeouts.MAX_STALL_MILLIS,
+                isPausedAlone(sample),
                 pingTargets,
                 keepAlivesDue
                         ? keepAlives.listTargetNodes(verdict.roundTripsMillis().keySet())
@@ -162,6 +192,15 @@ public final class HealthPolicy {
         pausedShare = (pausedShare * PAUSE_WINDOW_MILLIS + (double) delayMillis)
                 / (PAUSE_WINDOW_MILLIS + (double) elapsedMillis);
         return delayMillis > Timeouts.LAG_MILLIS || pausedShare >= MAX_PAUSED_SHARE;
+    }
+
+    private boolean isPausedAlone(NodeSample sample) {
+        return pausedShare >= MIN_IMPAIRING_PAUSED_SHARE
+                && answeringNodes.stream().anyMatch(nodeName -> {
+                    NodeMetadata node = sample.metadata().findNode(nodeName);
+                    LoadHistory history = loadsByNode.get(nodeName);
+                    return node != null && node.isLive() && (history == null || !history.isPaused(sample.nowMillis()));
+                });
     }
 
     private boolean isNetworkAtFault(long nowMillis) {
@@ -203,9 +242,9 @@ public final class HealthPolicy {
 
     private void recordLoad(String nodeName, NodeLoad load, long nowMillis) {
         loadsByNode.computeIfAbsent(nodeName, _ -> new LoadHistory()).recordLoad(load, nowMillis);
-        if (load.paused() && !nodeName.equals(localNode)) {
+        if (load.paused()) {
             // If the node has only primaries, no replica lags.
-            watchNodes(List.of(nodeName), nowMillis);
+            watchReportedNode(nodeName, nowMillis);
         }
     }
 

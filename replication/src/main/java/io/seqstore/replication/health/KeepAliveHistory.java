@@ -41,6 +41,7 @@ final class KeepAliveHistory {
     private final Set<String> targetNodes = new TreeSet<>();
     private final Set<String> replicaNodes = new TreeSet<>();
     private final Set<String> witnessNodes = new TreeSet<>();
+    private final Set<String> neighborNodes = new HashSet<>();
     private List<String> liveSourceNodes = List.of();
     private long metadataVersion = -1;
     private int localShardCount;
@@ -64,11 +65,13 @@ final class KeepAliveHistory {
         targetNodes.clear();
         replicaNodes.clear();
         witnessNodes.clear();
+        neighborNodes.clear();
         for (ShardId shardId : localShards) {
             ShardMetadata shard = metadata.findShard(shardId);
             if (shard == null || shard.primaryNode() == null) {
                 continue;
             }
+            shard.assignedCopies().forEach(copy -> neighborNodes.add(copy.nodeName()));
             if (localNode.equals(shard.primaryNode())) {
                 shard.inSyncCopies().forEach(member -> replicaNodes.add(member.nodeName()));
             } else if (shard.findInSyncCopy(localNode) != null) {
@@ -86,7 +89,10 @@ final class KeepAliveHistory {
             witnessNodes.add(liveNodes.get((localIndex + distance) % liveNodes.size()));
             sourceNodes.add(liveNodes.get(Math.floorMod(localIndex - distance, liveNodes.size())));
         }
-        List.of(targetNodes, witnessNodes, sourceNodes, replicaNodes).forEach(nodeNames -> nodeNames.remove(localNode));
+        neighborNodes.addAll(witnessNodes);
+        neighborNodes.addAll(sourceNodes);
+        List.of(targetNodes, witnessNodes, sourceNodes, replicaNodes, neighborNodes)
+                .forEach(nodeNames -> nodeNames.remove(localNode));
         lastReceiptMillisByNode.keySet().retainAll(sourceNodes);
         sourceNodes.forEach(nodeName -> lastReceiptMillisByNode.putIfAbsent(nodeName, nowMillis));
         liveSourceNodes = liveNodes.stream().filter(sourceNodes::contains).toList();
@@ -95,6 +101,11 @@ final class KeepAliveHistory {
     /** Returns the next few live data nodes by name. */
     Set<String> getWitnessNodes() {
         return witnessNodes;
+    }
+
+    /** Returns whether another node has a copy of a local shard, or is among the next or previous few by name. */
+    boolean isNeighbor(String nodeName) {
+        return neighborNodes.contains(nodeName);
     }
 
     List<String> listTargetNodes(Set<String> additionalNodes) {

@@ -48,7 +48,11 @@ final class LoadHistory {
 
     /** Returns whether the node's process may have delayed recent pings. */
     boolean mayDelayPings(long nowMillis) {
-        return nowMillis < pauseEndMillis || isLoaded(nowMillis);
+        return isPaused(nowMillis) || isLoaded(nowMillis);
+    }
+
+    boolean isPaused(long nowMillis) {
+        return nowMillis < pauseEndMillis;
     }
 
     boolean isExpired(long nowMillis) {

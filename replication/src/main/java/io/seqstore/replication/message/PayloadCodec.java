@@ -19,11 +19,11 @@ import io.seqstore.replication.message.ToReplica.BarrierPassed;
 import io.seqstore.replication.message.ToReplica.Checkpoint;
 import io.seqstore.replication.message.ToReplica.ConfirmTerm;
 import io.seqstore.replication.message.ToReplica.Delivery;
+import io.seqstore.replication.message.ToReplica.FileCopyChunk;
+import io.seqstore.replication.message.ToReplica.FileCopyOffer;
 import io.seqstore.replication.message.ToReplica.Probe;
 import io.seqstore.replication.message.ToReplica.Reconcile;
 import io.seqstore.replication.message.ToReplica.Replicate;
-import io.seqstore.replication.message.ToReplica.SnapshotChunk;
-import io.seqstore.replication.message.ToReplica.SnapshotOffer;
 import io.seqstore.replication.message.ToReplica.TailRequest;
 import io.seqstore.replication.range.TermRanges;
 
@@ -65,9 +65,9 @@ final class PayloadCodec {
             case 6 -> new BarrierPassed(reader.readVarLong(), reader.readSignedVarLong());
             case 7 -> new BarrierDenied(reader.readVarLong());
             case 8 ->
-                new SnapshotOffer(
+                new FileCopyOffer(
                         reader.readByteArray(), reader.readVarLong(), reader.readVarInt(), reader.readString());
-            case 9 -> new SnapshotChunk(reader.readVarLong(), reader.readByteArray());
+            case 9 -> new FileCopyChunk(reader.readVarLong(), reader.readByteArray());
             case 10 -> new TailRequest(RangeSet.readFrom(reader));
             case 32 ->
                 new Report(
@@ -136,11 +136,11 @@ final class PayloadCodec {
                         .writeVarLong(passed.barrierId())
                         .writeSignedVarLong(passed.highestAcknowledgedSeqNo());
             case BarrierDenied denied -> writer.writeByte(7).writeVarLong(denied.barrierId());
-            case SnapshotOffer offer -> {
+            case FileCopyOffer offer -> {
                 writer.writeByte(8).writeByteArray(offer.descriptor()).writeVarLong(offer.totalBytes());
                 writer.writeVarInt(offer.fileCount()).writeString(offer.reason());
             }
-            case SnapshotChunk chunk ->
+            case FileCopyChunk chunk ->
                 writer.writeByte(9).writeVarLong(chunk.offset()).writeByteArray(chunk.bytes());
             case TailRequest request -> request.filledSlots().writeTo(writer.writeByte(10));
             case Report report -> {

@@ -42,7 +42,7 @@ public record ShardMessage(ShardId shardId, long term, long replicaIncarnation, 
         return switch (payload) {
             case ToReplica.Replicate replicate -> replicate.delivery() == ToReplica.Delivery.CATCH_UP;
             case ToReplica.Probe probe -> probe.followsCatchUp();
-            case ToReplica.SnapshotChunk _ -> true;
+            case ToReplica.FileCopyChunk _ -> true;
             default -> false;
         };
     }

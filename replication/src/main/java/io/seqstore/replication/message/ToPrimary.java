@@ -50,7 +50,7 @@ public sealed interface ToPrimary extends Payload {
     /** Asks for a read barrier on behalf of reads that began before {@code barrierId} was first sent. */
     record BarrierRequest(long barrierId) implements ToPrimary {}
 
-    /** Asks for the part of the offered snapshot that starts at {@code offset}. A request at its end keeps the session alive during the installation. */
+    /** Asks for the part of the offered file copy that starts at {@code offset}. A request at its end keeps the session alive during the installation. */
     record ChunkRequest(long offset) implements ToPrimary {}
 
     /** The answer of a failed copy to any message. A {@code corrupt} copy is rebuilt once it is no candidate. */

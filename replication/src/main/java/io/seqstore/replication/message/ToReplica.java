@@ -71,9 +71,9 @@ public sealed interface ToReplica extends Payload {
 
     /** Starts a file copy. The replica pulls the chunks, installs them and reports again. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
-    record SnapshotOffer(byte[] descriptor, long totalBytes, int fileCount, String reason) implements ToReplica {}
+    record FileCopyOffer(byte[] descriptor, long totalBytes, int fileCount, String reason) implements ToReplica {}
 
     /** Answers a {@link ToPrimary.ChunkRequest}. */
     @SuppressWarnings("ArrayRecordComponent") // Messages are never compared.
-    record SnapshotChunk(long offset, byte[] bytes) implements ToReplica {}
+    record FileCopyChunk(long offset, byte[] bytes) implements ToReplica {}
 }

@@ -85,8 +85,8 @@ public interface CopyStore {
     List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes, int maxBatchBytes) throws IOException;
 
     /** Background. Pins the stable history through a checkpoint at or above {@link #getUnreplayableSeqNo}. */
-    FileSnapshot openSnapshot() throws IOException;
+    FileCopyStream openFileCopy() throws IOException;
 
-    /** Background. Starts or resumes receiving a snapshot. The present files stay in use until the commit. */
-    SnapshotInstaller beginInstall(byte[] descriptor) throws IOException;
+    /** Background. Starts or resumes receiving a file copy. The present files stay in use until the commit. */
+    FileCopyInstaller beginInstall(byte[] descriptor) throws IOException;
 }

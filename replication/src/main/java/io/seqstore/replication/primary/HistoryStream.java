@@ -5,7 +5,6 @@ import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.replication.copy.CopyContext;
-import io.seqstore.replication.log.BatchSlices;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.port.CopyStore;
 import java.util.ArrayList;
@@ -81,11 +80,12 @@ final class HistoryStream {
             // Several messages per window keep the read, the network and the copy's fsync busy together.
             int maxBytes = Math.clamp(windowBytes / 2, 1, copy.getLimits().chunkBytes());
             if (fromSeqNo > log.getGlobalCheckpoint()) {
-                sendBatches(fromSeqNo, toSeqNo, maxBytes, log.readBatches(fromSeqNo, toSeqNo, maxBytes));
+                sendChunk(HistoryChunk.cutBatches(
+                        fromSeqNo, toSeqNo, maxBytes, log.readBatches(fromSeqNo, toSeqNo, maxBytes), heldSlots));
             } else {
                 readStableBatches(
                         fromSeqNo,
-                        Math.min(toSeqNo, log.getGlobalCheckpoint()),
+                        findReadEnd(fromSeqNo, Math.min(toSeqNo, log.getGlobalCheckpoint())),
                         maxBytes,
                         Math.max(
                                 SourceBlocks.TARGET_BLOCK_BYTES,
@@ -110,10 +110,18 @@ final class HistoryStream {
     private void readStableBatches(long fromSeqNo, long toSeqNo, int maxBytes, int maxBatchBytes) {
         reading = true;
         CopyStore store = log.getStore();
+        // A copy that lacks one of these does not confirm it, so a probe has it resent.
+        RangeSet held = heldSlots.findOverlap(fromSeqNo, toSeqNo);
         copy.getExecutor()
                 .execute(
-                        () -> store.readBatches(fromSeqNo, toSeqNo, maxBytes, maxBatchBytes),
-                        batches -> {
+                        // Only an empty result proves that the rest of the range is void.
+                        () -> HistoryChunk.cutBatches(
+                                fromSeqNo,
+                                toSeqNo,
+                                1,
+                                store.readBatches(fromSeqNo, toSeqNo, maxBytes, maxBatchBytes),
+                                held),
+                        chunk -> {
                             reading = false;
                             if (closed) {
                                 return;
@@ -124,8 +132,7 @@ final class HistoryStream {
                                 target.onHistoryGone(fromSeqNo);
                             } else {
                                 FaultPoints.hit("catch_up.range_read");
-                                // Only an empty result proves that the rest of the range is void.
-                                sendBatches(fromSeqNo, toSeqNo, 1, batches);
+                                sendChunk(chunk);
                             }
                         },
                         failure -> {
@@ -135,25 +142,17 @@ final class HistoryStream {
                         });
     }
 
-    /** Sends a prefix of a range. Batches that total less than {@code truncationBytes} are all that the range holds. */
-    private void sendBatches(long fromSeqNo, long limitSeqNo, int truncationBytes, List<Batch> batches) {
-        long toSeqNo = countBytes(batches) < truncationBytes
-                ? limitSeqNo
-                : Math.min(limitSeqNo, batches.getLast().getLastSeqNo());
-        RangeSet keptRanges = new RangeSet();
-        List<Batch> resentBatches = new ArrayList<>();
-        for (Batch batch : batches) {
-            BatchSlices.findFilledRanges(batch, fromSeqNo, toSeqNo).forEachRange((from, to) -> {
-                heldSlots.findOverlap(from, to).forEachRange(keptRanges::addRange);
-                heldSlots
-                        .findGaps(from, to)
-                        .forEachRange((gapFrom, gapTo) ->
-                                resentBatches.addAll(BatchSlices.sliceBatch(batch, gapFrom, gapTo)));
-            });
-        }
-        unsentSlots.removeRange(fromSeqNo, toSeqNo);
-        unacknowledgedRanges.add(new SentRange(fromSeqNo, toSeqNo, MESSAGE_OVERHEAD_BYTES + countBytes(resentBatches)));
-        target.sendRange(fromSeqNo, toSeqNo, keptRanges, resentBatches);
+    /** Held slots at the start are read by themselves. Otherwise the store and then the chunk would each cut the batch after them. */
+    private long findReadEnd(long fromSeqNo, long toSeqNo) {
+        RangeSet held = heldSlots.findOverlap(fromSeqNo, toSeqNo);
+        return !held.isEmpty() && held.getFrom(0) == fromSeqNo ? held.getTo(0) : toSeqNo;
+    }
+
+    private void sendChunk(HistoryChunk chunk) {
+        unsentSlots.removeRange(chunk.fromSeqNo(), chunk.toSeqNo());
+        unacknowledgedRanges.add(new SentRange(
+                chunk.fromSeqNo(), chunk.toSeqNo(), MESSAGE_OVERHEAD_BYTES + countBytes(chunk.batches())));
+        target.sendRange(chunk.fromSeqNo(), chunk.toSeqNo(), chunk.keptRanges(), chunk.batches());
     }
 
     static long countBytes(List<Batch> batches) {

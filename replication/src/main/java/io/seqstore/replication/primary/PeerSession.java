@@ -41,7 +41,7 @@ final class PeerSession implements HistoryStream.Target {
     private final LiveBacklog liveBacklog = new LiveBacklog();
     private final ResendTimer resendTimer = new ResendTimer();
     private final ResendTimer confirmationTimer = new ResendTimer();
-    private @Nullable SnapshotSender snapshotSender;
+    private @Nullable FileCopySender fileCopySender;
     private @Nullable HistoryStream stream;
     private long id;
     private boolean reported;
@@ -121,7 +121,7 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     boolean isCopyingFiles() {
-        return snapshotSender != null;
+        return fileCopySender != null;
     }
 
     boolean hasReported() {
@@ -130,7 +130,7 @@ final class PeerSession implements HistoryStream.Target {
 
     /** Returns whether the copy is catching up. A replay or file copy without progress counts as an absence. */
     boolean retainsHistory() {
-        if (snapshotSender != null && peer.fileCopyStalled && !snapshotSender.hasProgressed()) {
+        if (fileCopySender != null && peer.fileCopyStalled && !fileCopySender.hasProgressed()) {
             return false;
         }
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
@@ -160,8 +160,8 @@ final class PeerSession implements HistoryStream.Target {
             case ToPrimary.GapReport report -> onGapReport(report);
             case ToPrimary.TermConfirmed confirmed -> confirmedRound = Math.max(confirmedRound, confirmed.round());
             case ToPrimary.ChunkRequest request -> {
-                if (snapshotSender != null) {
-                    snapshotSender.onChunkRequest(request.offset());
+                if (fileCopySender != null) {
+                    fileCopySender.onChunkRequest(request.offset());
                 }
             }
             case ToPrimary.CopyFailed failed -> {
@@ -212,8 +212,8 @@ final class PeerSession implements HistoryStream.Target {
 
     void flush() {
         if (stream == null) {
-            if (snapshotSender != null) {
-                snapshotSender.sendOfferIfDue();
+            if (fileCopySender != null) {
+                fileCopySender.sendOfferIfDue();
             } else if (resendTimer.tryFire(copy.getNowMillis())) {
                 sendMessage(new ToReplica.Reconcile(
                         peer.identity.copyId(),
@@ -278,7 +278,7 @@ final class PeerSession implements HistoryStream.Target {
                 RemovalPolicy.streamReplicaNodes(copy).forEach(host::addLaggingNode);
             }
         }
-        if (snapshotSender != null && snapshotSender.getStallMillis() >= getMaxStallMillis()) {
+        if (fileCopySender != null && fileCopySender.getStallMillis() >= getMaxStallMillis()) {
             peer.fileCopyStalled = true;
             health.markFailed("the file copy made no progress");
         }
@@ -343,9 +343,9 @@ final class PeerSession implements HistoryStream.Target {
         if (stream != null) {
             stream.close();
         }
-        if (snapshotSender != null) {
-            snapshotSender.close();
-            snapshotSender = null;
+        if (fileCopySender != null) {
+            fileCopySender.close();
+            fileCopySender = null;
         }
     }
 
@@ -387,7 +387,7 @@ final class PeerSession implements HistoryStream.Target {
         } else if (report.globalCheckpoint() < unreplayableSeqNo) {
             startFileCopy("globalCheckpoint=" + report.globalCheckpoint()
                     + " is below compacted history, which ends at seqNo=" + unreplayableSeqNo);
-        } else if (snapshotSender != null) {
+        } else if (fileCopySender != null) {
             // The installation discarded the copy's tail. A new id invalidates delayed acknowledgments of that tail.
             close();
             id = idAllocator.getAsLong();
@@ -408,13 +408,13 @@ final class PeerSession implements HistoryStream.Target {
             // A file copy discards the tail, which a candidate for promotion must never do.
             peer.needsRebuild = true;
             health.markFailed(fileCopyReason);
-        } else if (snapshotSender == null) {
+        } else if (fileCopySender == null) {
             peer.retainedSeqNo = -1;
-            snapshotSender = new SnapshotSender(copy, fileCopyReason, this::sendMessage, this::onReadFailure);
+            fileCopySender = new FileCopySender(copy, fileCopyReason, this::sendMessage, this::onReadFailure);
             quietSinceMillis = copy.getNowMillis();
         } else if (copy.getNowMillis() - quietSinceMillis > Timeouts.STALL_MILLIS) {
             // Too late for a duplicate of the first report: a compaction that was already running overtook the
-            // snapshot.
+            // file copy.
             health.markFailed(fileCopyReason);
         }
     }

@@ -31,7 +31,7 @@ public final class ReplicaRole implements Role {
         final ToReplica.Reconcile request;
 
         @Nullable
-        SnapshotReceiver snapshotReceiver;
+        FileCopyReceiver fileCopyReceiver;
 
         boolean reportDue;
         boolean admissionDeferred;
@@ -66,15 +66,15 @@ public final class ReplicaRole implements Role {
 
     /** Returns whether a file copy is replacing the store, which must not be used meanwhile. */
     public boolean isInstalling() {
-        return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isInstalling();
+        return session != null && session.fileCopyReceiver != null && session.fileCopyReceiver.isInstalling();
     }
 
     public boolean isReceivingFiles() {
-        return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isIncomplete();
+        return session != null && session.fileCopyReceiver != null && session.fileCopyReceiver.isIncomplete();
     }
 
     public boolean isFileCopyProgressing() {
-        return session != null && session.snapshotReceiver != null && session.snapshotReceiver.isProgressing();
+        return session != null && session.fileCopyReceiver != null && session.fileCopyReceiver.isProgressing();
     }
 
     @Override
@@ -159,8 +159,8 @@ public final class ReplicaRole implements Role {
 
     @Override
     public void tick() {
-        if (session != null && session.snapshotReceiver != null) {
-            session.snapshotReceiver.requestChunkIfDue();
+        if (session != null && session.fileCopyReceiver != null) {
+            session.fileCopyReceiver.requestChunkIfDue();
         }
     }
 
@@ -168,14 +168,14 @@ public final class ReplicaRole implements Role {
     public boolean isIdle() {
         return session == null
                 || (!session.admissionDeferred
-                        && (session.snapshotReceiver == null || session.snapshotReceiver.isFinished()));
+                        && (session.fileCopyReceiver == null || session.fileCopyReceiver.isFinished()));
     }
 
     @Override
     public void close(String reason) {
         replays.removeCopy(copy.getShardId());
-        if (session != null && session.snapshotReceiver != null) {
-            session.snapshotReceiver.close();
+        if (session != null && session.fileCopyReceiver != null) {
+            session.fileCopyReceiver.close();
         }
     }
 
@@ -218,12 +218,12 @@ public final class ReplicaRole implements Role {
                         new ToPrimary.GapReport(probe.probeId(), log.getConfirmedSlots(), log.getRetentionFloor()));
             }
             case ToReplica.ConfirmTerm confirm -> sendToPrimary(current, new ToPrimary.TermConfirmed(confirm.round()));
-            case ToReplica.SnapshotOffer offer -> {
-                if (current.snapshotReceiver == null) {
+            case ToReplica.FileCopyOffer offer -> {
+                if (current.fileCopyReceiver == null) {
                     if (copy.getExecutor().hasRunningTasks()) {
                         return; // A superseded file copy may still delete received chunks. The offer is repeated.
                     }
-                    current.snapshotReceiver = new SnapshotReceiver(
+                    current.fileCopyReceiver = new FileCopyReceiver(
                             copy,
                             offer,
                             current.request.historyId(),
@@ -234,11 +234,11 @@ public final class ReplicaRole implements Role {
                                 current.acknowledgedReconciled = false;
                             });
                 }
-                current.snapshotReceiver.reportOutcome();
+                current.fileCopyReceiver.reportOutcome();
             }
-            case ToReplica.SnapshotChunk chunk -> {
-                if (current.snapshotReceiver != null) {
-                    current.snapshotReceiver.onChunk(chunk);
+            case ToReplica.FileCopyChunk chunk -> {
+                if (current.fileCopyReceiver != null) {
+                    current.fileCopyReceiver.onChunk(chunk);
                 }
             }
             case ToReplica.BarrierPassed _, ToReplica.BarrierDenied _, ToReplica.TailRequest _ -> {}

@@ -13,10 +13,13 @@ import io.seqstore.replication.health.HealthPolicy.Decision;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthPolicyTest {
     private final HealthPolicy policy = new HealthPolicy("local");
@@ -54,6 +57,27 @@ class HealthPolicyTest {
             assertThat(getVerdict().roundTripsMillis()).isEmpty();
             assertThat(getVerdict().impairedPeers()).isEmpty();
             assertThat(decision.pingTargets()).isEmpty();
+        }
+
+        @ParameterizedTest
+        @ValueSource(booleans = {false, true})
+        void reportsMakeANodePingOnlyItsNeighbors(boolean reportsPauses) {
+            List<String> nodeNames =
+                    IntStream.range(100, 500).mapToObj(number -> "a-" + number).toList();
+            HealthPolicy largePolicy = new HealthPolicy("a-300");
+            metadata = createMetadata(nodeNames.toArray(String[]::new));
+            evaluateAfter(largePolicy, 250);
+
+            if (reportsPauses) {
+                nodeNames.forEach(nodeName -> peerLoads.put(nodeName, new NodeLoad(0, false, false, true)));
+            } else {
+                Map<String, Long> slowLinks = new HashMap<>();
+                nodeNames.forEach(nodeName -> slowLinks.put(nodeName, 900L));
+                largePolicy.recordKeepAlive("a-299", new KeepAlive(slowLinks), nowMillis);
+            }
+
+            assertThat(evaluateAfter(largePolicy, 250).pingTargets())
+                    .containsExactly("a-297", "a-298", "a-299", "a-301", "a-302", "a-303");
         }
 
         @Test
@@ -247,8 +271,38 @@ class HealthPolicyTest {
             assertThat(evaluateAfter(400).load().paused()).isFalse();
             assertThat(evaluateAfter(1_000).load().paused()).isTrue();
             peerLoads.put("peer", decision.load());
-            assertThat(evaluateAfter(250).pingTargets()).containsExactly("peer");
+            assertThat(evaluateAfter(250).pingTargets()).containsExactly("peer", "other");
             assertThat(getVerdict().explainsLag("peer")).isFalse();
+            assertThat(evaluateAfter(250).pingTargets())
+                    .as("the ping of the watched link is in flight")
+                    .doesNotContain("peer");
+        }
+
+        @Test
+        void processIsPausedAloneFromItsSecondPauseUntilSoonAfterItsLast() {
+            evaluateAfter(0);
+            assertThat(evaluateAfter(1_000).pingTargets()).containsExactlyInAnyOrder("peer", "other");
+            policy.recordPing("peer", 1);
+            assertThat(evaluateAfter(0).pausedAlone()).isFalse();
+            assertThat(evaluateAfter(1_000).pausedAlone()).isTrue();
+            for (int sampleNumber = 0; sampleNumber < 12; sampleNumber++) {
+                evaluateAfter(250);
+            }
+            assertThat(decision.pausedAlone()).isFalse();
+            assertThat(decision.pingTargets()).isEmpty();
+        }
+
+        @Test
+        void processIsNotPausedAloneWithoutAnAnswerFromAnUnpausedNode() {
+            evaluateAfter(0);
+            peerLoads.put("peer", new NodeLoad(0, false, false, true));
+            for (int pauseNumber = 0; pauseNumber < 5; pauseNumber++) {
+                policy.recordPing("peer", 1);
+                policy.recordPing("other", HealthPolicy.PING_TIMEOUT_MILLIS);
+                assertThat(evaluateAfter(1_000).pausedAlone()).isFalse();
+            }
+            policy.recordPing("other", 1);
+            assertThat(evaluateAfter(1_000).pausedAlone()).isTrue();
         }
 
         @Test
@@ -325,9 +379,13 @@ class HealthPolicyTest {
     }
 
     private Decision evaluateAfter(long elapsedMillis) {
+        return evaluateAfter(policy, elapsedMillis);
+    }
+
+    private Decision evaluateAfter(HealthPolicy evaluatedPolicy, long elapsedMillis) {
         nowMillis += elapsedMillis;
         lastTickMillis = loopBlocked ? lastTickMillis : nowMillis;
-        decision = policy.evaluateSample(new NodeSample(
+        decision = evaluatedPolicy.evaluateSample(new NodeSample(
                 nowMillis,
                 List.of(
                         new NodeSample.Loop(0, 0, nowMillis),

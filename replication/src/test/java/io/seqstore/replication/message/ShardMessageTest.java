@@ -74,8 +74,8 @@ class ShardMessageTest {
                 new ToReplica.ConfirmTerm(first),
                 new ToReplica.BarrierPassed(first, checkpoint),
                 new ToReplica.BarrierDenied(first),
-                new ToReplica.SnapshotOffer(bytes, first, count, "reason"),
-                new ToReplica.SnapshotChunk(first, bytes),
+                new ToReplica.FileCopyOffer(bytes, first, count, "reason"),
+                new ToReplica.FileCopyChunk(first, bytes),
                 new ToReplica.TailRequest(ranges),
                 new ToPrimary.TailResponse(
                         first, second, checkpoint, List.of(TestBatches.createBatch(first, List.of("a")))),

@@ -18,7 +18,7 @@ import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.protocol.ControllerMembership;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
-import io.seqstore.node.catalog.ReplicaExpansion;
+import io.seqstore.node.catalog.lifecycle.ReplicaExpansion;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
@@ -127,8 +127,7 @@ public final class AllocationEndpoints {
                 .put("acknowledged", true)
                 .put("removed", metadata.findNode(nodeName) == null);
         ArrayNode keptCopies = body.putArray("kept_copies");
-        metadata.getShards().stream()
-                .filter(shard -> shard.findAssignedCopy(nodeName) != null)
+        metadata.getShardsOfNode(nodeName).stream()
                 .limit(MAX_LISTED_SHARDS)
                 .forEach(shard -> keptCopies.add(metadata.describeShard(shard.shardId())));
         return RestResponse.ofJson(body);
@@ -166,9 +165,7 @@ public final class AllocationEndpoints {
 
     private static ObjectNode renderDrainStatus(ClusterMetadata metadata, RestRequest request) {
         NodeMetadata node = metadata.getNode(getNodeName(request));
-        List<ShardMetadata> shards = metadata.getShards().stream()
-                .filter(shard -> shard.findAssignedCopy(node.name()) != null)
-                .toList();
+        List<ShardMetadata> shards = metadata.getShardsOfNode(node.name());
         long blockedCount = shards.stream()
                 .filter(shard -> ClusterHealth.ofShard(metadata, shard).relocatingShards() == 0
                         && !hasReplacement(metadata, shard, node)

@@ -17,7 +17,7 @@ import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.replication.port.CopyStatus;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;

@@ -5,7 +5,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.CopyStatistics;
-import io.seqstore.node.shard.Futures;
+import io.seqstore.node.concurrent.Futures;
 import io.seqstore.replication.port.CopyStatus;
 import java.util.List;
 import java.util.Optional;

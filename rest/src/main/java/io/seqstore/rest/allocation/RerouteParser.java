@@ -10,7 +10,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -4,15 +4,20 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.seqstore.common.batch.GeneratedIds;
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.column.bytes.Digits;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.node.write.BulkResults;
 import io.seqstore.rest.http.CompressedBody;
 import io.seqstore.rest.http.RestResponse;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** Assembles a response from pre-encoded JSON fragments, for the paths where a generator costs too much. */
 final class JsonOutput {
     private final WireWriter buffer;
+    private @Nullable RequestId lastRequestId;
+    /** Of a generated id of {@link #lastRequestId}. */
+    private int lastIdOffset;
 
     JsonOutput(int expectedBytes) {
         buffer = new WireWriter(expectedBytes);
@@ -39,30 +44,30 @@ final class JsonOutput {
     }
 
     JsonOutput appendNumber(long value) {
-        if (value < 0 || value > Integer.MAX_VALUE) {
+        if (value < 0 || value >= Digits.getPowerOfTen(Digits.MAX_DECIMAL_DIGITS)) {
             return appendRaw(Long.toString(value));
         }
         if (value < 10) {
             buffer.writeByte('0' + (int) value);
             return this;
         }
-        int digitCount = 1;
-        for (long limit = 10; value >= limit; limit *= 10) {
-            digitCount++;
-        }
-        int start = buffer.reserveBytes(digitCount);
-        byte[] target = buffer.getBuffer();
-        int remaining = (int) value;
-        for (int position = start + digitCount - 1; position >= start; position--) {
-            target[position] = (byte) ('0' + remaining % 10);
-            remaining /= 10;
-        }
+        int digitCount = Digits.countDecimalDigits(value);
+        int start = buffer.reserveBytes(digitCount + Long.BYTES);
+        buffer.truncate(Digits.writeDecimal(value, digitCount, buffer.getBuffer(), start));
         return this;
     }
 
-    void appendGeneratedId(BulkResults results, int itemIndex) {
+    void appendGeneratedId(RequestId requestId, int itemIndex) {
         int start = buffer.reserveBytes(GeneratedIds.ID_LENGTH);
-        results.writeGeneratedId(itemIndex, buffer.getBuffer(), start);
+        byte[] target = buffer.getBuffer();
+        if (requestId.equals(lastRequestId)) {
+            System.arraycopy(target, lastIdOffset, target, start, GeneratedIds.PREFIX_LENGTH);
+            GeneratedIds.writeSuffix(itemIndex, target, start);
+        } else {
+            GeneratedIds.writeId(requestId, itemIndex, target, start);
+            lastRequestId = requestId;
+            lastIdOffset = start;
+        }
     }
 
     int getLength() {

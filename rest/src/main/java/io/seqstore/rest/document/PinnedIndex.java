@@ -1,19 +1,17 @@
 package io.seqstore.rest.document;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.node.catalog.IndexGroup;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +22,8 @@ import org.jspecify.annotations.Nullable;
  * @param lacksQuorum set once a check has failed, so that later slices of the request do not wait again
  */
 record PinnedIndex(String indexName, boolean isResend, AtomicBoolean lacksQuorum) {
+    static final int MISMATCH_STATUS = 412;
+
     static @Nullable PinnedIndex parseParameters(RestRequest request) {
         String writeIndex = request.getParameter("write_index");
         String resendIndex = request.getParameter("resend_index");
@@ -50,31 +50,21 @@ record PinnedIndex(String indexName, boolean isResend, AtomicBoolean lacksQuorum
     }
 
     private static StoreException createMismatchError(String writeIndexName) {
-        return new StoreException(412, "write_index_mismatch_exception", "the write index is [" + writeIndexName + "]");
+        return new StoreException(
+                MISMATCH_STATUS, "write_index_mismatch_exception", "the write index is [" + writeIndexName + "]");
     }
 
     /**
      * Sends the items of a resend that the write block of an earlier member has refused to the write index. They are not stored, or
-     * they would have had a conflict. A client has one pin per bulk, so they wait while another item must be resent.
+     * they would have had a conflict.
      */
     void redirectBlockedItems(ClusterMetadata metadata, WriteItems items, BulkResults results) {
-        int[] itemIndices = isResend ? results.findBlockRefusals().toArray() : new int[0];
-        boolean hasPendingItem = itemIndices.length > 0
-                && IntStream.range(0, results.getItemCount())
-                        .filter(index -> results.getOutcome(index) == WriteOutcome.FAILED)
-                        .map(index -> results.getFailure(index).getStatus())
-                        .anyMatch(status -> status == 429 || status >= 500);
-        for (int index : itemIndices) {
+        for (int index : isResend ? results.findBlockRefusals().toArray() : new int[0]) {
             IndexGroup group = IndexGroup.ENTRIES.findValue(
                     metadata, items.getHeader(index).target().getName().text());
             IndexGroup.Member writeMember = group == null ? null : group.findWriteMember();
             if (writeMember != null && !writeMember.indexName().equals(indexName)) {
-                results.failItems(
-                        new int[] {index},
-                        hasPendingItem
-                                ? StoreException.ofOverload("index [" + indexName
-                                        + "] has a write block, and other items must be resent to it first")
-                                : createMismatchError(writeMember.indexName()));
+                results.failItems(new int[] {index}, createMismatchError(writeMember.indexName()));
             }
         }
     }

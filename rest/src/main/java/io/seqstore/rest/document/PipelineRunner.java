@@ -13,7 +13,7 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.column.JsonValidator;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.node.ingest.Environment;
 import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.ingest.IngestDocument;

@@ -4,6 +4,7 @@ import io.seqstore.common.Release;
 import io.seqstore.common.RequestTrace;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
@@ -64,6 +65,7 @@ final class RequestWriter {
     private final String refresh;
     private final int minimumCopies;
     private final @Nullable PinnedIndex pinnedIndex;
+    private final @Nullable PinRedirects pinRedirects;
     private final BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
 
     /** For how long the items that were certainly not applied are resent. Zero for a client that resends them itself. */
@@ -100,6 +102,7 @@ final class RequestWriter {
         refresh = request.getChoiceParameter("refresh", "false", "true", "wait_for", "");
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         pinnedIndex = PinnedIndex.parseParameters(request);
+        pinRedirects = pinnedIndex == null ? null : new PinRedirects(pinnedIndex);
         request.getChoiceParameter("_source", "false");
     }
 
@@ -130,12 +133,26 @@ final class RequestWriter {
                     if (pipelineRunner != null) {
                         pipelineRunner.finishSlice(items);
                     }
+                    redirectPinnedItems(items, results);
                     return new WriteResponse(
                             items,
                             results,
                             request.getParameter("filter_path", ""),
                             refresh.isEmpty() || refresh.equals("true"));
                 });
+    }
+
+    private void redirectPinnedItems(WriteItems items, BulkResults results) {
+        if (pinnedIndex == null || pinRedirects == null || !results.hasFailures()) {
+            return;
+        }
+        pinnedIndex.redirectBlockedItems(services.catalog.getMetadataAccess().getMetadata(), items, results);
+        int[] deferredItems = pinRedirects.selectDeferredItems(
+                results.getItemCount(),
+                index -> results.getOutcome(index) == WriteOutcome.FAILED ? results.getFailure(index) : null);
+        if (deferredItems.length > 0) {
+            results.failItems(deferredItems, pinRedirects.createDeferral());
+        }
     }
 
     /** A failure becomes a 503 whatever its cause, because a 4xx would claim that the write was not applied. */
@@ -172,10 +189,6 @@ final class RequestWriter {
                 .sorted()
                 .toArray();
         if (itemIndices.length == 0) {
-            if (pinnedIndex != null) {
-                pinnedIndex.redirectBlockedItems(
-                        services.catalog.getMetadataAccess().getMetadata(), items, results);
-            }
             return CompletableFuture.completedFuture(results);
         }
         StoreException earlierFailure = metadataFailure;

@@ -112,7 +112,7 @@ record ResultTemplate(byte[][] fragments, Slot[] slots) {
             switch (slots[i]) {
                 case ID -> {
                     if (explicitId == null) {
-                        output.appendGeneratedId(results, itemIndex);
+                        output.appendGeneratedId(results.getRequestId(itemIndex), results.getResultIndex(itemIndex));
                     } else {
                         output.appendEscaped(explicitId);
                     }

@@ -6,6 +6,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.column.JsonValidator;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.ingest.GeoIpDatabases;
+import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.rest.http.FairWorkers;
 import io.seqstore.rest.http.Privilege;
@@ -169,12 +170,17 @@ public final class WriteEndpoints {
             RequestWriter writer,
             WriteItems items,
             Function<WriteResponse, RestResponse> renderer) {
-        // The response must reach the event loop anyway, so a worker would only add a thread change.
-        boolean isSmall = items.getItemCount() <= MAX_INLINE_RENDER_ITEMS
-                && request.getBody().getLength() <= MAX_INLINE_RENDER_BODY_BYTES;
         return writer.writeItems(items)
                 .thenCompose(response -> writer.refreshShards(response.results()::getShardIds, response))
-                .thenApplyAsync(renderer, isSmall ? request.getEventLoop() : services.workers());
+                .thenCompose(response -> CompletableFuture.supplyAsync(
+                        () -> renderer.apply(response), selectRenderer(request, response.results())));
+    }
+
+    /** The response must reach the event loop anyway, so for a small one a worker would only add a thread change. */
+    private Executor selectRenderer(RestRequest request, BulkResults results) {
+        boolean isSmall = results.getItemCount() <= MAX_INLINE_RENDER_ITEMS
+                && (request.getBody().getLength() <= MAX_INLINE_RENDER_BODY_BYTES || !results.hasFailures());
+        return isSmall ? request.getEventLoop() : services.workers();
     }
 
     private Executor selectExecutor(RestRequest request) {

@@ -1,7 +1,7 @@
 package io.seqstore.rest.http;
 
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.catalog.CommitGuard;
+import io.seqstore.node.catalog.transaction.CommitGuard;
 
 /** The index permissions of one request's caller. Implementations must not block. */
 @FunctionalInterface

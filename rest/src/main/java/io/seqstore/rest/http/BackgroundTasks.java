@@ -2,6 +2,8 @@ package io.seqstore.rest.http;
 
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.node.search.SharedQuota;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -37,19 +39,26 @@ public final class BackgroundTasks {
         public final CompletableFuture<RestResponse> result = new CompletableFuture<>();
 
         private final String owner;
+        private final EntryConditions credentialVersions;
         private volatile long expirationMillis;
         private volatile long completionMillis;
         private long chargedBytes = MIN_TASK_BYTES;
         private boolean isRetained;
         private @Nullable Future<?> expiration;
 
-        private Entry(RunningTasks.Task task, String owner) {
+        private Entry(RunningTasks.Task task, String owner, EntryConditions credentialVersions) {
+            this.credentialVersions = credentialVersions;
             this.task = task;
             this.owner = owner;
         }
 
         public boolean isOwnedBy(String caller) {
             return owner.equals(caller);
+        }
+
+        /** Returns whether the credential and its roles are unchanged. A name can lose privileges, or pass to a new user. */
+        public boolean wasAuthorizedBy(EntryConditions currentVersions) {
+            return credentialVersions.equals(currentVersions);
         }
 
         public long getExpirationMillis() {
@@ -70,11 +79,14 @@ public final class BackgroundTasks {
      * Runs {@code handler} on a copy of {@code request}, which a disconnect does not end. The caller must then call {@link #retainTask} or
      * {@link #removeTask}. Throws a status 429 error if the caller's running tasks fill its share.
      */
-    public Entry startTask(TaskAction action, RestRequest request, RestHandler.Blocking handler) {
+    public Entry startTask(
+            TaskAction action, RestRequest request, ClusterMetadata metadata, RestHandler.Blocking handler) {
+        EntryConditions credentialVersions = request.getAuthorizer().createConditions(metadata);
         RestRequest detached = request.createDetachedCopy();
         Entry entry = new Entry(
                 runningTasks.createTask(action, detached),
-                request.getAuthorizer().describeCaller());
+                request.getAuthorizer().describeCaller(),
+                credentialVersions);
         synchronized (this) {
             if (!tryAcquireBytes(entry.owner, MIN_TASK_BYTES)) {
                 detached.getBody().release();

@@ -16,6 +16,7 @@ import io.netty.handler.codec.http.HttpRequestDecoder;
 import io.netty.handler.codec.http.HttpResponseEncoder;
 import io.netty.handler.ssl.SslContext;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.seqstore.common.PriorityThreads;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
@@ -45,7 +46,7 @@ public final class HttpServer implements AutoCloseable {
         // More threads would need more wake-ups, and fewer are saturated by gets. See journal/271-get-variance.md.
         eventLoops = new MultiThreadIoEventLoopGroup(
                 Math.max(1, processorCount / 2),
-                new DefaultThreadFactory("http-io", true),
+                PriorityThreads.wrapFactory(new DefaultThreadFactory("http-io", true)),
                 services.busyPolling().createIoHandlerFactory());
         connections = new DefaultChannelGroup(eventLoops.next(), true);
         HttpDecoderConfig decoderConfig = new HttpDecoderConfig()

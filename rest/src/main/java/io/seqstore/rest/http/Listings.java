@@ -2,7 +2,7 @@ package io.seqstore.rest.http;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import java.util.concurrent.CompletionException;
 
 /** Chooses the metadata for a response that only lists it, so that no shard would notice that it is stale. */

@@ -20,13 +20,19 @@ import org.jspecify.annotations.Nullable;
  * valid until the handler's response is complete. One thread uses it at a time, except that any may reserve memory.
  */
 public final class RequestBody {
+    /** Chunks of 16 MiB, which hold the usual bulks of container logs, or of 4 MiB in a heap under 1 GiB. */
+    private static final int CHUNK_ORDER = Runtime.getRuntime().maxMemory() >= 1 << 30 ? 11 : 9;
+
+    private static final int PAGE_BYTES = 8192;
+
     /** Pooling keeps bulk bodies out of the garbage collector, which treats large arrays specially. */
-    private static final PooledByteBufAllocator POOL = new PooledByteBufAllocator(false, 1, 0, 8192, 9, 0, 0, false);
+    private static final PooledByteBufAllocator POOL =
+            new PooledByteBufAllocator(false, 1, 0, PAGE_BYTES, CHUNK_ORDER, 0, 0, false);
 
     private static final int MIN_POOLED_BYTES = 32 * 1024;
 
     /** A quarter of a chunk of {@link #POOL}. Larger bodies would leave up to half of each chunk unused. */
-    private static final int MAX_POOLED_BYTES = 1 << 20;
+    private static final int MAX_POOLED_BYTES = (PAGE_BYTES << CHUNK_ORDER) / 4;
 
     /** G1's default region size. An array of half that size or more occupies whole regions. */
     private static final long HEAP_REGION_BYTES =

@@ -1,7 +1,7 @@
 package io.seqstore.rest.http;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.node.catalog.CommitGuard;
+import io.seqstore.node.catalog.transaction.CommitGuard;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;

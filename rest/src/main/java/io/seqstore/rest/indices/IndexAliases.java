@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.catalog.IndexGroup;
+import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;

@@ -15,14 +15,14 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.DataStreamLifecycle;
-import io.seqstore.node.catalog.IndexDefinition;
 import io.seqstore.node.catalog.IndexPlanner;
-import io.seqstore.node.catalog.LifecyclePolicy;
 import io.seqstore.node.catalog.RestoreBlock;
-import io.seqstore.node.catalog.RolloverPlanner;
-import io.seqstore.node.catalog.UnsupportedSettings;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.catalog.lifecycle.DataStreamLifecycle;
+import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
+import io.seqstore.node.catalog.lifecycle.RolloverPlanner;
+import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.node.catalog.template.UnsupportedSettings;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
@@ -30,7 +30,7 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.search.mapping.AnalysisSettings;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,11 +53,11 @@ public final class IndexEndpoints {
     private static final int MAX_SETTING_OBJECTS = 10_000;
 
     private final Catalog catalog;
-    private final Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader;
+    private final Function<List<IndexMetadata>, Map<String, MappedFields>> fieldCatalogReader;
 
     /** @param fieldCatalogReader returns the fields of all acknowledged writes, by index name; it may block */
     public IndexEndpoints(
-            Catalog catalog, Function<List<IndexMetadata>, Map<String, FieldCatalog>> fieldCatalogReader) {
+            Catalog catalog, Function<List<IndexMetadata>, Map<String, MappedFields>> fieldCatalogReader) {
         this.catalog = catalog;
         this.fieldCatalogReader = fieldCatalogReader;
     }
@@ -154,7 +154,7 @@ public final class IndexEndpoints {
         Catalog.ResolvedIndices resolved = sections.contains("settings")
                 ? IndexParameters.resolveCurrentIndices(catalog, request)
                 : IndexParameters.resolveIndices(catalog, request);
-        Map<String, FieldCatalog> fieldCatalogs =
+        Map<String, MappedFields> fieldCatalogs =
                 sections.contains("mappings") ? fieldCatalogReader.apply(resolved.indices()) : Map.of();
         boolean listsDynamicFields = request.getBooleanParameter("list_dynamic_fields", false);
         MappingRenderer renderer = MappingRenderer.ofWholeMapping(request, listsDynamicFields);
@@ -168,7 +168,7 @@ public final class IndexEndpoints {
                     generator.writeObjectField("aliases", aliases.renderAliases(index.name()));
                 }
                 if (sections.contains("mappings")) {
-                    FieldCatalog fields = requireNonNull(fieldCatalogs.get(index.name()));
+                    MappedFields fields = requireNonNull(fieldCatalogs.get(index.name()));
                     renderer.writeMappings(generator, fields);
                     if (listsDynamicFields) {
                         renderer.writeEarlierVersions(generator, index, fields);
@@ -185,11 +185,11 @@ public final class IndexEndpoints {
 
     private RestResponse describeFields(RestRequest request) {
         MappingRenderer renderer = MappingRenderer.ofFields(request, request.getListParameter("fields"));
-        Map<String, FieldCatalog> fieldCatalogs = fieldCatalogReader.apply(
+        Map<String, MappedFields> fieldCatalogs = fieldCatalogReader.apply(
                 IndexParameters.resolveIndices(catalog, request).indices());
         return LargeResponses.generateJson(request, generator -> {
             generator.writeStartObject();
-            for (Map.Entry<String, FieldCatalog> entry : fieldCatalogs.entrySet()) {
+            for (Map.Entry<String, MappedFields> entry : fieldCatalogs.entrySet()) {
                 generator.writeObjectFieldStart(entry.getKey());
                 renderer.writeMappings(generator, entry.getValue());
                 generator.writeEndObject();
@@ -315,8 +315,8 @@ public final class IndexEndpoints {
         boolean isConfirmed = changeIndices(request, (metadata, index) -> {
             RestoreBlock.requireRestored(index);
             return hasAllVersions
-                    ? FieldCatalogs.planMappingUpdate(metadata, index, update)
-                    : FieldCatalogs.planLostVersion(metadata, index, update);
+                    ? MappedFieldsReader.planMappingUpdate(metadata, index, update)
+                    : MappedFieldsReader.planLostVersion(metadata, index, update);
         });
         if (!isConfirmed) {
             throw StoreException.ofUnavailableShard(
@@ -331,7 +331,7 @@ public final class IndexEndpoints {
             var _ = fieldCatalogReader.apply(indices);
             return true;
         } catch (StoreException error) {
-            if (!error.getType().equals(FieldCatalogs.LOST_MAPPING_ERROR_TYPE)) {
+            if (!error.getType().equals(MappedFieldsReader.LOST_MAPPING_ERROR_TYPE)) {
                 throw error;
             }
             return false;

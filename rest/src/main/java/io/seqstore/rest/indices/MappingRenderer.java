@@ -6,13 +6,13 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.search.mapping.AnalysisSettings;
 import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.DynamicFields;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.HashMap;
@@ -27,11 +27,11 @@ import org.jspecify.annotations.Nullable;
 final class MappingRenderer {
     private static final long FIELD_BYTES = 512;
 
-    private final Function<FieldCatalog, JsonNode> renderer;
-    private @Nullable FieldCatalog previousCatalog;
+    private final Function<MappedFields, JsonNode> renderer;
+    private @Nullable MappedFields previousCatalog;
     private String previousJson = "";
 
-    private MappingRenderer(Function<FieldCatalog, JsonNode> renderer) {
+    private MappingRenderer(Function<MappedFields, JsonNode> renderer) {
         this.renderer = renderer;
     }
 
@@ -73,13 +73,13 @@ final class MappingRenderer {
     }
 
     /** Writes each mapping version of {@code index} before the latest, with the dynamic fields of {@code catalog} that can have existed under it. */
-    void writeEarlierVersions(JsonGenerator generator, IndexMetadata index, FieldCatalog catalog) throws IOException {
+    void writeEarlierVersions(JsonGenerator generator, IndexMetadata index, MappedFields catalog) throws IOException {
         // An update that makes a path static makes its field explicit, so a field that such a version omits was created
         // later.
         Map<String, Integer> firstVersions = new HashMap<>();
         List<DynamicField> fields = catalog.getDynamicFields().getFields();
         for (int version = 0; version < index.getMappingVersion(); version++) {
-            Mapping mapping = FieldCatalogs.getMapping(index, version);
+            Mapping mapping = MappedFieldsReader.getMapping(index, version);
             for (DynamicField field : fields) {
                 if (mapping.excludesPath(field.getPath()) && !mapping.isDefined(field.getPath())) {
                     firstVersions.put(field.getPath(), version + 1);
@@ -93,13 +93,14 @@ final class MappingRenderer {
                     .filter(field -> firstVersions.getOrDefault(field.getPath(), 0) <= renderedVersion)
                     .toList());
             generator.writeStartObject();
-            writeMappings(generator, new FieldCatalog(FieldCatalogs.getMapping(index, version), existingFields, 0));
+            writeMappings(
+                    generator, new MappedFields(MappedFieldsReader.getMapping(index, version), existingFields, 0));
             generator.writeEndObject();
         }
         generator.writeEndArray();
     }
 
-    void writeMappings(JsonGenerator generator, FieldCatalog catalog) throws IOException {
+    void writeMappings(JsonGenerator generator, MappedFields catalog) throws IOException {
         if (previousCatalog == null
                 || !previousCatalog.getMapping().equals(catalog.getMapping())
                 || !previousCatalog

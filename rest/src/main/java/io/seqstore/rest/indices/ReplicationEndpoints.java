@@ -17,7 +17,7 @@ import io.seqstore.node.admin.HistoryGoneException;
 import io.seqstore.node.admin.OperationPage;
 import io.seqstore.node.admin.ShardVerification;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.name.IndexOptions;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;

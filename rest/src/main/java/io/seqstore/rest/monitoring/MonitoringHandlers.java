@@ -8,7 +8,7 @@ import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
 import io.prometheus.metrics.model.snapshots.MetricSnapshots;
 import io.seqstore.controller.allocation.NodeReadiness;
 import io.seqstore.node.Node;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.rest.http.HttpStatistics;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
@@ -20,6 +20,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BooleanSupplier;
 
 /** Prometheus metrics, liveness and readiness probes, and the web pages, which hold no data themselves. */
@@ -69,6 +70,11 @@ public final class MonitoringHandlers {
         }
         if (node.getController().isStalled()) {
             return RestResponse.ofText(503, "not ready: a thread is stalled\n");
+        }
+        if (node.isPausedAlone()
+                && !NodeReadiness.leavesOnlyUnreadyNodes(
+                        metadataAccess.getMetadata(), Set.of(node.getName()), System.currentTimeMillis())) {
+            return RestResponse.ofText(503, "not ready: its process keeps being paused\n");
         }
         if (!metadataAccess.checkQuorum()) {
             return RestResponse.ofText(503, "not ready: no controller quorum\n");

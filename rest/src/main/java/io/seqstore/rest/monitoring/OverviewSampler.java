@@ -8,7 +8,7 @@ import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.node.Node;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;

@@ -36,10 +36,10 @@ final class JsonReader implements MessageReader, Closeable {
     private final JsonParser parser;
 
     /** By depth, the repeated field whose array is open. */
-    private final @Nullable Field[] openFields = new Field[MAX_DEPTH + 1];
+    private final @Nullable OtlpField[] openFields = new OtlpField[MAX_DEPTH + 1];
 
     private int depth;
-    private Field currentField = Field.RESOURCE_LOGS;
+    private OtlpField currentField = OtlpField.RESOURCE_LOGS;
 
     JsonReader(byte[] bytes, int start, int length) throws IOException {
         this.bytes = bytes;
@@ -52,7 +52,7 @@ final class JsonReader implements MessageReader, Closeable {
     }
 
     @Override
-    public @Nullable Field nextField(Field.MessageType type) throws IOException {
+    public @Nullable OtlpField nextField(OtlpField.MessageType type) throws IOException {
         while (true) {
             if (openFields[depth] != null) {
                 if (parser.nextToken() != JsonToken.END_ARRAY) {
@@ -68,7 +68,7 @@ final class JsonReader implements MessageReader, Closeable {
                 }
                 return null;
             }
-            Field field = type.findField(name);
+            OtlpField field = type.findField(name);
             JsonToken value = parser.nextToken();
             if (field == null || value == JsonToken.VALUE_NULL) {
                 parser.skipChildren();

@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.Json;
 import io.seqstore.common.column.bytes.Timestamps;
-import io.seqstore.rest.otlp.Field.MessageType;
 import io.seqstore.rest.otlp.LogsRequest.Fragment;
 import io.seqstore.rest.otlp.LogsRequest.Scope;
+import io.seqstore.rest.otlp.OtlpField.MessageType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -105,7 +105,7 @@ final class LogsDecoder {
         List<Scope> scopes = new ArrayList<>();
         resource.clear();
         reader.enterMessage();
-        for (Field field; (field = reader.nextField(MessageType.RESOURCE_LOGS_MESSAGE)) != null; ) {
+        for (OtlpField field; (field = reader.nextField(MessageType.RESOURCE_LOGS_MESSAGE)) != null; ) {
             switch (field) {
                 case RESOURCE -> resource.readMessage(MessageType.RESOURCE_MESSAGE);
                 case SCOPE_LOGS -> decodeScopeLogs(scopes);
@@ -130,7 +130,7 @@ final class LogsDecoder {
         int earlierRecordCount = records.size();
         scope.clear();
         reader.enterMessage();
-        for (Field field; (field = reader.nextField(MessageType.SCOPE_LOGS_MESSAGE)) != null; ) {
+        for (OtlpField field; (field = reader.nextField(MessageType.SCOPE_LOGS_MESSAGE)) != null; ) {
             switch (field) {
                 case SCOPE -> scope.readMessage(MessageType.SCOPE_MESSAGE);
                 case LOG_RECORDS -> decodeRecord(result);
@@ -158,7 +158,7 @@ final class LogsDecoder {
         spanId.truncate(0);
         eventName.truncate(0);
         reader.enterMessage();
-        for (Field field; (field = reader.nextField(MessageType.LOG_RECORD)) != null; ) {
+        for (OtlpField field; (field = reader.nextField(MessageType.LOG_RECORD)) != null; ) {
             switch (field) {
                 case TIME_UNIX_NANO -> timeNanos = reader.readInteger();
                 case OBSERVED_TIME_UNIX_NANO -> observedTimeNanos = reader.readInteger();
@@ -242,8 +242,8 @@ final class LogsDecoder {
             droppedCount = 0;
         }
 
-        void readField(Field field) throws IOException {
-            if (field == Field.DROPPED_ATTRIBUTES_COUNT) {
+        void readField(OtlpField field) throws IOException {
+            if (field == OtlpField.DROPPED_ATTRIBUTES_COUNT) {
                 droppedCount = reader.readInteger();
                 return;
             }
@@ -305,7 +305,7 @@ final class LogsDecoder {
 
         void readMessage(MessageType type) throws IOException {
             reader.enterMessage();
-            for (Field field; (field = reader.nextField(type)) != null; ) {
+            for (OtlpField field; (field = reader.nextField(type)) != null; ) {
                 switch (field) {
                     case NAME -> reader.copyString(name.truncate(0));
                     case VERSION -> reader.copyString(version.truncate(0));

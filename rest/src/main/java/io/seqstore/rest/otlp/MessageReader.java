@@ -15,7 +15,7 @@ sealed interface MessageReader permits ProtobufReader, JsonReader {
      * @return null at the end of that message, which is thereby left
      */
     @Nullable
-    Field nextField(Field.MessageType type) throws IOException;
+    OtlpField nextField(OtlpField.MessageType type) throws IOException;
 
     void enterMessage() throws IOException;
 

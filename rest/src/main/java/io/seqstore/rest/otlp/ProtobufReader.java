@@ -20,9 +20,9 @@ final class ProtobufReader implements MessageReader {
     }
 
     @Override
-    public @Nullable Field nextField(Field.MessageType type) throws IOException {
+    public @Nullable OtlpField nextField(OtlpField.MessageType type) throws IOException {
         for (int tag = input.readTag(); tag != 0; tag = input.readTag()) {
-            Field field = type.findField(tag);
+            OtlpField field = type.findField(tag);
             if (field != null) {
                 return field;
             }

@@ -2,7 +2,7 @@ package io.seqstore.rest.otlp;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import io.seqstore.rest.otlp.Field.MessageType;
+import io.seqstore.rest.otlp.OtlpField.MessageType;
 import java.io.IOException;
 
 /** Converts {@code AnyValue} and {@code KeyValue} messages to plain JSON. */
@@ -24,7 +24,7 @@ record ValueDecoder(MessageReader reader) {
         int start = output.getLength();
         Shape shape = Shape.NULL;
         reader.enterMessage();
-        for (Field field; (field = reader.nextField(MessageType.ANY_VALUE)) != null; ) {
+        for (OtlpField field; (field = reader.nextField(MessageType.ANY_VALUE)) != null; ) {
             // The last alternative applies.
             output.truncate(start);
             shape = Shape.SCALAR;
@@ -70,8 +70,8 @@ record ValueDecoder(MessageReader reader) {
         int start = output.getLength();
         int valueStart = start;
         reader.enterMessage();
-        for (Field field; (field = reader.nextField(MessageType.KEY_VALUE)) != null; ) {
-            if (field == Field.VALUE) {
+        for (OtlpField field; (field = reader.nextField(MessageType.KEY_VALUE)) != null; ) {
+            if (field == OtlpField.VALUE) {
                 appendValue(output.truncate(valueStart));
             } else if (valueStart > start) {
                 throw new IOException("an attribute has more than one [key]");

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -24,6 +25,7 @@ import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.fetch.RawJson;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -34,7 +36,6 @@ import org.apache.lucene.util.BytesRef;
 
 /** {@code _async_search}. A search is a background task of the node that received it, and any node forwards the requests for its id there. */
 record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocking searchHandler) {
-    private static final int MESSAGE_TYPE = 243;
     private static final String WAIT_PARAMETER = "wait_for_completion_timeout";
     private static final Duration DEFAULT_KEEP_ALIVE = Duration.ofDays(5);
     private static final Duration MAX_WAIT = Duration.ofMinutes(5);
@@ -102,7 +103,7 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
     }
 
     void register(Router router) {
-        node.getTransport().registerHandler(MESSAGE_TYPE, this::handleMessage);
+        node.getTransport().registerHandler(MessageTypes.ASYNC_SEARCH, this::handleMessage);
         SearchEndpoints.addSearchRoute(router, "POST", "/_async_search", "/{index}/_async_search")
                 .acceptParameters(WAIT_PARAMETER, "keep_alive", "keep_on_completion")
                 .handleBlocking(this::submitSearch);
@@ -125,7 +126,7 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
         long waitMillis = parseWaitMillis(request, Duration.ofSeconds(1));
         boolean keepsResult = request.getBooleanParameter("keep_on_completion", false);
         boolean hasTypedKeys = request.getBooleanParameter("typed_keys", false);
-        BackgroundTasks.Entry entry = tasks.startTask(TaskAction.SEARCH, request, searchHandler);
+        BackgroundTasks.Entry entry = tasks.startTask(TaskAction.SEARCH, request, node.getMetadata(), searchHandler);
         CompletableFuture<?> wait = waitForResult(entry, waitMillis);
         request.addDisconnectListener(() -> wait.complete(null));
         wait.join();
@@ -174,11 +175,12 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
                 .writeString(request.getAuthorizer().describeCaller())
                 .writeVarLong(waitMillis)
                 .writeVarLong(parseKeepAlive(request, Duration.ZERO).toMillis());
+        request.getAuthorizer().createConditions(node.getMetadata()).writeTo(message);
         WireReader response = node.getTransport()
                 .request(
                         member.getAddress(),
                         Lane.SEARCH,
-                        MESSAGE_TYPE,
+                        MessageTypes.ASYNC_SEARCH,
                         message,
                         TRANSFER_TIMEOUT.plusMillis(waitMillis))
                 .join();
@@ -195,7 +197,11 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
         String caller = reader.readString();
         long waitMillis = reader.readVarLong();
         long keepAliveMillis = reader.readVarLong();
-        if (entry == null || entry.task.action() != TaskAction.SEARCH || !entry.isOwnedBy(caller)) {
+        EntryConditions credentialVersions = EntryConditions.readFrom(reader);
+        if (entry == null
+                || entry.task.action() != TaskAction.SEARCH
+                || !entry.isOwnedBy(caller)
+                || (operation != Operation.DELETE && !entry.wasAuthorizedBy(credentialVersions))) {
             throw createMissingError();
         }
         if (operation == Operation.DELETE) {
@@ -221,7 +227,7 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
         return new StoreException(
                 404,
                 "resource_not_found_exception",
-                "the async search has expired, was deleted, belongs to another caller, or its node has restarted");
+                "the async search has expired, was deleted, belongs to another caller, precedes a change of its user or roles, or its node has restarted");
     }
 
     /** Returns the JSON of {@code _shards}, which precedes the hits. */

@@ -14,10 +14,12 @@ import io.seqstore.common.batch.VersionType;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.name.IndexResolver;
+import io.seqstore.node.catalog.transaction.CommitGuard;
 import io.seqstore.node.search.DistributedSearch;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
@@ -31,8 +33,8 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.http.TaskAction;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -115,15 +117,16 @@ record DeleteByQueryEndpoint(
         if (waitsForCompletion) {
             return runDeletion(request, deletion, searchRequest, refreshes);
         }
-        FeatureLevels.requireLevel(
-                catalog.getMetadataAccess().getMetadata(), Release.FEATURE_LEVEL_0_4_0, "[wait_for_completion=false]");
-        BackgroundTasks.Entry entry = backgroundTasks.startTask(TaskAction.DELETE_BY_QUERY, request, detached -> {
-            // The parsed query outlives the reservation of its request.
-            detached.getBody()
-                    .reserveOverhead((long) Json.TREE_BYTES_PER_JSON_BYTE
-                            * detached.getBody().getLength());
-            return runDeletion(detached, deletion, searchRequest, refreshes);
-        });
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+        FeatureLevels.requireLevel(metadata, Release.FEATURE_LEVEL_0_4_0, "[wait_for_completion=false]");
+        BackgroundTasks.Entry entry =
+                backgroundTasks.startTask(TaskAction.DELETE_BY_QUERY, request, metadata, detached -> {
+                    // The parsed query outlives the reservation of its request.
+                    detached.getBody()
+                            .reserveOverhead((long) Json.TREE_BYTES_PER_JSON_BYTE
+                                    * detached.getBody().getLength());
+                    return runDeletion(detached, deletion, searchRequest, refreshes);
+                });
         backgroundTasks.retainTask(entry, RESULT_KEEP_ALIVE);
         return RestResponse.ofJson(Json.MAPPER.createObjectNode().put("task", nodeName + ":" + entry.task.id()));
     }
@@ -133,7 +136,7 @@ record DeleteByQueryEndpoint(
             throws IOException, InterruptedException {
         request.addCancellationListener(deletion::cancel);
         try {
-            deletion.deleteMatches(searchRequest);
+            deletion.deleteMatches(searchRequest, request.getAuthorizer());
             if (refreshes) {
                 service.refreshShards(deletion.changedShards).join();
             }
@@ -177,7 +180,8 @@ record DeleteByQueryEndpoint(
             }
         }
 
-        void deleteMatches(SearchRequest request) throws IOException, InterruptedException {
+        /** Stops before the next batch once the credential of {@code guard} has changed. */
+        void deleteMatches(SearchRequest request, CommitGuard guard) throws IOException, InterruptedException {
             Map<String, IndexMetadata> indices =
                     request.indices().stream().collect(Collectors.toMap(IndexMetadata::name, index -> index));
             try (DistributedSearch search = service.openSearch(request)) {
@@ -187,6 +191,7 @@ record DeleteByQueryEndpoint(
                     if (hits.isEmpty() || isCancelled) {
                         break;
                     }
+                    guard.requireValid(catalog.getMetadataAccess().getMetadata());
                     // The rest of the page replaces the hits that turn out to conflict.
                     int hitCount = (int) Math.min(hits.size(), maxDeletedCount - deletedCount);
                     deleteHits(hits.subList(0, hitCount), indices);

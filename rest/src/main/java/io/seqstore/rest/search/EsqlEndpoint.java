@@ -9,11 +9,11 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexOptions;
-import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.name.IndexOptions;
+import io.seqstore.node.catalog.name.IndexResolver;
 import io.seqstore.node.esql.EsqlQuery;
 import io.seqstore.node.esql.ResultTable;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
@@ -21,9 +21,9 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.http.TaskAction;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.mapping.MappedFields;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -91,8 +91,8 @@ record EsqlEndpoint(SearchService service, Catalog catalog) {
                                     IndexOptions.parse(targets.parameters()),
                                     targets.request()::isIndexAllowed)
                             .resolveIndices(targets.parameters().apply("index")).stream()
-                                    .map(index ->
-                                            new EsqlQuery.IndexFields(index, FieldCatalogs.getCatalog(metadata, index)))
+                                    .map(index -> new EsqlQuery.IndexFields(
+                                            index, MappedFieldsReader.getCatalog(metadata, index)))
                                     .toList();
                 } catch (StoreException _) {
                     // The error counts only if the confirmed metadata causes it too.
@@ -103,7 +103,7 @@ record EsqlEndpoint(SearchService service, Catalog catalog) {
             @Override
             public List<EsqlQuery.IndexFields> collectFields() {
                 List<IndexMetadata> indices = targets.resolveIndicesIgnoringFilters();
-                Map<String, FieldCatalog> catalogs = service.collectFieldCatalogs(indices);
+                Map<String, MappedFields> catalogs = service.collectFieldCatalogs(indices);
                 return indices.stream()
                         .map(index -> new EsqlQuery.IndexFields(index, requireNonNull(catalogs.get(index.name()))))
                         .toList();

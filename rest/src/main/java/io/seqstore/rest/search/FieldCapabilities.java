@@ -3,8 +3,8 @@ package io.seqstore.rest.search;
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.mapping.DynamicField;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -35,7 +35,7 @@ final class FieldCapabilities {
     }
 
     private final List<String> indexNames;
-    private final List<FieldCatalog> catalogs;
+    private final List<MappedFields> catalogs;
     private final List<String> patterns;
     private final SortedMap<String, Map<String, Capability>> typesByField = new TreeMap<>();
 
@@ -48,7 +48,7 @@ final class FieldCapabilities {
     private final Map<String, BitSet> fieldPaths = new HashMap<>();
 
     /** @param memoryReserver receives the size of what is about to be allocated */
-    FieldCapabilities(Map<String, FieldCatalog> catalogsByIndex, List<String> patterns, LongConsumer memoryReserver) {
+    FieldCapabilities(Map<String, MappedFields> catalogsByIndex, List<String> patterns, LongConsumer memoryReserver) {
         this.indexNames = List.copyOf(catalogsByIndex.keySet());
         this.catalogs = List.copyOf(catalogsByIndex.values());
         this.patterns = patterns;
@@ -61,7 +61,7 @@ final class FieldCapabilities {
     /** Returns the searchable fields that no index has as a dynamic field. Only those can have had no value. */
     List<String> listMappedFields() {
         return typesByField.entrySet().stream()
-                .filter(field -> !FieldCatalog.isMetadataName(field.getKey())
+                .filter(field -> !MappedFields.isMetadataName(field.getKey())
                         && !dynamicNames.contains(field.getKey())
                         && field.getValue().values().stream().allMatch(capability -> capability.searchable))
                 .map(Map.Entry::getKey)
@@ -148,7 +148,7 @@ final class FieldCapabilities {
 
     private void addAliases() {
         for (int number = 0; number < catalogs.size(); number++) {
-            FieldCatalog catalog = catalogs.get(number);
+            MappedFields catalog = catalogs.get(number);
             BitSet index = new BitSet();
             index.set(number);
             for (String alias : catalog.listAliasNames()) {
@@ -217,7 +217,7 @@ final class FieldCapabilities {
             Capability capability = entry.getValue();
             generator.writeObjectFieldStart(entry.getKey());
             generator.writeStringField("type", entry.getKey());
-            generator.writeBooleanField("metadata_field", FieldCatalog.isMetadataName(name));
+            generator.writeBooleanField("metadata_field", MappedFields.isMetadataName(name));
             generator.writeBooleanField("searchable", capability.searchable);
             generator.writeBooleanField("aggregatable", capability.aggregatable);
             if (capabilities.size() > 1) {

@@ -6,16 +6,16 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexNames;
-import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.name.IndexNames;
+import io.seqstore.node.catalog.name.IndexOptions;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -46,7 +46,7 @@ record FieldCapabilitiesEndpoint(SearchService service, Catalog catalog) {
         }
         List<String> types = request.getListParameter("types");
         List<IndexMetadata> indices = new SearchTargets(catalog, request).resolveIndicesIgnoringFilters();
-        Map<String, FieldCatalog> catalogs = service.collectFieldCatalogs(
+        Map<String, MappedFields> catalogs = service.collectFieldCatalogs(
                 indexFilter == null ? indices : filterIndices(indices, indexFilter, request));
         boolean includesUnmapped = request.getBooleanParameter("include_unmapped", false);
         FieldCapabilities capabilities = new FieldCapabilities(

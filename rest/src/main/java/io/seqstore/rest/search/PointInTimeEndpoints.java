@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexResolver;
+import io.seqstore.node.catalog.name.IndexResolver;
 import io.seqstore.node.search.PointInTime;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
@@ -12,8 +12,8 @@ import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.http.TaskAction;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.task.SearchTask;
 import java.time.Duration;
 
 /** {@code _pit}. Every use of a point in time requires the privilege to read its indices. */

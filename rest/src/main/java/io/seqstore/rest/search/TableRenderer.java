@@ -8,7 +8,7 @@ import io.seqstore.node.esql.ResultTable;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.search.fetch.RawJson;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -7,7 +7,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexOptions;
+import io.seqstore.node.catalog.name.IndexOptions;
 import io.seqstore.node.search.SearchResult;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.node.search.TailSearch;
@@ -17,8 +17,8 @@ import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.http.TaskAction;
 import io.seqstore.search.fetch.RawJson;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -64,10 +64,13 @@ record TailEndpoint(SearchService service, Catalog catalog) {
                 SearchResult result = new SearchTargets(catalog, request)
                         .executeSearch(service, tail.createBody(options, timeField), null, task);
                 TailSearch.Page page = tail.createPage(result, size, getMetadata());
-                if (!page.hits().isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
+                if (!page.hits().isEmpty() || (!page.hasMore() && System.nanoTime() - deadlineNanos >= 0)) {
                     return SearchEndpoints.createResponse(service, request, renderPage(page, result, task));
                 }
                 cursor = page.cursor();
+                if (page.hasMore()) {
+                    continue;
+                }
             }
             Thread.sleep(Duration.ofNanos(Math.clamp(deadlineNanos - System.nanoTime(), 0, POLL_INTERVAL.toNanos())));
             request.renewAuthorization().join();

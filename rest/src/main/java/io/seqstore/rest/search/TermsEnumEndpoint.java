@@ -6,15 +6,15 @@ import io.seqstore.common.Json;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
-import io.seqstore.node.catalog.IndexOptions;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.catalog.name.IndexOptions;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.node.search.SearchService;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.http.TaskAction;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -88,7 +88,7 @@ record TermsEnumEndpoint(SearchService service, Catalog catalog) {
         ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
         Map<String, List<String>> groups = indices.stream()
                 .collect(Collectors.groupingBy(
-                        index -> FieldCatalogs.getCatalog(metadata, index).getVariants(field).stream()
+                        index -> MappedFieldsReader.getCatalog(metadata, index).getVariants(field).stream()
                                 .findFirst()
                                 .map(mapping -> mapping.normalizeTerm(prefix).utf8ToString())
                                 .orElse(prefix),

@@ -7,7 +7,7 @@ import com.github.benmanes.caffeine.cache.AsyncCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.rest.http.Authorizer;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RequestFilter;
@@ -123,7 +123,11 @@ final class Authenticator implements RequestFilter {
             throw createUserError(SecurityDirectory.ADMIN_USER_NAME);
         }
         return new Caller(
-                SecurityDirectory.ADMIN_USER_NAME, Map.of(Role.SUPERUSER_NAME, Role.SUPERUSER), null, null, null);
+                SecurityDirectory.ADMIN_USER_NAME,
+                Map.of(SecurityRole.SUPERUSER_NAME, SecurityRole.SUPERUSER),
+                null,
+                null,
+                null);
     }
 
     private static StoreException createUserError(String name) {

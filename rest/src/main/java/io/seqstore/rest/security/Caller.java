@@ -27,16 +27,16 @@ import org.jspecify.annotations.Nullable;
  */
 record Caller(
         String name,
-        Map<String, Role> roles,
+        Map<String, SecurityRole> roles,
         @Nullable String secretHash,
         @Nullable String apiKeyId,
-        @Nullable Map<String, Role> limitingRoles)
+        @Nullable Map<String, SecurityRole> limitingRoles)
         implements Authorizer {
     static final Caller ANONYMOUS = new Caller("_anonymous", Map.of(), null, null, null);
     static final String ERROR_TYPE = "security_exception";
 
     static Caller ofUser(ClusterMetadata metadata, String name, SecurityEntries.User user) {
-        Map<String, Role> roles = new LinkedHashMap<>();
+        Map<String, SecurityRole> roles = new LinkedHashMap<>();
         for (String roleName : user.roles()) {
             Optional.ofNullable(SecurityEntries.findRole(metadata, roleName))
                     .ifPresent(role -> roles.put(roleName, role));
@@ -71,7 +71,7 @@ record Caller(
         return isGranted(role -> role.grantsPrivilege(privilege));
     }
 
-    private boolean isGranted(Predicate<Role> grants) {
+    private boolean isGranted(Predicate<SecurityRole> grants) {
         return roles.values().stream().anyMatch(grants)
                 && (limitingRoles == null || limitingRoles.values().stream().anyMatch(grants));
     }

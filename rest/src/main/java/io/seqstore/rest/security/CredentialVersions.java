@@ -12,7 +12,6 @@ import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.FileFormat;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -34,12 +33,14 @@ final class CredentialVersions {
     private static final Logger LOGGER = LoggerFactory.getLogger(CredentialVersions.class);
     private static final String API_KEY_NAME_KIND = "security_api_key_name";
     private static final String API_KEY_OWNER_KIND = "security_api_key_owner";
-    private static final String API_KEY_DELETION_KIND = "security_api_key_deletion";
 
     private final Disk disk;
     private final Path path;
     private final Object fileLock = new Object();
     private final Map<EntryKey, Long> minimumVersions = new ConcurrentHashMap<>();
+    /** Each has exactly one record in {@link #minimumVersions}. */
+    private final Map<String, OwnedKeys> keysByOwner = new ConcurrentHashMap<>();
+
     private String clusterUuid = "";
     /** Announcements up to either version may be missing. */
     private long joinVersion = Long.MAX_VALUE;
@@ -53,8 +54,7 @@ final class CredentialVersions {
             if (disk.exists(path)) {
                 WireReader reader = FileFormat.CLUSTER_STATE.readFile(disk, path);
                 clusterUuid = reader.readString();
-
-                minimumVersions.putAll(EntryConditions.readFrom(reader).versions());
+                EntryConditions.readFrom(reader).versions().forEach(this::addRecord);
             }
         } catch (IOException | CorruptDataException failure) {
             LOGGER.warn("ignoring the unreadable file [{}]: {}", path, failure.toString());
@@ -66,18 +66,19 @@ final class CredentialVersions {
         return new EntryKey(API_KEY_NAME_KIND, name);
     }
 
-    /**
-     * Stand for a deletion of some API keys of {@code owner}. The first outdates the keys that are older than all remaining ones, even
-     * after a loss of metadata. The second outdates all of them on a node whose metadata precedes the deletion.
-     */
-    static List<EntryKey> listApiKeyOwnerKeys(String owner) {
-        return List.of(new EntryKey(API_KEY_OWNER_KIND, owner), new EntryKey(API_KEY_DELETION_KIND, owner));
+    /** Stands for a deletion of some API keys of {@code owner}, and is announced as {@link OwnedKeys}. */
+    static EntryKey getApiKeyOwnerKey(String owner) {
+        return new EntryKey(API_KEY_OWNER_KIND, owner);
     }
 
     /** Returns for each key the version below which an entry differs from that in {@code metadata}. */
     static Map<EntryKey, Long> computeMinimumVersions(ClusterMetadata metadata, Collection<EntryKey> keys) {
         Map<EntryKey, Long> versions = new HashMap<>();
         for (EntryKey key : keys) {
+            if (key.kind().equals(API_KEY_OWNER_KIND)) {
+                versions.put(OwnedKeys.ofMetadata(metadata, key.name()).toRecordKey(), metadata.getVersion());
+                continue;
+            }
             versions.put(
                     key,
                     listEntries(metadata, key)
@@ -104,20 +105,14 @@ final class CredentialVersions {
     }
 
     private static Stream<MetadataEntry> listEntries(ClusterMetadata metadata, EntryKey key) {
-        return key.kind().equals(API_KEY_NAME_KIND) || key.kind().equals(API_KEY_OWNER_KIND)
+        return key.kind().equals(API_KEY_NAME_KIND)
                 ? metadata.getEntries(SecurityEntries.API_KEYS.getKind()).stream()
-                        .filter(entry -> listGroupKeys(metadata, entry).contains(key))
+                        .filter(entry -> getApiKey(metadata, entry).name().equals(key.name()))
                 : Stream.ofNullable(metadata.findEntry(key.kind(), key.name()));
     }
 
-    /** Returns the keys that stand for {@code entry} together with other API keys. */
-    private static List<EntryKey> listGroupKeys(ClusterMetadata metadata, MetadataEntry entry) {
-        SecurityEntries.ApiKey apiKey = requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, entry.name()));
-        List<EntryKey> keys = new ArrayList<>(List.of(getApiKeyNameKey(apiKey.name())));
-        if (apiKey.owner() != null) {
-            keys.addAll(listApiKeyOwnerKeys(apiKey.owner()));
-        }
-        return keys;
+    private static SecurityEntries.ApiKey getApiKey(ClusterMetadata metadata, MetadataEntry entry) {
+        return requireNonNull(SecurityEntries.API_KEYS.findValue(metadata, entry.name()));
     }
 
     /** Forgets the changes of another cluster. */
@@ -125,6 +120,7 @@ final class CredentialVersions {
         if (!clusterUuid.equals(metadata.getClusterUuid())) {
             if (!clusterUuid.isEmpty()) {
                 minimumVersions.clear();
+                keysByOwner.clear();
             }
             clusterUuid = metadata.getClusterUuid();
         }
@@ -143,12 +139,11 @@ final class CredentialVersions {
     boolean isOutdated(ClusterMetadata metadata, EntryKey key) {
         MetadataEntry entry = metadata.findEntry(key.kind(), key.name());
         if (entry != null && key.kind().equals(SecurityEntries.API_KEYS.getKind())) {
-
-            for (EntryKey group : listGroupKeys(metadata, entry)) {
-                long version = group.kind().equals(API_KEY_DELETION_KIND) ? metadata.getVersion() : entry.version();
-                if (version < minimumVersions.getOrDefault(group, 0L)) {
-                    return true;
-                }
+            SecurityEntries.ApiKey apiKey = getApiKey(metadata, entry);
+            OwnedKeys ownedKeys = apiKey.owner() == null ? null : keysByOwner.get(apiKey.owner());
+            if (entry.version() < minimumVersions.getOrDefault(getApiKeyNameKey(apiKey.name()), 0L)
+                    || (ownedKeys != null && ownedKeys.isDeleted(entry.version()))) {
+                return true;
             }
         }
         return (entry == null ? metadata.getVersion() : entry.version()) < minimumVersions.getOrDefault(key, 0L)
@@ -162,14 +157,29 @@ final class CredentialVersions {
     }
 
     synchronized void recordVersions(Map<EntryKey, Long> versions) {
-        versions.forEach((key, version) -> minimumVersions.merge(key, version, Math::max));
+        versions.forEach(this::addRecord);
         if (minimumVersions.size() > MAX_RECORD_COUNT) {
             List<Long> sorted = minimumVersions.values().stream().sorted().toList();
             // The newest announcement is kept whole, because this node is about to confirm it.
             long droppedVersion = Math.min(sorted.get(sorted.size() - MAX_RECORD_COUNT - 1), sorted.getLast() - 1);
             floorVersion = Math.max(floorVersion, droppedVersion);
             minimumVersions.values().removeIf(version -> version <= droppedVersion);
+            keysByOwner.values().removeIf(ownedKeys -> ownedKeys.metadataVersion() <= droppedVersion);
         }
+    }
+
+    private void addRecord(EntryKey key, long version) {
+        if (!key.kind().equals(OwnedKeys.KIND)) {
+            minimumVersions.merge(key, version, Math::max);
+            return;
+        }
+        OwnedKeys announced = OwnedKeys.parseRecord(key, version);
+        OwnedKeys previous = keysByOwner.get(announced.owner());
+        if (previous != null) {
+            minimumVersions.remove(previous.toRecordKey());
+        }
+        OwnedKeys merged = keysByOwner.merge(announced.owner(), announced, OwnedKeys::mergeWith);
+        minimumVersions.put(merged.toRecordKey(), merged.metadataVersion());
     }
 
     /** Returns the changes after {@code metadataVersion}, or null if some may be missing. */

@@ -7,7 +7,7 @@ import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.rest.http.Privilege;
 import io.seqstore.rest.http.RestRequest;
 import io.seqstore.rest.security.SecurityEntries.ApiKey;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -69,12 +69,12 @@ record KeySelector(
                 keys.add(CredentialVersions.getApiKeyNameKey(name));
             }
             if (username != null) {
-                keys.addAll(CredentialVersions.listApiKeyOwnerKeys(username));
+                keys.add(CredentialVersions.getApiKeyOwnerKey(username));
             }
         }
         // A key that has deleted itself cannot repeat the request.
         if ((selectsOwnKeys || !managesAllKeys) && caller.apiKeyId() == null) {
-            keys.addAll(CredentialVersions.listApiKeyOwnerKeys(caller.name()));
+            keys.add(CredentialVersions.getApiKeyOwnerKey(caller.name()));
         }
         return keys;
     }

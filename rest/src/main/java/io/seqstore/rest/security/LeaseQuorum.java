@@ -5,7 +5,7 @@ import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.controller.state.RemovedNodes;
-import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.transaction.EntryType;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;

@@ -5,7 +5,7 @@ import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.Node;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.rest.http.RequestFilter;
 import io.seqstore.transport.TransportTls;
 import java.io.IOException;

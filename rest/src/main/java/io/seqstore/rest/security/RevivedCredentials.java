@@ -8,7 +8,7 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.controller.state.Command;
-import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.transaction.EntryType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;

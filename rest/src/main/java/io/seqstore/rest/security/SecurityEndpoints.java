@@ -17,8 +17,8 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.settings.Quantities;
-import io.seqstore.node.catalog.EntryType;
-import io.seqstore.node.catalog.MetadataAccess;
+import io.seqstore.node.catalog.transaction.EntryType;
+import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.rest.http.LargeResponses;
 import io.seqstore.rest.http.Listings;
 import io.seqstore.rest.http.Privilege;
@@ -27,7 +27,7 @@ import io.seqstore.rest.http.RestResponse;
 import io.seqstore.rest.http.Router;
 import io.seqstore.rest.security.SecurityEntries.ApiKey;
 import io.seqstore.rest.security.SecurityEntries.User;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.Base64;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -90,7 +90,11 @@ public final class SecurityEndpoints {
                 request -> listEntries(request, ROLES, (_, role) -> renderRole(role)),
                 ROLE_PATH,
                 "/_security/role");
-        addRoute(router, "DELETE", request -> deleteEntry(ROLES, parseName(request, Role.SUPERUSER_NAME)), ROLE_PATH);
+        addRoute(
+                router,
+                "DELETE",
+                request -> deleteEntry(ROLES, parseName(request, SecurityRole.SUPERUSER_NAME)),
+                ROLE_PATH);
         addRoute(router, "PUT,POST", this::createApiKey, API_KEY_PATH);
         addRoute(router, "GET", request -> listApiKeys(request), API_KEY_PATH);
         addRoute(router, "DELETE", this::invalidateApiKeys, API_KEY_PATH);
@@ -156,8 +160,8 @@ public final class SecurityEndpoints {
     }
 
     private RestResponse putRole(RestRequest request) {
-        Role role = Role.parseRole(request.parseJsonBody());
-        String name = parseName(request, Role.SUPERUSER_NAME);
+        SecurityRole role = SecurityRole.parseRole(request.parseJsonBody());
+        String name = parseName(request, SecurityRole.SUPERUSER_NAME);
         boolean existed = updateEntry(ROLES, name, (metadata, _) -> {
             role.requireFeatureLevel(metadata);
             return Optional.of(role);
@@ -171,8 +175,9 @@ public final class SecurityEndpoints {
         ObjectNode body = request.parseJsonBody();
         JsonFields fields =
                 JsonFields.ofSupportedKeys("api_key", body, "name", "expiration", "role_descriptors", "metadata");
-        Map<String, Role> roles = new LinkedHashMap<>();
-        body.path("role_descriptors").forEachEntry((name, descriptor) -> roles.put(name, Role.parseRole(descriptor)));
+        Map<String, SecurityRole> roles = new LinkedHashMap<>();
+        body.path("role_descriptors")
+                .forEachEntry((name, descriptor) -> roles.put(name, SecurityRole.parseRole(descriptor)));
         Caller caller = getCaller(request);
         boolean isLimited = !caller.hasPrivilege(Privilege.CLUSTER_MANAGE_SECURITY);
         if (isLimited && caller.apiKeyId() != null) {
@@ -330,7 +335,7 @@ public final class SecurityEndpoints {
                 .put("authentication_type", caller.apiKeyId() == null ? "realm" : "api_key");
     }
 
-    private static ObjectNode renderRole(Role role) {
+    private static ObjectNode renderRole(SecurityRole role) {
         return Json.MAPPER
                 .<ObjectNode>valueToTree(role)
                 .putPOJO("applications", List.of())

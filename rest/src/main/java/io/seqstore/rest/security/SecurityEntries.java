@@ -6,9 +6,9 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.catalog.EntryType;
-import io.seqstore.node.catalog.IndexDefinition;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.node.catalog.transaction.EntryType;
+import io.seqstore.search.json.JsonFields;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** The users, roles and API keys in the cluster metadata. */
 final class SecurityEntries {
     static final EntryType<User> USERS = new EntryType<>("security_user", User.class);
-    static final EntryType<Role> ROLES = new EntryType<>("security_role", Role.class);
+    static final EntryType<SecurityRole> ROLES = new EntryType<>("security_role", SecurityRole.class);
     static final EntryType<ApiKey> API_KEYS = new EntryType<>("security_api_key", ApiKey.class);
 
     private static final int MAX_METADATA_LENGTH = 16 * 1024;
@@ -47,10 +47,10 @@ final class SecurityEntries {
             String secretHash,
             long creationMillis,
             @Nullable Long expirationMillis,
-            Map<String, Role> roles,
+            Map<String, SecurityRole> roles,
             @Nullable JsonNode metadata,
             @Nullable String owner,
-            @Nullable Map<String, Role> ownerRoles) {}
+            @Nullable Map<String, SecurityRole> ownerRoles) {}
 
     private SecurityEntries() {}
 
@@ -63,7 +63,7 @@ final class SecurityEntries {
         return metadata.isEmpty() ? null : metadata;
     }
 
-    static @Nullable Role findRole(ClusterMetadata metadata, String name) {
-        return name.equals(Role.SUPERUSER_NAME) ? Role.SUPERUSER : ROLES.findValue(metadata, name);
+    static @Nullable SecurityRole findRole(ClusterMetadata metadata, String name) {
+        return name.equals(SecurityRole.SUPERUSER_NAME) ? SecurityRole.SUPERUSER : ROLES.findValue(metadata, name);
     }
 }

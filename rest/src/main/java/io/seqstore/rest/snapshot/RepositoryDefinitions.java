@@ -5,7 +5,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.node.snapshot.blob.BlobStores;
 import io.seqstore.node.snapshot.blob.S3Location;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.Objects;
 
 /** Converts between the JSON of a repository and its location. */

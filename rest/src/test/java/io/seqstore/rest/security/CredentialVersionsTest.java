@@ -93,18 +93,38 @@ class CredentialVersionsTest {
         MetadataEntry foreign = createOwnedKey("foreign", 3, "other");
         ClusterMetadata current = createMetadata("uuid", 13, kept, foreign);
 
-        versions.recordVersions(
-                CredentialVersions.computeMinimumVersions(current, CredentialVersions.listApiKeyOwnerKeys("tenant")));
+        announceOwnedKeys(current);
 
         ClusterMetadata stale = createMetadata("uuid", 10, older, kept, newer, foreign);
-        ClusterMetadata recovered = createMetadata("uuid", 10_000, older, kept, foreign);
+        ClusterMetadata recovered = createMetadata("uuid", 10_000, older, kept, newer, foreign);
         assertThat(List.of(older, kept, newer, foreign))
                 .filteredOn(key -> versions.isOutdated(stale, key.key()))
-                .containsExactly(older, kept, newer);
-        assertThat(List.of(older, kept, foreign))
+                .containsExactly(older, newer);
+        assertThat(List.of(older, kept, newer, foreign))
                 .filteredOn(key -> versions.isOutdated(recovered, key.key()))
-                .containsExactly(older);
+                .containsExactly(older, newer);
         assertThat(List.of(kept, foreign)).noneMatch(key -> versions.isOutdated(current, key.key()));
+    }
+
+    @Test
+    void keepsOneRecordWithEveryDeletionOfAnOwner() throws IOException {
+        MetadataEntry kept = createOwnedKey("kept", 4, "tenant");
+        MetadataEntry revived = createOwnedKey("revived", 5, "tenant");
+        MetadataEntry deleted = createOwnedKey("deleted", 6, "tenant");
+        MetadataEntry created = createOwnedKey("created", 9_000, "tenant");
+
+        announceOwnedKeys(createMetadata("uuid", 13, kept, deleted));
+        announceOwnedKeys(createMetadata("uuid", 10_000, kept, revived, created));
+        // A delayed announcement.
+        announceOwnedKeys(createMetadata("uuid", 11, kept, revived, deleted));
+
+        assertThat(versions.findVersionsAfter(10)).hasSize(1);
+        versions.persistVersions();
+        ClusterMetadata recovered = createMetadata("uuid", 20_000, kept, revived, deleted, created);
+        CredentialVersions restarted = reopenVersions(recovered);
+        assertThat(List.of(kept, revived, deleted, created))
+                .filteredOn(key -> restarted.isOutdated(recovered, key.key()))
+                .containsExactly(revived, deleted);
     }
 
     @Test
@@ -116,6 +136,11 @@ class CredentialVersionsTest {
                 .map(json -> versions.isOutdated(
                         createMetadata("uuid", 10_000, new MetadataEntry(USER, 10_000, json)), USER))
                 .containsExactly(true, true, false, false);
+    }
+
+    private void announceOwnedKeys(ClusterMetadata metadata) {
+        versions.recordVersions(CredentialVersions.computeMinimumVersions(
+                metadata, List.of(CredentialVersions.getApiKeyOwnerKey("tenant"))));
     }
 
     private CredentialVersions reopenVersions(ClusterMetadata firstMetadata) {

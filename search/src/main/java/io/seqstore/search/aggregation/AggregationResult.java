@@ -3,8 +3,8 @@ package io.seqstore.search.aggregation;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.FieldTypes;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.FieldTypes;
 import java.io.IOException;
 import java.util.List;
 

@@ -5,10 +5,10 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.search.aggregation.pipeline.BucketPath;
 import io.seqstore.search.aggregation.pipeline.PathScope;
-import io.seqstore.search.aggregation.pipeline.Pipeline;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.QueryParser;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.aggregation.pipeline.PipelineAggregation;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.query.parse.QueryParser;
+import io.seqstore.search.task.SearchTask;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
@@ -29,10 +29,10 @@ public final class Aggregations {
 
     static final Aggregations NONE = new Aggregations(List.of(), List.of());
 
-    private final List<Pipeline> pipelines;
+    private final List<PipelineAggregation> pipelines;
     private final boolean hasPipelines;
 
-    private Aggregations(List<Entry> entries, List<Pipeline> pipelines) {
+    private Aggregations(List<Entry> entries, List<PipelineAggregation> pipelines) {
         this.entries = entries;
         this.pipelines = pipelines;
         this.hasPipelines = !pipelines.isEmpty() || entries.stream().anyMatch(entry -> entry.children.hasPipelines);
@@ -67,7 +67,7 @@ public final class Aggregations {
             return NONE;
         }
         List<Entry> entries = new ArrayList<>();
-        List<Pipeline> pipelines = new ArrayList<>();
+        List<PipelineAggregation> pipelines = new ArrayList<>();
         for (String name : new JsonFields("aggregations", definitions).getUnreadKeys()) {
             JsonFields definition = new JsonFields(name, definitions.get(name));
             JsonNode meta = definition.getNode("meta");
@@ -83,9 +83,10 @@ public final class Aggregations {
                     new Parent(type, type.equals("date_histogram") ? body : parent.dateHistogram),
                     queryParser,
                     parsed);
-            if (Pipeline.isPipelineType(type)) {
+            if (PipelineAggregation.isPipelineType(type)) {
                 requireNoChildren(type, children);
-                pipelines.add(Pipeline.parse(name, type, body, meta, parent.type, PathScope.ofBucket(definitions)));
+                pipelines.add(PipelineAggregation.parse(
+                        name, type, body, meta, parent.type, PathScope.ofBucket(definitions)));
             } else {
                 entries.add(
                         new Entry(name, parseAggregation(type, body, parent, children, queryParser), meta, children));
@@ -96,7 +97,7 @@ public final class Aggregations {
                         "the request has more than the limit of [" + MAX_AGGREGATION_COUNT + "] aggregations");
             }
         }
-        return new Aggregations(entries, Pipeline.orderByDependency(pipelines));
+        return new Aggregations(entries, PipelineAggregation.orderByDependency(pipelines));
     }
 
     private static Aggregation parseAggregation(

@@ -1,7 +1,7 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
+import io.seqstore.search.value.DocumentBatch;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 

@@ -5,14 +5,14 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -108,7 +108,7 @@ final class AutoDateHistogramAggregation implements Aggregation {
     private final class SegmentAggregator implements Aggregator {
         private final AggregationContext context;
         private final ValueSource source;
-        private final Column column;
+        private final ValueColumn column;
         private final Map<Integer, Aggregator> aggregatorsByUnit = new TreeMap<>();
 
         /** By segment ordinal, the aggregator that needs the segment in the current pass. */
@@ -119,7 +119,7 @@ final class AutoDateHistogramAggregation implements Aggregation {
         SegmentAggregator(AggregationContext context) throws IOException {
             this.context = context;
             source = histograms.getFirst().options.resolveNumbers(context, ValueType.DATE);
-            column = new Column(source);
+            column = new ValueColumn(source);
         }
 
         @Override

@@ -2,7 +2,7 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.util.List;
 

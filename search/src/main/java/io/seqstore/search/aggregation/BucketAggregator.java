@@ -2,8 +2,8 @@ package io.seqstore.search.aggregation;
 
 import com.carrotsearch.hppc.IntArrayList;
 import com.carrotsearch.hppc.LongIntHashMap;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.ValueColumn;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.stream.IntStream;
@@ -130,7 +130,7 @@ abstract class BucketAggregator implements Aggregator {
     }
 
     /** As {@link #addDocument} for each value that {@code column} has read, in one short loop per step. It overwrites {@code keys}. */
-    final void addDocuments(DocumentBatch batch, Column column, int[] keys, int valueCount) throws IOException {
+    final void addDocuments(DocumentBatch batch, ValueColumn column, int[] keys, int valueCount) throws IOException {
         int[] positions = column.positions;
         int[] buckets = keys;
         if (!topLevel) {
@@ -163,7 +163,7 @@ abstract class BucketAggregator implements Aggregator {
     /** Passes the document of each value that {@code column} has read to the sub-aggregators. */
     private void forwardDocuments(
             DocumentBatch batch,
-            Column column,
+            ValueColumn column,
             int[] buckets,
             int valueCount,
             boolean mayHaveNoKey,

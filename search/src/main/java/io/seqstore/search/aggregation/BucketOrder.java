@@ -2,8 +2,8 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.value.TypedValue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

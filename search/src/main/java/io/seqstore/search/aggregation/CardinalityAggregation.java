@@ -3,14 +3,14 @@ package io.seqstore.search.aggregation;
 import com.dynatrace.hash4j.hashing.Hasher64;
 import com.dynatrace.hash4j.hashing.Hashing;
 import io.seqstore.common.wire.WireReader;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.FieldTypes;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.FieldTypes;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.List;
 import org.apache.lucene.index.LeafReaderContext;
@@ -35,7 +35,7 @@ final class CardinalityAggregation implements Aggregation {
         ValueSource source = options.resolveValues(context);
         ValueType type = source.getType();
         boolean hasSignedType = hasSignedType(source, context.getShard().getFieldTypes());
-        return new MetricAggregator<Result>(context, topLevel, Column.ofExactValues(source), Result::new) {
+        return new MetricAggregator<Result>(context, topLevel, ValueColumn.ofExactValues(source), Result::new) {
             // 0 stands for a hash that is not computed yet.
             private long[] hashesByOrdinal = new long[0];
 

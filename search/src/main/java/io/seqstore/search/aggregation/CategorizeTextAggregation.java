@@ -10,16 +10,20 @@ import io.seqstore.search.fetch.SourceValues;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.index.segment.SourceTexts;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.mapping.FieldKind;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.DocumentBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.index.LeafReaderContext;
 import org.jspecify.annotations.Nullable;
@@ -73,6 +77,7 @@ final class CategorizeTextAggregation implements Aggregation {
         private final @Nullable IntIntHashMap assignedKeys;
 
         private @Nullable LeafReaderContext segment;
+        private @Nullable SourceTexts column;
 
         CategoryAggregator(AggregationContext context, boolean topLevel) throws IOException {
             super(CategorizeTextAggregation.this.children, context, topLevel);
@@ -103,16 +108,15 @@ final class CategorizeTextAggregation implements Aggregation {
             IntIntHashMap keys = assignedKeys != null ? assignedKeys : new IntIntHashMap(batch.count);
             int[] documents = Arrays.stream(batch.documents, 0, batch.count)
                     .filter(document -> keys.putIfAbsent(leaf.docBase + document, NO_KEY))
+                    .sorted()
                     .toArray();
             context.reserveBytes(assignedKeys == null ? 0 : 24L * documents.length);
             long[] seqNos = new long[documents.length];
             view.getSeqNos(leaf.reader()).longValues(documents.length, documents, seqNos, -1);
-            for (int next = 0; next < documents.length; ) {
-                for (StoredDocument stored :
-                        StoredDocument.loadChunk(context.documentLoader, seqNos, next, seqNos.length)) {
-                    keys.put(leaf.docBase + documents[next++], categorizeSource(values, stored.source()));
-                }
-            }
+            forEachMessage(
+                    values,
+                    seqNos,
+                    (message, index) -> keys.put(leaf.docBase + documents[index], categorizeMessage(message)));
             for (int position = 0; position < batch.count; position++) {
                 int key = keys.get(leaf.docBase + batch.documents[position]);
                 if (key != NO_KEY) {
@@ -121,12 +125,42 @@ final class CategorizeTextAggregation implements Aggregation {
             }
         }
 
-        /** Of several values, the first counts. */
-        private int categorizeSource(SourceValues reader, byte[] source) throws IOException {
+        /** Passes the first value of each document that has one, with its index in the ascending {@code seqNos}. */
+        private void forEachMessage(SourceValues reader, long[] seqNos, ObjIntConsumer<String> consumer)
+                throws IOException {
+            BitSet readIndices = new BitSet();
+            column = column != null ? column : reader.openColumn();
+            if (column != null) {
+                column.forEachText(seqNos, (message, index) -> {
+                    if (!readIndices.get(index)) {
+                        readIndices.set(index);
+                        consumer.accept(message, index);
+                    }
+                });
+            }
+            // Only loading a document tells whether it lacks the field, or the history lacks the document.
+            int[] indices = IntStream.range(0, seqNos.length)
+                    .filter(index -> !readIndices.get(index))
+                    .toArray();
+            long[] unreadSeqNos =
+                    Arrays.stream(indices).mapToLong(index -> seqNos[index]).toArray();
+            for (int next = 0; next < indices.length; ) {
+                context.getShard().getTask().checkActive();
+                for (StoredDocument stored :
+                        StoredDocument.loadChunk(context.documentLoader, unreadSeqNos, next, indices.length)) {
+                    String message = reader.findFirstText(stored.source(), context.getShard());
+                    if (message != null) {
+                        consumer.accept(message, indices[next]);
+                    }
+                    next++;
+                }
+            }
+        }
+
+        private int categorizeMessage(String message) {
             context.getShard().getTask().checkActive();
-            String message = reader.findFirstText(source, context.getShard());
-            List<String> tokens = message == null ? List.of() : tokenizer.listTokens(message, standardTokenizer);
-            if (message == null || tokens.isEmpty()) {
+            List<String> tokens = tokenizer.listTokens(message, standardTokenizer);
+            if (tokens.isEmpty()) {
                 return NO_KEY;
             }
             int key = categories.addSequence(tokens, tokens.size(), context::reserveBytes);

@@ -1,10 +1,11 @@
 package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.mapping.LinearPattern;
-import io.seqstore.search.query.JsonFields;
 import java.io.IOException;
 import java.io.StringReader;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -67,7 +68,7 @@ final class CategoryTokenizer {
     }
 
     /** @param tokenizer belongs to the calling thread */
-    List<String> listTokens(String message, StandardTokenizer tokenizer) throws IOException {
+    List<String> listTokens(String message, StandardTokenizer tokenizer) {
         String line = message.lines()
                 .filter(text -> text.chars().anyMatch(Character::isLetter))
                 .findFirst()
@@ -86,6 +87,8 @@ final class CategoryTokenizer {
                     tokens.add(term.toString());
                 }
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
         return tokens;
     }

@@ -2,11 +2,11 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.FieldErrors;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;

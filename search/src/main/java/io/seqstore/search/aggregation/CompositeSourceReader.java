@@ -1,10 +1,10 @@
 package io.seqstore.search.aggregation;
 
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +20,7 @@ final class CompositeSourceReader {
     private final CompositeSource source;
     private final AggregationContext context;
     private final ValueType type;
-    private final Column column;
+    private final ValueColumn column;
     private final List<@Nullable TypedValue> documentKeys = new ArrayList<>();
     private int keysPosition;
 
@@ -45,7 +45,7 @@ final class CompositeSourceReader {
         this.source = source;
         this.context = context;
         this.type = values.getType();
-        this.column = source.scale() == null ? Column.ofExactValues(values) : new Column(values);
+        this.column = source.scale() == null ? ValueColumn.ofExactValues(values) : new ValueColumn(values);
         this.isMissingCompetitive = source.includesMissing();
     }
 

@@ -2,7 +2,7 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Quantities;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;

@@ -2,13 +2,13 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.search.index.segment.SegmentCache;
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.ValueBlock;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.ValueBlock;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueFormat;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -31,7 +31,7 @@ final class HistogramAggregator extends BucketAggregator {
 
     private final HistogramAggregation aggregation;
     private final ValueSource source;
-    private final Column column;
+    private final ValueColumn column;
     private final KeyDictionary dictionary;
     private final double hardMinimum;
     private final double hardMaximum;
@@ -47,7 +47,7 @@ final class HistogramAggregator extends BucketAggregator {
         this.aggregation = aggregation;
         this.grid = aggregation.scale.getGrid();
         this.source = aggregation.options.resolveNumbers(context, aggregation.scale.getKeyType());
-        this.column = new Column(source);
+        this.column = new ValueColumn(source);
         this.dictionary = new KeyDictionary(context, aggregation.scale.getKeyType());
         ValueFormat format = aggregation.options.createFormat(source.getFormat());
         this.hardMinimum = format.parseBound(

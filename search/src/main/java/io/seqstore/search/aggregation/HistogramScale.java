@@ -1,8 +1,8 @@
 package io.seqstore.search.aggregation;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.value.ValueType;
 import java.util.concurrent.TimeUnit;
 import org.apache.lucene.util.NumericUtils;
 import org.jspecify.annotations.Nullable;

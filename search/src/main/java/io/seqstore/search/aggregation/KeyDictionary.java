@@ -2,8 +2,8 @@ package io.seqstore.search.aggregation;
 
 import com.carrotsearch.hppc.BitMixer;
 import com.carrotsearch.hppc.LongArrayList;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueType;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -107,8 +107,9 @@ final class KeyDictionary {
         return key;
     }
 
-    boolean containsBytes(BytesRef bytes) {
-        return strings.find(bytes) >= 0;
+    /** Returns a negative number if {@code bytes} has no key. */
+    int findBytes(BytesRef bytes) {
+        return strings.find(bytes);
     }
 
     TypedValue getValue(int key) {

@@ -2,8 +2,8 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.TypedValue;
 import java.util.Collection;
 import java.util.Map;
 

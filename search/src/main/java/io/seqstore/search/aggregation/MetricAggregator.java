@@ -2,10 +2,10 @@ package io.seqstore.search.aggregation;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.search.aggregation.pipeline.ArithmeticScript;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.function.DoubleSupplier;
 import java.util.function.Supplier;
@@ -15,19 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects a metric by passing each run of values with the same parent bucket to that bucket's result. */
 abstract class MetricAggregator<R extends AggregationResult> implements Aggregator {
-    final Column column;
+    final ValueColumn column;
     final BucketStates<R> results;
     private final boolean topLevel;
     private ValueConverter valueConverter = (_, _) -> {};
 
     /** The field without its {@code missing} value, if a script must tell the two apart. */
-    private @Nullable Column storedValues;
+    private @Nullable ValueColumn storedValues;
 
     private interface ValueConverter {
         void convertValues(DocumentBatch batch, int valueCount) throws IOException;
     }
 
-    MetricAggregator(AggregationContext context, boolean topLevel, Column column, Supplier<R> resultFactory) {
+    MetricAggregator(AggregationContext context, boolean topLevel, ValueColumn column, Supplier<R> resultFactory) {
         this.column = column;
         this.results = new BucketStates<>(context, 128, resultFactory);
         this.topLevel = topLevel;
@@ -46,9 +46,9 @@ abstract class MetricAggregator<R extends AggregationResult> implements Aggregat
         DoubleSupplier evaluator = script.createEvaluator(input);
         storedValues = options.missing() == null
                 ? null
-                : new Column(ValueSource.resolve(context.getShard(), options.field(), ValueType.DOUBLE));
+                : new ValueColumn(ValueSource.resolve(context.getShard(), options.field(), ValueType.DOUBLE));
         valueConverter = (batch, valueCount) -> {
-            Column stored = storedValues == null ? column : storedValues;
+            ValueColumn stored = storedValues == null ? column : storedValues;
             int storedCount = storedValues == null ? valueCount : stored.readValues(batch);
             for (int index = 0, storedIndex = 0; index < valueCount; index++) {
                 boolean isStored =

@@ -6,12 +6,12 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueFormat;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.List;
 import java.util.Objects;
@@ -66,7 +66,7 @@ final class PercentilesAggregation implements Aggregation {
     @Override
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) {
         ValueSource source = options.resolveNumbers(context, ValueType.DOUBLE);
-        return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
+        return new MetricAggregator<Result>(context, topLevel, new ValueColumn(source), Result::new) {
             private final ValueType valueType = applyScript(options, source, context);
 
             @Override

@@ -4,15 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.FieldFormat;
-import io.seqstore.search.query.FieldTypes;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.FieldFormat;
+import io.seqstore.search.value.FieldTypes;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueFormat;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -88,7 +88,7 @@ final class RangeAggregation implements Aggregation {
     public Aggregator createAggregator(AggregationContext context, boolean topLevel) throws IOException {
         ValueSource source = options.resolveNumbers(context, unmappedType);
         ValueType type = source.getType();
-        Column column = new Column(source);
+        ValueColumn column = new ValueColumn(source);
         Range[] ranges = (source.isMapped()
                         ? resolveRanges(options.createFormat(selectFormat(source, context)))
                         : List.<Range>of())

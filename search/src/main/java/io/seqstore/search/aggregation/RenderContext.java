@@ -2,11 +2,11 @@ package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.FieldTypes;
-import io.seqstore.search.query.SearchTask;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueFormat;
 import io.seqstore.search.query.sort.DocumentPositions;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.FieldTypes;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueFormat;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.Map;

@@ -2,7 +2,7 @@ package io.seqstore.search.aggregation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.search.query.DocumentBatch;
+import io.seqstore.search.value.DocumentBatch;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.DocIdSetIterator;

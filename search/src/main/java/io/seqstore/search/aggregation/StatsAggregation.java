@@ -4,15 +4,15 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.FieldFormat;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.FieldFormat;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueFormat;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -67,7 +67,7 @@ record StatsAggregation(String type, FieldOptions options, double sigma, double 
                 ? options.resolveValues(context)
                 : options.resolveNumbers(context, ValueType.DOUBLE);
         boolean isExtended = type.equals(EXTENDED_TYPE);
-        return new MetricAggregator<Result>(context, topLevel, new Column(source), Result::new) {
+        return new MetricAggregator<Result>(context, topLevel, new ValueColumn(source), Result::new) {
             private final ValueType valueType = applyScript(options, source, context);
             private final boolean isInteger = valueType == ValueType.LONG || valueType == ValueType.DATE;
 

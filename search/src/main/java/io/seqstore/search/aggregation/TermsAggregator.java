@@ -1,13 +1,14 @@
 package io.seqstore.search.aggregation;
 
+import io.seqstore.search.index.format.FrequentTerms;
 import io.seqstore.search.index.format.MergedTermCounts;
 import io.seqstore.search.index.format.TermCursor;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueFormat;
+import io.seqstore.search.value.ValueSource;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -42,7 +43,7 @@ final class TermsAggregator extends BucketAggregator {
     private final TermsAggregation aggregation;
     private final ValueSource source;
 
-    private final Column column;
+    private final ValueColumn column;
     private final KeyDictionary dictionary;
     private final BitSet excludedKeys = new BitSet();
     private final Predicate<TypedValue> include;
@@ -81,7 +82,7 @@ final class TermsAggregator extends BucketAggregator {
         this.exclude = aggregation.exclude == null
                 ? _ -> false
                 : aggregation.exclude.createPredicate(source, format, context.getShard());
-        this.column = Column.ofExactValues(source);
+        this.column = ValueColumn.ofExactValues(source);
         this.dictionary = new KeyDictionary(context, source.getType());
         context.sliceConditions.add(this::returnsAllKeys);
     }
@@ -91,7 +92,7 @@ final class TermsAggregator extends BucketAggregator {
         if (!source.getType().isBinary()) {
             return false;
         }
-        Column termColumn = Column.ofExactValues(source);
+        ValueColumn termColumn = ValueColumn.ofExactValues(source);
         int maxTermCount = Math.min(aggregation.shardSize - 1, MAX_COMPARED_TERM_COUNT);
         Set<BytesRef> terms = new HashSet<>();
         for (LeafReaderContext segment : context.getShard().getSearcher().getLeafContexts()) {
@@ -180,16 +181,39 @@ final class TermsAggregator extends BucketAggregator {
                 && aggregation.minDocumentCount > 0;
     }
 
+    private void countPendingTerms() throws IOException {
+        if (!pendingTerms.isEmpty() && !countFrequentTerms()) {
+            mergePendingTerms();
+        }
+        pendingTerms.clear();
+    }
+
+    /** Returns false, and has counted nothing, unless the counts are skewed. One extra key shows that buckets were dropped. */
+    private boolean countFrequentTerms() throws IOException {
+        FrequentTerms terms = new FrequentTerms(pendingTerms, term -> {
+            int key = dictionary.findBytes(term);
+            return key < 0 ? 0 : getDocumentCount(0, key);
+        });
+        long minimumCount = terms.listCandidates(aggregation.shardSize + 1);
+        if (minimumCount <= 0) {
+            return false;
+        }
+        for (int key = 0; key < dictionary.getSize(); key++) {
+            if (getDocumentCount(0, key) >= minimumCount) {
+                terms.addCandidate(dictionary.getValue(key).bytes());
+            }
+        }
+        long otherCount = terms.countCandidates(this::countTerm);
+        prunedCount += Math.max(0, otherCount);
+        return otherCount >= 0;
+    }
+
     /**
      * Merges the sorted terms of the pending segments, so most terms are never hashed. A term that only these segments have gets no
      * key if {@code shard_size} lower terms have at least its count.
      */
-    private void countPendingTerms() {
-        if (pendingTerms.isEmpty()) {
-            return;
-        }
+    private void mergePendingTerms() {
         MergedTermCounts terms = new MergedTermCounts(pendingTerms);
-        pendingTerms.clear();
         boolean hasOtherSegments = dictionary.getSize() > 0;
         PriorityQueue<Long> highestCounts = new PriorityQueue<>();
         long maxPrunedCount = 0;
@@ -204,7 +228,7 @@ final class TermsAggregator extends BucketAggregator {
                     highestCounts.remove();
                     maxPrunedCount = highestCounts.element();
                 }
-            } else if (!hasOtherSegments || !dictionary.containsBytes(terms.getTerm())) {
+            } else if (!hasOtherSegments || dictionary.findBytes(terms.getTerm()) < 0) {
                 prunedCount += documentCount;
                 continue;
             }

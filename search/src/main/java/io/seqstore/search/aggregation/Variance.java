@@ -1,7 +1,7 @@
 package io.seqstore.search.aggregation;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import io.seqstore.search.query.ValueFormat;
+import io.seqstore.search.value.ValueFormat;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -2,8 +2,8 @@ package io.seqstore.search.execution;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.FieldTypes;
 import io.seqstore.search.query.sort.Hit;
+import io.seqstore.search.value.FieldTypes;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -84,6 +84,9 @@ final class ShardSearch {
     /** Call in the order of {@link #listSegments}, possibly for only some of them. */
     void collectSegment(LeafReaderContext segment) throws IOException {
         context.getTask().checkActive();
+        if (aggregator == null && fieldCollector != null && !fieldCollector.needsSegment(segment)) {
+            return;
+        }
         if (aggregator != null && aggregationWeight != null) {
             SegmentMatches unfiltered = new SegmentMatches(context, segment, aggregationWeight);
             if (unfiltered.getKnownCount() != 0) {

@@ -2,7 +2,7 @@ package io.seqstore.search.fetch;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.query.QueryDefinition;
 import java.util.List;
 import java.util.Map;

@@ -10,17 +10,17 @@ import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.document.ValueEncoder;
 import io.seqstore.search.index.document.ValueEncoder.Coercion;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.FieldFormat;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.query.QueryContext;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.FieldFormat;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueFormat;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
@@ -45,7 +45,7 @@ final class HitFields {
             ValueFormat inputFormat,
             ValueFormat outputFormat) {}
 
-    private record DocValueField(Column column, ValueFormat format) {}
+    private record DocValueField(ValueColumn column, ValueFormat format) {}
 
     /** The requested source fields of the root or of a nested object, and the nested objects below it, by full path. */
     private record FieldGroup(String prefix, Map<String, List<SourceField>> fields, Map<String, FieldGroup> children) {
@@ -74,7 +74,7 @@ final class HitFields {
                 .map(FetchOptions.FieldRequest::pattern)
                 .toList();
         this.ignoredField = new DocValueField(
-                new Column(ValueSource.ofIgnoredPaths(context)),
+                new ValueColumn(ValueSource.ofIgnoredPaths(context)),
                 new ValueFormat(FieldFormat.ofType(ValueType.STRING), null, ZoneOffset.UTC));
         SearchView view = context.getView();
         for (FetchOptions.FieldRequest request : options.fields()) {
@@ -162,7 +162,7 @@ final class HitFields {
         ValueSource source = ValueSource.resolve(context, name, ValueType.STRING);
         source.checkFormat(pattern);
         return new DocValueField(
-                Column.ofExactValues(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
+                ValueColumn.ofExactValues(source), new ValueFormat(source.getFormat(), pattern, ZoneOffset.UTC));
     }
 
     void openSegment(LeafReaderContext segment) throws IOException {
@@ -204,7 +204,7 @@ final class HitFields {
     private void addUnmappedValue(JsonNode node, String path, ObjectNode fields) {
         if (!node.isNull()
                 && Wildcards.matchesAny(unmappedPatterns, path)
-                && !FieldCatalog.isMetadataName(path)
+                && !MappedFields.isMetadataName(path)
                 && context.getView().getFieldVariants(path).isEmpty()) {
             if (!fields.has(path)) {
                 budget.reserveValue(path.length());

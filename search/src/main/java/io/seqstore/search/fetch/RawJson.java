@@ -2,7 +2,7 @@ package io.seqstore.search.fetch;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import io.seqstore.common.Json;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;

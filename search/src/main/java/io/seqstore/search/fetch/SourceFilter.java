@@ -8,7 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.common.Wildcards;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

@@ -6,8 +6,9 @@ import io.seqstore.common.Cancellation;
 import io.seqstore.common.Json;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.ViewFields;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.index.segment.SourceTexts;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.query.QueryContext;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class SourceValues {
     private final List<String> sourcePaths = new ArrayList<>();
 
     public SourceValues(SearchField field, ViewFields fields) {
-        FieldCatalog catalog = fields.catalog();
+        MappedFields catalog = fields.catalog();
         mapping = field.getMapping();
         String name = field.getName();
         isMultiField = fields.isMultiField(field);
@@ -41,6 +42,13 @@ public final class SourceValues {
     /** Returns the paths whose scalars the field indexes. */
     public List<String> getSourcePaths() {
         return sourcePaths;
+    }
+
+    /** Call within {@code SearchView.runGuarded}. Returns null unless the values are exactly the scalars of one column of the sources. */
+    public @Nullable SourceTexts openColumn() {
+        return sourcePaths.size() == 1 && mapping.getNullValue() == null && mapping.getConstantValue() == null
+                ? SourceTexts.open(sourcePaths.getFirst())
+                : null;
     }
 
     /** Returns the first value in a stored source. The tree is charged to {@code context} while it exists. */
@@ -106,7 +114,7 @@ public final class SourceValues {
         Set<String> names = new LinkedHashSet<>();
         visitPaths(source, new StringBuilder(), _ -> true, (path, _) -> {
             if (!names.contains(path)
-                    && !FieldCatalog.isMetadataName(path)
+                    && !MappedFields.isMetadataName(path)
                     && fields.catalog().getVariants(path).isEmpty()) {
                 budget.reserveValue(path.length());
                 names.addAll(fields.catalog().isPastLimit(path) ? fields.listUntypedNames(path) : List.of(path));

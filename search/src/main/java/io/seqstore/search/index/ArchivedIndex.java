@@ -36,20 +36,20 @@ public final class ArchivedIndex implements Closeable {
     private final RemoteMapping blob;
     private final IndexDirectory directory;
     private final List<ArchivedSegment> locations = new ArrayList<>();
-    private final IndexSnapshot snapshot;
+    private final ShardIndexState indexState;
     private final TypeVerifier verifier = new TypeVerifier();
 
     /** Writes the segments of {@code view}, and returns their description. Throws status 503 unless they hold all its documents under their final types. */
     public static byte[] writeSegments(SearchView view, OutputStream output) throws IOException {
         view.getFields().requireAllSettled();
-        IndexSnapshot snapshot = (IndexSnapshot) view.getReader();
-        if (snapshot.readers.size() > snapshot.segments.size()) {
+        ShardIndexState indexState = (ShardIndexState) view.getReader();
+        if (indexState.readers.size() > indexState.segments.size()) {
             throw StoreException.ofUnavailableShard("the search index has documents that are in no segment yet");
         }
-        WireWriter description = new WireWriter().writeLong(snapshot.maxSeqNo);
+        WireWriter description = new WireWriter().writeLong(indexState.maxSeqNo);
         view.runGuarded(() -> {
             long offset = 0;
-            for (SegmentLeaf segment : snapshot.segments) {
+            for (SegmentLeaf segment : indexState.segments) {
                 ArchivedSegment.writeSegment(segment, offset, output).writeTo(description);
                 CommitFile.writeLiveDocuments(description, segment.hasDeletions() ? segment.copyLiveDocuments() : null);
                 offset += segment.getSizeBytes();
@@ -78,7 +78,7 @@ public final class ArchivedIndex implements Closeable {
                 segments.add(references.addReference(
                         location.openSegment(directory, blob, CommitFile.readLiveDocuments(reader, location.info()))));
             }
-            snapshot = new IndexSnapshot(segments, maxSeqNo, source);
+            indexState = new ShardIndexState(segments, maxSeqNo, source);
         }
     }
 
@@ -93,13 +93,13 @@ public final class ArchivedIndex implements Closeable {
 
     /** The caller must close the view. */
     public SearchView acquireView() throws IOException {
-        return createView(snapshot);
+        return createView(indexState);
     }
 
     /** Returns a view of one segment. A search of it loads the ranges that a search of the whole index needs from that segment. */
     public SearchView acquireSegmentView(int segmentIndex) throws IOException {
-        try (IndexSnapshot part =
-                new IndexSnapshot(List.of(snapshot.segments.get(segmentIndex)), snapshot.maxSeqNo, source)) {
+        try (ShardIndexState part =
+                new ShardIndexState(List.of(indexState.segments.get(segmentIndex)), indexState.maxSeqNo, source)) {
             return createView(part);
         }
     }
@@ -126,7 +126,7 @@ public final class ArchivedIndex implements Closeable {
         return seqNos;
     }
 
-    private SearchView createView(IndexSnapshot content) throws IOException {
+    private SearchView createView(ShardIndexState content) throws IOException {
         AtomicReference<ViewFields> fields = new AtomicReference<>();
         MappedReads.runGuarded(
                 content.segments, () -> fields.set(verifier.verifySegments(content, source.getCatalog())));
@@ -143,6 +143,6 @@ public final class ArchivedIndex implements Closeable {
     @Override
     public void close() throws IOException {
         directory.close();
-        snapshot.close();
+        indexState.close();
     }
 }

@@ -7,7 +7,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,7 +36,7 @@ final class CommitFile {
     private CommitFile() {}
 
     static void writeSnapshot(
-            IndexDirectory directory, IndexSnapshot snapshot, FieldCatalog catalog, TypeVerifier verifier)
+            IndexDirectory directory, ShardIndexState snapshot, MappedFields catalog, TypeVerifier verifier)
             throws IOException {
         var _ = verifier.verifySealedSegments(snapshot, catalog);
         WireWriter writer = new WireWriter()
@@ -85,11 +85,11 @@ final class CommitFile {
     }
 
     /** Opens the committed snapshot, which is empty if there is no commit. */
-    static IndexSnapshot readSnapshot(IndexDirectory directory, OperationSource source, TypeVerifier verifier)
+    static ShardIndexState readSnapshot(IndexDirectory directory, OperationSource source, TypeVerifier verifier)
             throws IOException {
         WireReader reader = readVerifiedContent(directory);
         if (reader == null || reader.readInt() != FORMAT_VERSION) {
-            return new IndexSnapshot(List.of(), -1, source);
+            return new ShardIndexState(List.of(), -1, source);
         }
         long maxSeqNo = reader.readLong();
         long fieldsHash = reader.readLong();
@@ -104,7 +104,7 @@ final class CommitFile {
                 segments.add(references.addReference(directory.openSegment(info, readLiveDocuments(reader, info))));
             }
             verifier.restoreTypedSegments(typedSegments, fieldsHash);
-            return new IndexSnapshot(segments, maxSeqNo, source);
+            return new ShardIndexState(segments, maxSeqNo, source);
         }
     }
 }

@@ -1,6 +1,6 @@
 package io.seqstore.search.index;
 
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.RuleRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -12,7 +12,7 @@ import org.apache.lucene.util.Bits;
 
 /** Reads the mapping versions under which documents were written. Version 0 is not stored. */
 public final class DocumentVersions {
-    private static final SearchField VERSIONS = new SearchField(FieldCatalog.MAPPING_VERSION);
+    private static final SearchField VERSIONS = new SearchField(MappedFields.MAPPING_VERSION);
 
     private DocumentVersions() {}
 

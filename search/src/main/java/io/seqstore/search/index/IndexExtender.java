@@ -4,7 +4,10 @@ import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.apache.lucene.util.IOFunction;
@@ -13,11 +16,12 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Adds operations to a shard's index, in its tail or in segments. What a view covers never decreases. The monitor is held
- * throughout each change, and is acquired before the locks of the {@link SnapshotStore}.
+ * throughout each change, and is acquired before the locks of the {@link IndexStateStore}. The exception is the writing of a
+ * <em>frozen</em> tail, during which a new tail takes appends. Every other change of the sealed operations waits for its end.
  */
 final class IndexExtender {
     private final IndexDirectory directory;
-    private final SnapshotStore store;
+    private final IndexStateStore store;
     private final OperationSource source;
     private final RangeIndexer rangeIndexer;
     private final TypeVerifier verifier;
@@ -26,9 +30,12 @@ final class IndexExtender {
     /** The builder of the published tail. It is null after a failure too, and is then rebuilt from history. */
     private @Nullable OpenTail tail;
 
+    /** Completes once the last frozen tail is a published segment. Its writer does not need the monitor for that. */
+    private CompletableFuture<?> frozenTailWrite = CompletableFuture.allOf();
+
     IndexExtender(
             IndexDirectory directory,
-            SnapshotStore store,
+            IndexStateStore store,
             OperationSource source,
             RangeIndexer rangeIndexer,
             TypeVerifier verifier,
@@ -43,7 +50,7 @@ final class IndexExtender {
 
     synchronized void appendOperations(long toSeqNo, LongPredicate mayKeepBytes) throws IOException {
         if (toSeqNo > getVisibleSeqNo()) {
-            OpenTail filled = fillTail(takeTail(), getSealedSeqNo() + 1, toSeqNo);
+            OpenTail filled = fillTail(takeTail(), getTailStartSeqNo(), toSeqNo);
             if (filled.getVersion().lastSeqNo() == toSeqNo
                     && mayKeepBytes.test(filled.getVersion().heapBytes())) {
                 publishTail(filled);
@@ -57,7 +64,50 @@ final class IndexExtender {
         }
     }
 
+    /** Extends the tail to {@code toSeqNo}, as far as its memory limit allows, and writes it as a segment. It does nothing without a tail. */
+    void freezeAndSealTail(long toSeqNo) throws IOException {
+        CompletableFuture<Boolean> write = new CompletableFuture<>();
+        OpenTail frozen;
+        synchronized (this) {
+            awaitFrozenTail();
+            if (getVisibleSeqNo() == getSealedSeqNo()) {
+                return;
+            }
+            frozen = fillTail(takeTail(), getSealedSeqNo() + 1, Math.max(toSeqNo, getVisibleSeqNo()));
+            publishTail(frozen);
+            store.freezeTail();
+            tail = null;
+            frozenTailWrite = write;
+        }
+        try (frozen;
+                SegmentReferences references = new SegmentReferences()) {
+            RangeIndexer.Result added = frozen.writeSegment(directory, rangeIndexer, references);
+            long maxSeqNo = frozen.getVersion().lastSeqNo();
+            store.replaceFrozenTail(
+                    current -> listExtendedSegments(current, added, references),
+                    maxSeqNo,
+                    added.deletedSeqNos().isEmpty() ? -1 : maxSeqNo);
+            write.complete(true);
+            stagedFiles.removeCoveredSegments(store.peekState().sealed());
+            verifier.verifyUntypedValues(added.segments(), source.getCatalog());
+        } catch (IOException | RuntimeException | Error e) {
+            write.completeExceptionally(e);
+            throw e;
+        }
+    }
+
+    /** Returns once there is no frozen tail. If its write has failed, the index must be opened again. */
+    synchronized void awaitFrozenTail() throws IOException {
+        try {
+            frozenTailWrite.join();
+        } catch (CompletionException e) {
+            directory.ensureOpen();
+            throw new IOException("the frozen tail after seqNo=" + getSealedSeqNo() + " was not written", e.getCause());
+        }
+    }
+
     synchronized void sealOperations(long toSeqNo, int threadCount, List<RemoteBuilder> remotes) throws IOException {
+        awaitFrozenTail();
         long visibleSeqNo = getVisibleSeqNo();
         if (tail != null && toSeqNo >= visibleSeqNo) {
             // A remainder that is worth dividing among threads becomes segments of its own.
@@ -78,7 +128,8 @@ final class IndexExtender {
 
     /** Indexes the tail again if it is unsettled, as {@link TypeVerifier} defines that. */
     synchronized void reindexTail() throws IOException {
-        try (SnapshotStore.State state = store.acquireState()) {
+        awaitFrozenTail();
+        try (IndexStateStore.State state = store.acquireState()) {
             List<IndexLeaf> unsettled = verifier.verifySegments(state.visible(), source.getCatalog())
                     .unsettledSegments();
             if (state.tail() != null && unsettled.contains(state.tail().leaf())) {
@@ -88,9 +139,9 @@ final class IndexExtender {
         }
     }
 
-    /** Publishes segments that reach {@code maxSeqNo}. The operations of the tail beyond them become a new tail. */
+    /** Publishes segments that reach {@code maxSeqNo}. The operations of the tail beyond them become a new tail. There must be no frozen one. */
     synchronized void extendSegments(
-            IOFunction<IndexSnapshot, List<SegmentLeaf>> change, long maxSeqNo, long lastSupersedingSeqNo)
+            IOFunction<ShardIndexState, List<SegmentLeaf>> change, long maxSeqNo, long lastSupersedingSeqNo)
             throws IOException {
         if (maxSeqNo == getSealedSeqNo()) {
             store.replaceSegments(change);
@@ -107,6 +158,7 @@ final class IndexExtender {
     private void sealTail(OpenTail filled) throws IOException {
         try (filled;
                 SegmentReferences references = new SegmentReferences()) {
+            awaitFrozenTail();
             addSegments(
                     filled.writeSegment(directory, rangeIndexer, references),
                     filled.getVersion().lastSeqNo());
@@ -116,15 +168,20 @@ final class IndexExtender {
     private void addSegments(RangeIndexer.Result added, long maxSeqNo) throws IOException {
         try (SegmentReferences references = new SegmentReferences()) {
             extendSegments(
-                    current -> SnapshotStore.deleteDocuments(
-                            Stream.concat(current.segments.stream(), added.segments().stream())
-                                    .toList(),
-                            added.deletedSeqNos().toArray(),
-                            references),
+                    current -> listExtendedSegments(current, added, references),
                     maxSeqNo,
                     added.deletedSeqNos().isEmpty() ? -1 : maxSeqNo);
         }
         verifier.verifyUntypedValues(added.segments(), source.getCatalog());
+    }
+
+    private static List<SegmentLeaf> listExtendedSegments(
+            ShardIndexState current, RangeIndexer.Result added, SegmentReferences references) {
+        return IndexStateStore.deleteDocuments(
+                Stream.concat(current.segments.stream(), added.segments().stream())
+                        .toList(),
+                added.deletedSeqNos().toArray(),
+                references);
     }
 
     private @Nullable OpenTail takeTail() {
@@ -147,10 +204,24 @@ final class IndexExtender {
     }
 
     private void publishTail(OpenTail filled) throws IOException {
+        IndexStateStore.State state = store.peekState();
+        OpenTail.Version frozen = state.frozenTail();
+        // Only a segment takes deletions from a later tail.
+        if (frozen != null
+                && Arrays.stream(filled.getVersion().deletedSeqNos())
+                        .anyMatch(seqNo -> seqNo > state.sealed().maxSeqNo && seqNo <= frozen.lastSeqNo())) {
+            awaitFrozenTail();
+        }
         store.publishTail(filled.getVersion());
         tail = filled;
         verifier.verifyUntypedValues(
                 Stream.ofNullable(filled.getVersion().leaf()).toList(), source.getCatalog());
+    }
+
+    private long getTailStartSeqNo() {
+        IndexStateStore.State state = store.peekState();
+        OpenTail.Version frozen = state.frozenTail();
+        return 1 + (frozen == null ? state.sealed().maxSeqNo : frozen.lastSeqNo());
     }
 
     private long getSealedSeqNo() {

@@ -16,7 +16,7 @@ import java.util.function.UnaryOperator;
 /** Replaces adjacent segments of a shard's index by one. One thread at a time may merge. */
 public final class IndexMerger {
     private final IndexDirectory directory;
-    private final SnapshotStore store;
+    private final IndexStateStore store;
     private final OperationSource source;
     private final MergeSelector selector;
     private final RangeIndexer rangeIndexer;
@@ -29,7 +29,7 @@ public final class IndexMerger {
 
     IndexMerger(
             IndexDirectory directory,
-            SnapshotStore store,
+            IndexStateStore store,
             OperationSource source,
             MergeSelector selector,
             RangeIndexer rangeIndexer,
@@ -47,7 +47,7 @@ public final class IndexMerger {
         return needsMerge(store.peekState(), limitSeqNo);
     }
 
-    synchronized boolean needsMerge(SnapshotStore.State state, long limitSeqNo) {
+    synchronized boolean needsMerge(IndexStateStore.State state, long limitSeqNo) {
         if (state.version() != selectionVersion || limitSeqNo != selectionLimitSeqNo) {
             selectionVersion = state.version();
             selectionLimitSeqNo = limitSeqNo;
@@ -58,14 +58,14 @@ public final class IndexMerger {
 
     /** Runs one merge, if {@link #needsMerge}. */
     public void mergeSegments(long limitSeqNo) throws IOException {
-        try (SnapshotStore.State state = store.acquireState()) {
+        try (IndexStateStore.State state = store.acquireState()) {
             runMerge(selectMerge(state, limitSeqNo));
         }
     }
 
     /** Indexes the live documents of the oldest unsettled segment again, if there is one. See {@link TypeVerifier}. */
     void reindexSegment() throws IOException {
-        try (SnapshotStore.State state = store.acquireState();
+        try (IndexStateStore.State state = store.acquireState();
                 SegmentReferences references = new SegmentReferences()) {
             List<IndexLeaf> unsettled = verifier.verifySealedSegments(state.sealed(), source.getCatalog())
                     .unsettledSegments();
@@ -100,7 +100,7 @@ public final class IndexMerger {
         long lastSeqNo = store.peekState().sealed().maxSeqNo;
         long mergedSeqNo = -1;
         while (mergedSeqNo < lastSeqNo) {
-            try (SnapshotStore.State state = store.acquireState()) {
+            try (IndexStateStore.State state = store.acquireState()) {
                 List<SegmentLeaf> inputs =
                         selector.selectForcedMerge(state.sealed().getSegmentsAbove(mergedSeqNo));
                 runMerge(inputs);
@@ -111,7 +111,7 @@ public final class IndexMerger {
         }
     }
 
-    private List<SegmentLeaf> selectMerge(SnapshotStore.State state, long limitSeqNo) {
+    private List<SegmentLeaf> selectMerge(IndexStateStore.State state, long limitSeqNo) {
         return selector.selectMerge(state.sealed().getSegmentsWithin(0, limitSeqNo));
     }
 

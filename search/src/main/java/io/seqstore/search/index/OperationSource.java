@@ -2,8 +2,8 @@ package io.seqstore.search.index;
 
 import io.seqstore.common.batch.Batch;
 import io.seqstore.search.index.segment.SourceStore;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.Collection;
@@ -36,7 +36,7 @@ public interface OperationSource extends SourceStore {
     }
 
     /** Returns the same object until the mapping, the dynamic fields or the field limit change. */
-    FieldCatalog getCatalog();
+    MappedFields getCatalog();
 
     /** Returns false while an earlier call of {@link #decideFields} is overdue, as without a controller quorum. */
     boolean canDecideFields();

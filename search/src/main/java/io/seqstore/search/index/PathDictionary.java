@@ -32,12 +32,12 @@ record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
 
     boolean hasPath(String path) {
         BytesRef term = new BytesRef(path);
-        return searchTerms(term, terms -> terms.term().equals(term));
+        return searchTerms(term, (_, terms) -> terms.term().equals(term));
     }
 
     boolean hasPrefix(String prefix) {
         BytesRef start = new BytesRef(prefix);
-        return searchTerms(start, terms -> StringHelper.startsWith(terms.term(), start));
+        return searchTerms(start, (_, terms) -> StringHelper.startsWith(terms.term(), start));
     }
 
     /** Returns whether a live document has a term with {@code prefix}. */
@@ -65,26 +65,25 @@ record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
     /** Visits the consecutive terms from {@code start} that {@code filter} accepts. */
     private boolean hasDocument(
             BytesRef start, Predicate<BytesRef> filter, Function<IndexLeaf, @Nullable Bits> selector) {
-        return segments.stream()
-                .anyMatch(segment -> new PathDictionary(List.of(segment), field).searchTerms(start, terms -> {
-                    Bits liveDocuments = selector.apply(segment);
-                    for (BytesRef term = terms.term(); term != null && filter.test(term); term = terms.next()) {
-                        Cancellation.recordWork(terms.docFreq());
-                        PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
-                        while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
-                            if (liveDocuments == null || liveDocuments.get(postings.docID())) {
-                                return true;
-                            }
-                        }
+        return searchTerms(start, (segment, terms) -> {
+            Bits liveDocuments = selector.apply(segment);
+            for (BytesRef term = terms.term(); term != null && filter.test(term); term = terms.next()) {
+                Cancellation.recordWork(terms.docFreq());
+                PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
+                while (postings.nextDoc() != PostingsEnum.NO_MORE_DOCS) {
+                    if (liveDocuments == null || liveDocuments.get(postings.docID())) {
+                        return true;
                     }
-                    return false;
-                }));
+                }
+            }
+            return false;
+        });
     }
 
     /** Passes each path with {@code prefix}, once per segment that has it, until {@code predicate} accepts one. */
     boolean anyPathMatches(String prefix, Predicate<String> predicate) {
         BytesRef start = new BytesRef(prefix);
-        return searchTerms(start, terms -> {
+        return searchTerms(start, (_, terms) -> {
             for (BytesRef term = terms.term();
                     term != null && StringHelper.startsWith(term, start);
                     term = terms.next()) {
@@ -107,7 +106,7 @@ record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
     static BitSet findFirstDocuments(IndexLeaf segment, Predicate<String> filter) {
         BitSet documents = new BitSet();
         Bits liveDocuments = segment.getLiveDocs();
-        var _ = ofUntypedPaths(List.of(segment)).searchTerms(new BytesRef(), terms -> {
+        var _ = ofUntypedPaths(List.of(segment)).searchTerms(new BytesRef(), (_, terms) -> {
             for (BytesRef term = terms.term(); term != null; term = terms.next()) {
                 if (filter.test(term.utf8ToString())) {
                     PostingsEnum postings = terms.postings(null, PostingsEnum.NONE);
@@ -125,7 +124,7 @@ record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
     }
 
     private interface TermsPredicate {
-        boolean test(TermsEnum terms) throws IOException;
+        boolean test(IndexLeaf segment, TermsEnum terms) throws IOException;
     }
 
     /** Returns whether {@code predicate} accepts the terms of some segment, positioned at or after {@code start}. */
@@ -135,7 +134,7 @@ record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
             for (IndexLeaf segment : segments) {
                 Terms terms = segment.terms(name);
                 TermsEnum iterator = terms == null ? TermsEnum.EMPTY : terms.iterator();
-                if (iterator.seekCeil(start) != TermsEnum.SeekStatus.END && predicate.test(iterator)) {
+                if (iterator.seekCeil(start) != TermsEnum.SeekStatus.END && predicate.test(segment, iterator)) {
                     return true;
                 }
             }

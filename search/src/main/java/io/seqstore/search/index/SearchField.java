@@ -10,10 +10,10 @@ import io.seqstore.search.index.segment.TermSetQuery;
 import io.seqstore.search.index.segment.TextTermQuery;
 import io.seqstore.search.mapping.Analyzers;
 import io.seqstore.search.mapping.DateFormat;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.NumericStrings;
 import java.io.IOException;
 import java.util.Arrays;
@@ -212,7 +212,7 @@ public final class SearchField {
 
     /** Lucene accepts or skips most blocks of such a column by their bounds. */
     private boolean isNearlySorted() {
-        return getKind().isDate() || mapping.equals(FieldCatalog.SEQ_NO);
+        return getKind().isDate() || mapping.equals(MappedFields.SEQ_NO);
     }
 
     /** For numeric kinds. {@link DocValues#unwrapSingleton} succeeds if no document of the leaf has several values. */

@@ -3,7 +3,7 @@ package io.seqstore.search.index;
 import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.index.segment.SourceStore;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.RuleRange;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,11 +20,11 @@ import org.apache.lucene.util.IORunnable;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An immutable, thread-safe snapshot of a shard copy: the documents that are live after the operations up to {@link
+ * An immutable, thread-safe view of a shard copy: the documents that are live after the operations up to {@link
  * #getMaxSeqNo}. Close it exactly once.
  */
 public final class SearchView implements AutoCloseable {
-    private static final SearchField SEQ_NO_FIELD = new SearchField(FieldCatalog.SEQ_NO);
+    private static final SearchField SEQ_NO_FIELD = new SearchField(MappedFields.SEQ_NO);
 
     private final IndexSearcher searcher;
     private final ViewFields fields;
@@ -78,7 +78,7 @@ public final class SearchView implements AutoCloseable {
 
     /** Every read of the view runs inside this call; see {@link MappedReads#runGuarded}. */
     public void runGuarded(IORunnable action) throws IOException {
-        List<SegmentLeaf> segments = getReader() instanceof IndexSnapshot snapshot ? snapshot.segments : List.of();
+        List<SegmentLeaf> segments = getReader() instanceof ShardIndexState state ? state.segments : List.of();
         if (sources == null) {
             MappedReads.runGuarded(segments, action);
         } else {
@@ -93,7 +93,7 @@ public final class SearchView implements AutoCloseable {
         return maxSeqNo;
     }
 
-    public FieldCatalog getCatalog() {
+    public MappedFields getCatalog() {
         return fields.catalog();
     }
 

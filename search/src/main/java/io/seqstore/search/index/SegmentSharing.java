@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentSharing {
     private final IndexDirectory directory;
-    private final SnapshotStore store;
+    private final IndexStateStore store;
     private final OperationSource source;
     private final RangeIndexer rangeIndexer;
     private final IndexExtender extender;
@@ -33,7 +33,7 @@ public final class SegmentSharing {
 
     SegmentSharing(
             IndexDirectory directory,
-            SnapshotStore store,
+            IndexStateStore store,
             OperationSource source,
             RangeIndexer rangeIndexer,
             IndexExtender extender,
@@ -65,7 +65,7 @@ public final class SegmentSharing {
      * @param compactedSeqNo up to it, this index may have been built without the operations that supersede a version
      */
     public SegmentListing listSegments(Set<String> knownFileNames, long compactedSeqNo) {
-        SnapshotStore.State state = store.peekState();
+        IndexStateStore.State state = store.peekState();
         return new SegmentListing(
                 state.version(),
                 state.sealed().maxSeqNo,
@@ -99,7 +99,7 @@ public final class SegmentSharing {
         // An import publishes a staged file before it stops being staged.
         SegmentLeaf staged = stagedFiles.acquireSegment(fileName);
         try (Closeable _ = staged == null ? null : staged::decRef;
-                SnapshotStore.State state = store.acquireState()) {
+                IndexStateStore.State state = store.acquireState()) {
             SegmentLeaf segment = staged != null ? staged : findSegment(state.sealed(), fileName);
             if (segment != null) {
                 MappedReads.runGuarded(List.of(segment), () -> segment.copyBytes(offset, length, target));
@@ -115,7 +115,7 @@ public final class SegmentSharing {
      */
     public ImportPlan importSegments(SegmentListing listing, SegmentBytesSource files) throws IOException {
         rangeIndexer.setBatchOperationCount(listing.batchOperationCount());
-        IndexSnapshot planned = store.peekState().sealed();
+        ShardIndexState planned = store.peekState().sealed();
         if (listing.maxSeqNo() < planned.maxSeqNo) {
             return new ImportPlan(List.of(), -1, -1);
         }
@@ -137,6 +137,7 @@ public final class SegmentSharing {
                 ? new long[0]
                 : readSupersededSeqNos(planned.maxSeqNo + 1, listing.lastSupersedingSeqNo());
         synchronized (extender) {
+            extender.awaitFrozenTail();
             if (planned.equals(store.peekState().sealed())) {
                 publishImport(listing, plan, deletedSeqNos, planned);
             }
@@ -153,7 +154,7 @@ public final class SegmentSharing {
         }
     }
 
-    private void publishImport(SegmentListing listing, ImportPlan plan, long[] deletedSeqNos, IndexSnapshot current)
+    private void publishImport(SegmentListing listing, ImportPlan plan, long[] deletedSeqNos, ShardIndexState current)
             throws IOException {
         List<SegmentLeaf> keptSegments = new ArrayList<>();
         List<String> replacedFileNames = new ArrayList<>();
@@ -167,8 +168,8 @@ public final class SegmentSharing {
         try (SegmentReferences references = new SegmentReferences()) {
             extender.extendSegments(
                     _ -> {
-                        List<SegmentLeaf> segments =
-                                new ArrayList<>(SnapshotStore.deleteDocuments(keptSegments, deletedSeqNos, references));
+                        List<SegmentLeaf> segments = new ArrayList<>(
+                                IndexStateStore.deleteDocuments(keptSegments, deletedSeqNos, references));
                         for (ImportPlan.Step step : plan.steps()) {
                             segments.add(openSegment(step, references));
                         }
@@ -215,7 +216,7 @@ public final class SegmentSharing {
         return seqNos.build().filter(seqNo -> seqNo >= 0).toArray();
     }
 
-    private static @Nullable SegmentLeaf findSegment(IndexSnapshot snapshot, String fileName) {
+    private static @Nullable SegmentLeaf findSegment(ShardIndexState snapshot, String fileName) {
         return snapshot.segments.stream()
                 .filter(segment -> segment.getInfo().fileName().equals(fileName))
                 .findFirst()

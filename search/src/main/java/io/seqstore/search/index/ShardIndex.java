@@ -6,6 +6,7 @@ import io.seqstore.search.index.segment.MappedReads;
 import io.seqstore.search.index.segment.MergeSelector;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The search index of one shard copy: segments for the <em>sealed</em> operations, and an open tail in memory for later
- * ones. Thread-safe: extending, merging and committing may run concurrently, but each on one thread at a time. After an
+ * ones. Thread-safe: extending, {@link #sealTail}, merging and committing may run concurrently, but each on one thread at a time. After an
  * {@link IOException}, close the index and open it again. After a {@link CorruptDataException}, also delete its directory.
  */
 public final class ShardIndex implements Closeable {
     private final IndexDirectory directory;
     private final OperationSource source;
     private final RangeIndexer rangeIndexer;
-    private final SnapshotStore store;
+    private final IndexStateStore store;
     private final StagedFiles stagedFiles;
     private final IndexExtender extender;
     private final IndexMerger merger;
@@ -38,7 +39,7 @@ public final class ShardIndex implements Closeable {
         this.source = source;
         directory = new IndexDirectory(path, source);
         rangeIndexer = new RangeIndexer(directory, source, resources, verifier);
-        store = new SnapshotStore(directory, source, verifier);
+        store = new IndexStateStore(directory, source, verifier);
         stagedFiles = new StagedFiles(directory);
         extender = new IndexExtender(directory, store, source, rangeIndexer, verifier, stagedFiles);
         merger = new IndexMerger(
@@ -79,12 +80,10 @@ public final class ShardIndex implements Closeable {
     }
 
     public long getSizeBytes() {
-        return store.peekState().sealed().segments.stream()
-                .mapToLong(SegmentLeaf::getSizeBytes)
-                .sum();
+        return store.peekState().sealed().sizeBytes;
     }
 
-    /** Returns an estimate of the heap that the tail takes. */
+    /** Returns an estimate of the heap that the tail takes. One that is being written takes the buffer of its thread instead. */
     public long getTailBytes() {
         OpenTail.Version tail = store.peekState().tail();
         return tail == null ? 0 : tail.heapBytes();
@@ -97,12 +96,15 @@ public final class ShardIndex implements Closeable {
 
     /** Returns a view of the indexed operations, which the caller must close. */
     public SearchView acquireView() {
-        try (SnapshotStore.State state = store.acquireState()) {
-            IndexSnapshot acquired = state.visible();
+        try (IndexStateStore.State state = store.acquireState()) {
+            ShardIndexState acquired = state.visible();
             // The catalog is read after the snapshot, so it has every field that this copy has indexed.
-            AtomicReference<ViewFields> fields = new AtomicReference<>();
-            MappedReads.runGuarded(
-                    acquired.segments, () -> fields.set(verifier.verifySegments(acquired, source.getCatalog())));
+            MappedFields catalog = source.getCatalog();
+            AtomicReference<@Nullable ViewFields> fields =
+                    new AtomicReference<>(verifier.findTypedFields(acquired, catalog));
+            if (fields.get() == null) {
+                MappedReads.runGuarded(acquired.segments, () -> fields.set(verifier.verifySegments(acquired, catalog)));
+            }
             acquired.incRef();
             return new SearchView(
                     acquired.getSearcher(),
@@ -122,6 +124,11 @@ public final class ShardIndex implements Closeable {
     /** As {@link #appendOperations(long)}, but seals the tail at once unless {@code mayKeepBytes} accepts its {@link #getTailBytes}. */
     public void appendOperations(long toSeqNo, LongPredicate mayKeepBytes) throws IOException {
         extender.appendOperations(toSeqNo, mayKeepBytes);
+    }
+
+    /** Extends the tail towards {@code toSeqNo} and writes it as a segment, if there is a tail. Appends meanwhile go to a new one. */
+    public void sealTail(long toSeqNo) throws IOException {
+        extender.freezeAndSealTail(toSeqNo);
     }
 
     /** Makes the operations up to {@code toSeqNo} visible in segments. Those in the tail are not parsed again. */

@@ -45,7 +45,7 @@ final class StagedFiles implements Closeable {
     }
 
     /** Forgets the segments that {@code sealed} covers, and deletes the files of those that it does not have. */
-    void removeCoveredSegments(IndexSnapshot sealed) throws IOException {
+    void removeCoveredSegments(ShardIndexState sealed) throws IOException {
         for (String fileName : removeSegments(segment -> segment.getInfo().lastSeqNo() <= sealed.maxSeqNo)) {
             if (!sealed.getFileNames().contains(fileName)) {
                 directory.deleteFile(fileName);

@@ -4,8 +4,8 @@ import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentInfo;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.lang.ref.WeakReference;
 import java.util.ArrayList;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class TypeVerifier {
     /** @param settledCatalog a catalog under which all untyped paths of the segment are past the field limit */
-    private record State(boolean hasUntypedValues, @Nullable WeakReference<FieldCatalog> settledCatalog) {}
+    private record State(boolean hasUntypedValues, @Nullable WeakReference<MappedFields> settledCatalog) {}
 
     /** The segments whose fields are all in {@link #knownFields}. */
     private final Map<SegmentInfo, State> states = new WeakHashMap<>();
@@ -65,7 +65,7 @@ final class TypeVerifier {
     }
 
     /** Finds the unsettled ones among new local segments, so that they need no search to be indexed again. */
-    synchronized void verifyUntypedValues(List<? extends IndexLeaf> segments, FieldCatalog catalog) {
+    synchronized void verifyUntypedValues(List<? extends IndexLeaf> segments, MappedFields catalog) {
         for (IndexLeaf segment : segments) {
             State state = states.get(segment.getInfo());
             if (state != null && !hasSettledValues(segment, state, catalog)) {
@@ -74,15 +74,25 @@ final class TypeVerifier {
         }
     }
 
+    /** Returns the result of {@link #verifySegments} if that would read no segment, and else null. */
+    synchronized @Nullable ViewFields findTypedFields(ShardIndexState snapshot, MappedFields catalog) {
+        boolean isTyped = catalog.getDynamicFields().equals(knownFields);
+        for (int index = 0; isTyped && index < snapshot.readers.size(); index++) {
+            isTyped = isTyped(snapshot.readers.get(index));
+        }
+        foundUnsettledSegment &= !isTyped;
+        return isTyped ? new ViewFields(catalog, snapshot.readers, List.of(), List.of(), Set.of(), null) : null;
+    }
+
     /** {@code snapshot} must include the tail, because its result replaces {@link #hasFoundUnsettledSegment}. */
-    synchronized ViewFields verifySegments(IndexSnapshot snapshot, FieldCatalog catalog) {
+    synchronized ViewFields verifySegments(ShardIndexState snapshot, MappedFields catalog) {
         ViewFields fields = verifySealedSegments(snapshot, catalog);
         foundUnsettledSegment = !fields.unsettledSegments().isEmpty();
         return fields;
     }
 
     /** Never resets {@link #hasFoundUnsettledSegment}, because a tail outside {@code snapshot} may be unsettled. */
-    synchronized ViewFields verifySealedSegments(IndexSnapshot snapshot, FieldCatalog catalog) {
+    synchronized ViewFields verifySealedSegments(ShardIndexState snapshot, MappedFields catalog) {
         DynamicFields fields = catalog.getDynamicFields();
         if (!fields.equals(knownFields) && !fields.includes(knownFields)) {
             states.clear();
@@ -122,7 +132,7 @@ final class TypeVerifier {
         return new ViewFields(catalog, snapshot.readers, untypedSegments, unsettledSegments, unknownNames, null);
     }
 
-    private boolean hasSettledValues(IndexLeaf segment, State state, FieldCatalog catalog) {
+    private boolean hasSettledValues(IndexLeaf segment, State state, MappedFields catalog) {
         if (!state.hasUntypedValues || (state.settledCatalog != null && state.settledCatalog.refersTo(catalog))) {
             return true;
         }
@@ -149,11 +159,11 @@ final class TypeVerifier {
         return settled;
     }
 
-    private static List<String> findUnknownNames(IndexLeaf segment, FieldCatalog catalog) {
+    private static List<String> findUnknownNames(IndexLeaf segment, MappedFields catalog) {
         List<String> names = new ArrayList<>();
         for (FieldInfo info : segment.getFieldInfos()) {
             String name = info.name.substring(0, info.name.lastIndexOf('#'));
-            if (!FieldCatalog.isMetadataName(name)
+            if (!MappedFields.isMetadataName(name)
                     && catalog.collectVariants(name).stream()
                             .map(FieldMapping::getIndexedName)
                             .noneMatch(info.name::equals)) {

@@ -6,10 +6,10 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.mapping.DynamicRules;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.RuleRange;
 import java.util.ArrayList;
@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * @param ruleRange see {@link #withRuleRange}; null to read all untyped values by the latest rules
  */
 public record ViewFields(
-        FieldCatalog catalog,
+        MappedFields catalog,
         List<IndexLeaf> segments,
         List<IndexLeaf> untypedSegments,
         List<IndexLeaf> unsettledSegments,
@@ -69,8 +69,8 @@ public record ViewFields(
 
     /** Returns the variants of a field, multi-field, alias, flattened key or untyped path. The first is its type. */
     public List<SearchField> getVariants(String name) {
-        if (FieldCatalog.isMetadataName(name)) {
-            if (name.equals(FieldCatalog.IGNORED.name()) && hasUndecidedPath("")) {
+        if (MappedFields.isMetadataName(name)) {
+            if (name.equals(MappedFields.IGNORED.name()) && hasUndecidedPath("")) {
                 throw createUndecidedError(name);
             }
             return catalog.getVariants(name).stream().map(SearchField::new).toList();
@@ -106,7 +106,7 @@ public record ViewFields(
         }
         FieldMapping flattened = catalog.findFlattenedField(path);
         if (flattened != null && variants.isEmpty()) {
-            variants.add(SearchField.ofFlattenedKey(FieldCatalog.createKeyField(flattened, path)));
+            variants.add(SearchField.ofFlattenedKey(MappedFields.createKeyField(flattened, path)));
         }
         if (!untypedSegments.isEmpty() && catalog.isPastLimit(path)) {
             List<IndexLeaf> pathSegments = untypedSegments.stream()
@@ -234,7 +234,7 @@ public record ViewFields(
 
     /** Returns whether {@code _ignored} names {@code path} in a live document. */
     public boolean hasIgnoredValues(String path) {
-        return new PathDictionary(segments, FieldCatalog.IGNORED).hasLivePath(path);
+        return new PathDictionary(segments, MappedFields.IGNORED).hasLivePath(path);
     }
 
     /** Returns whether the catalog may lack paths that have values. */
@@ -315,7 +315,7 @@ public record ViewFields(
     }
 
     private static FieldMapping createDefaultField(String path, FieldKind kind) {
-        return FieldCatalog.createField(path, kind.name().toLowerCase(Locale.ROOT));
+        return MappedFields.createField(path, kind.name().toLowerCase(Locale.ROOT));
     }
 
     /** A value can have a kind that the rules do not define, such as a wider one, so {@code kindFilter} receives every kind. */

@@ -2,7 +2,7 @@ package io.seqstore.search.mapping;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.io.IOException;
 import java.io.Reader;
 import java.io.UncheckedIOException;

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * both apply the same rules. Not thread-safe.
  */
 public final class DynamicFieldsBuilder {
-    private final FieldCatalog catalog;
+    private final MappedFields catalog;
     private final DynamicFields decidedFields;
     private final NavigableMap<String, List<FieldMapping>> changedVariants = new TreeMap<>();
     private final List<FieldMapping> containers;
@@ -21,7 +21,7 @@ public final class DynamicFieldsBuilder {
     private long pathBytes;
     private long definitionBytes;
 
-    public DynamicFieldsBuilder(FieldCatalog catalog) {
+    public DynamicFieldsBuilder(MappedFields catalog) {
         this.catalog = catalog;
         decidedFields = catalog.getDynamicFields();
         containers = new ArrayList<>(decidedFields.getContainers());
@@ -30,7 +30,7 @@ public final class DynamicFieldsBuilder {
         definitionBytes = decidedFields.getDefinitionBytes();
     }
 
-    public FieldCatalog getCatalog() {
+    public MappedFields getCatalog() {
         return catalog;
     }
 
@@ -49,7 +49,7 @@ public final class DynamicFieldsBuilder {
         return List.copyOf(acceptedProposals);
     }
 
-    /** As {@link FieldCatalog#isPastLimit}, counting the added fields. */
+    /** As {@link MappedFields#isPastLimit}, counting the added fields. */
     public boolean isPastLimit(String path) {
         return isLimitReached() && !hasDefinition(path);
     }
@@ -86,8 +86,8 @@ public final class DynamicFieldsBuilder {
         FieldProposal proposal = createProposal(field, 0);
         FieldMapping enclosingField = Objects.requireNonNullElse(
                 catalog.getMapping().findEnclosingField(field.name()),
-                Objects.requireNonNullElse(proposal.container(), FieldCatalog.IGNORED));
-        if (proposal.isNewPath() && !enclosingField.isFlattened() && pathBytes < FieldCatalog.MAX_PATH_BYTES) {
+                Objects.requireNonNullElse(proposal.container(), MappedFields.IGNORED));
+        if (proposal.isNewPath() && !enclosingField.isFlattened() && pathBytes < MappedFields.MAX_PATH_BYTES) {
             addVariant(proposal);
         }
     }

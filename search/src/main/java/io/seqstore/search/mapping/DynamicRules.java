@@ -296,7 +296,7 @@ public final class DynamicRules {
         List<Predicate<String>> predicates = new ArrayList<>();
         for (String pattern : Mapping.readStrings(patterns)) {
             try {
-                predicates.add(regex ? new BoundedRegex(pattern) : name -> Wildcards.matches(pattern, name));
+                predicates.add(regex ? new BoundedNameRegex(pattern) : name -> Wildcards.matches(pattern, name));
             } catch (PatternSyntaxException e) {
                 throw Mapping.createError(
                         "dynamic template pattern [" + pattern + "] is invalid: " + e.getDescription());

@@ -18,16 +18,16 @@ public final class KeyedFields {
     public static final int PREFIX_BYTES = 12;
 
     /** The full path of each key of a flattened field. */
-    public static final FieldMapping FLATTENED_PATHS = FieldCatalog.createField(FLATTENED_PATHS_NAME, "keyword");
+    public static final FieldMapping FLATTENED_PATHS = MappedFields.createField(FLATTENED_PATHS_NAME, "keyword");
 
-    public static final FieldMapping UNTYPED_PATHS = FieldCatalog.createField(UNTYPED_NAME, "keyword");
+    public static final FieldMapping UNTYPED_PATHS = MappedFields.createField(UNTYPED_NAME, "keyword");
 
     /** The paths of the objects that a dynamic template would define, but for the field limit or a missing quorum. */
     public static final FieldMapping UNDECIDED_OBJECTS =
-            UNTYPED_PATHS.asVariantOf(FieldCatalog.createField(UNTYPED_NAME, "text"));
+            UNTYPED_PATHS.asVariantOf(MappedFields.createField(UNTYPED_NAME, "text"));
 
     /** The values of all kinds other than text. */
-    public static final FieldMapping VALUES = FieldCatalog.createField(VALUES_NAME, "keyword");
+    public static final FieldMapping VALUES = MappedFields.createField(VALUES_NAME, "keyword");
 
     /** Takes one token of a text at a time, and gives it the next position. */
     public static final FieldMapping TOKENS = createTokenField(0);

@@ -3,7 +3,7 @@ package io.seqstore.search.mapping;
 import com.google.re2j.Matcher;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 
 /**
  * A regular expression for analysis. RE2 finds one match in linear time, and a scan for all matches stops after a fixed

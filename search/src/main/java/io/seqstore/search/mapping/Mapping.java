@@ -403,7 +403,7 @@ public final class Mapping {
     }
 
     private void addField(FieldMapping field, ObjectMode parentMode) {
-        if (FieldCatalog.isMetadataName(field.name())) {
+        if (MappedFields.isMetadataName(field.name())) {
             throw createError("field [" + field.name() + "] is a metadata field and cannot be mapped");
         }
         if (fields.put(field.name(), field) != null) {

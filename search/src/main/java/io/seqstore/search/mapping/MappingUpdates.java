@@ -100,7 +100,7 @@ public final class MappingUpdates {
 
     /**
      * Adds to {@code builder}, and returns, the new fields that {@code update} both defines and lists as dynamic; see
-     * {@link FieldCatalog#toCopyableMappingJson}. One that is past the field limit becomes explicit instead.
+     * {@link MappedFields#toCopyableMappingJson}. One that is past the field limit becomes explicit instead.
      */
     public static List<FieldMapping> addListedFields(DynamicFieldsBuilder builder, JsonNode update) {
         if (!update.has(Mapping.RESTORED_FIELDS)) {
@@ -114,7 +114,7 @@ public final class MappingUpdates {
             if ((hasSameDefinition(requested, field) || requested.isObject(path) || restatesBlankPath(update, field))
                     && !field.isContainer()
                     && !path.isBlank()
-                    && !FieldCatalog.isMetadataName(path)
+                    && !MappedFields.isMetadataName(path)
                     && !builder.hasDefinition(path)
                     && builder.proposeField(field, 0)) {
                 addedFields.add(field);

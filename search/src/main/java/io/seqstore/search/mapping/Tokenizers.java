@@ -1,6 +1,6 @@
 package io.seqstore.search.mapping;
 
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

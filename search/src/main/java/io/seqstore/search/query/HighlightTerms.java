@@ -2,6 +2,7 @@ package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.TermIntervalQuery;
+import io.seqstore.search.query.field.UntypedPathsQuery;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;

@@ -1,7 +1,8 @@
 package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
+import io.seqstore.search.value.DocumentBatch;
 import java.io.IOException;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
@@ -32,7 +33,7 @@ public final class MatchLimit {
                 NumericDocValues seqNos = context.getView().getSeqNos(segment.reader());
                 seqNos.advanceExact(limit.firstExcessDocument);
                 // Documents are in sequence order.
-                Query earlier = new SearchField(FieldCatalog.SEQ_NO).newLongRangeQuery(0, seqNos.longValue() - 1);
+                Query earlier = new SearchField(MappedFields.SEQ_NO).newLongRangeQuery(0, seqNos.longValue() - 1);
                 return shard -> new BooleanQuery.Builder()
                         .add(query.toQuery(shard), BooleanClause.Occur.MUST)
                         .add(earlier, BooleanClause.Occur.FILTER)

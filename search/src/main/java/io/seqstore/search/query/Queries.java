@@ -15,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Queries {
     public static final int MAX_CLAUSE_COUNT = 4096;
 
-    static final Query ALL = MatchAllDocsQuery.INSTANCE;
-    static final Query NONE = MatchNoDocsQuery.INSTANCE;
+    public static final Query ALL = MatchAllDocsQuery.INSTANCE;
+    public static final Query NONE = MatchNoDocsQuery.INSTANCE;
 
     private Queries() {}
 
@@ -27,11 +27,11 @@ public final class Queries {
                 .build();
     }
 
-    static Query applyBoost(Query query, float boost) {
+    public static Query applyBoost(Query query, float boost) {
         return boost == 1 || query instanceof MatchNoDocsQuery ? query : new BoostQuery(query, boost);
     }
 
-    static Query combineClauses(List<Query> clauses, BooleanClause.Occur occur) {
+    public static Query combineClauses(List<Query> clauses, BooleanClause.Occur occur) {
         if (clauses.size() == 1) {
             return clauses.getFirst();
         }
@@ -41,7 +41,7 @@ public final class Queries {
     }
 
     /** Makes a query of only prohibited clauses match all other documents; in Lucene it matches none. */
-    static Query completeNegation(Query query) {
+    public static Query completeNegation(Query query) {
         if (query instanceof BooleanQuery bool
                 && !bool.clauses().isEmpty()
                 && bool.clauses().stream().allMatch(BooleanClause::isProhibited)) {
@@ -53,7 +53,7 @@ public final class Queries {
         return query;
     }
 
-    static Query applyMinimumShouldMatch(Query query, @Nullable String specification) {
+    public static Query applyMinimumShouldMatch(Query query, @Nullable String specification) {
         if (specification == null || !(query instanceof BooleanQuery bool)) {
             return query;
         }
@@ -91,7 +91,7 @@ public final class Queries {
     }
 
     /** Returns null if there are no {@code queries}. */
-    static @Nullable Query selectBestMatch(List<Query> queries, float tieBreaker) {
+    public static @Nullable Query selectBestMatch(List<Query> queries, float tieBreaker) {
         return queries.isEmpty()
                 ? null
                 : queries.size() == 1 ? queries.getFirst() : new DisjunctionMaxQuery(queries, tieBreaker);

@@ -6,9 +6,13 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.search.index.DocumentVersions;
 import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.SearchView;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.RuleRange;
+import io.seqstore.search.query.parse.QueryParser;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.FieldTypes;
 import java.io.IOException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,7 +57,7 @@ public final class QueryContext implements AutoCloseable {
     private boolean hasPreviousRelease;
 
     /** Whether creating a scorer enumerates terms, which can cost far more than using it. */
-    boolean expandsTerms;
+    public boolean expandsTerms;
 
     private long usedBytes;
     private long reservedBytes;
@@ -94,7 +98,7 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** Enforces the clause limit while a query is built: a text times a field pattern can expand to millions. */
-    void countClauses(int count) {
+    public void countClauses(int count) {
         task.checkActive();
         clauseCount += count;
         if (clauseCount > Queries.MAX_CLAUSE_COUNT) {
@@ -106,7 +110,7 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** Runs {@code action}, whose queries end with it, so that their clauses and heap no longer count. */
-    void runTemporaryQueries(Runnable action) {
+    public void runTemporaryQueries(Runnable action) {
         int previousClauseCount = clauseCount;
         long previousBytes = usedBytes;
         clauseCount = 0;
@@ -128,7 +132,7 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** Matches all documents if {@code predicate} accepts the name of the index, its data stream or one of its aliases. */
-    Query createIndexQuery(Predicate<String> predicate) {
+    public Query createIndexQuery(Predicate<String> predicate) {
         return indexNames.get().stream().anyMatch(predicate) ? Queries.ALL : Queries.NONE;
     }
 
@@ -159,7 +163,7 @@ public final class QueryContext implements AutoCloseable {
         this.nodeTypes = nodeTypes;
     }
 
-    FieldTypes getNodeTypes() {
+    public FieldTypes getNodeTypes() {
         return nodeTypes;
     }
 
@@ -168,7 +172,7 @@ public final class QueryContext implements AutoCloseable {
         hasPreviousRelease = true;
     }
 
-    boolean hasPreviousRelease() {
+    public boolean hasPreviousRelease() {
         return hasPreviousRelease;
     }
 
@@ -180,10 +184,10 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** As {@link SearchView#getFieldVariants}, but an untyped path of any shard has its precedence for a short name. */
-    List<SearchField> resolveVariants(String name) {
-        FieldCatalog catalog = view.getCatalog();
+    public List<SearchField> resolveVariants(String name) {
+        MappedFields catalog = view.getCatalog();
         List<String> paths = catalog.listCandidatePaths(name);
-        if (paths.size() == 1 || !catalog.isLimitReached() || FieldCatalog.isMetadataName(name)) {
+        if (paths.size() == 1 || !catalog.isLimitReached() || MappedFields.isMetadataName(name)) {
             return view.getFieldVariants(name);
         }
         for (String path : paths) {
@@ -215,7 +219,7 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** Throws {@code error} for an explicitly mapped field. For a dynamic one, see {@link FieldErrors}. */
-    void reportTypeError(SearchField field, String use, StoreException error) {
+    public void reportTypeError(SearchField field, String use, StoreException error) {
         Mapping mapping = view.getCatalog().getMapping();
         if (mapping.getField(field.getName()) != null || mapping.findEnclosingField(field.getName()) != null) {
             throw error;
@@ -238,7 +242,7 @@ public final class QueryContext implements AutoCloseable {
     }
 
     /** Records a field name or pattern of the query that is being built. */
-    void recordQueriedName(String name) {
+    public void recordQueriedName(String name) {
         readsUntypedPaths = readsUntypedPaths
                 || (view.getFields().ruleRange() != null
                         && view.getCatalog().getVariants(name).isEmpty());
@@ -246,7 +250,7 @@ public final class QueryContext implements AutoCloseable {
 
     /** If the dynamic rules have changed, a query on untyped paths is built for each document's own rules. */
     public Weight createWeight(QueryDefinition definition, ScoreMode scoreMode) throws IOException {
-        FieldCatalog catalog = view.getCatalog();
+        MappedFields catalog = view.getCatalog();
         if (!catalog.isLimitReached() || catalog.getRuleRanges().size() == 1) {
             return buildWeight(buildQuery(definition), scoreMode);
         }
@@ -286,11 +290,10 @@ public final class QueryContext implements AutoCloseable {
     }
 
     private Weight buildWeight(Query query, ScoreMode scoreMode) throws IOException {
-        return translateErrors(() -> getSearcher()
-                .createWeight(
-                        getSearcher().rewrite(scoreMode.needsScores() ? query : new ConstantScoreQuery(query)),
-                        scoreMode,
-                        1));
+        IndexSearcher searcher = getSearcher();
+        return translateErrors(() -> scoreMode.needsScores()
+                ? searcher.createWeight(searcher.rewrite(query), scoreMode, 1)
+                : RangeFilterWeight.createWeight(searcher, searcher.rewrite(new ConstantScoreQuery(query))));
     }
 
     private static <T> T translateErrors(IOSupplier<T> action) throws IOException {

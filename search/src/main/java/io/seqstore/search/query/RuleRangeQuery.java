@@ -1,7 +1,7 @@
 package io.seqstore.search.query;
 
 import io.seqstore.search.index.SearchField;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.RuleRange;
 import java.util.Map;
 import org.apache.lucene.search.BooleanClause;
@@ -17,7 +17,7 @@ import org.apache.lucene.search.Weight;
  * A search's query as it was built under the dynamic rules of one {@link RuleRange}. It holds the finished weight, so the
  * clauses of different ranges do not add up.
  */
-final class RuleRangeQuery extends Query {
+public final class RuleRangeQuery extends Query {
     private final Weight weight;
 
     private RuleRangeQuery(Weight weight) {
@@ -37,8 +37,8 @@ final class RuleRangeQuery extends Query {
     }
 
     /** Matches the documents that were written under the mapping versions {@code first} to {@code last}. */
-    static Query matchVersions(int first, int last) {
-        SearchField versions = new SearchField(FieldCatalog.MAPPING_VERSION);
+    public static Query matchVersions(int first, int last) {
+        SearchField versions = new SearchField(MappedFields.MAPPING_VERSION);
         return first > last
                 ? Queries.NONE
                 : first == 0

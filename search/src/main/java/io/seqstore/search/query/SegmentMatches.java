@@ -1,12 +1,15 @@
 package io.seqstore.search.query;
 
+import io.seqstore.search.value.DocumentBatch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.DocIdStream;
 import org.apache.lucene.search.LeafCollector;
+import org.apache.lucene.search.NumericDocValuesRangeQuery;
 import org.apache.lucene.search.Scorable;
 import org.apache.lucene.search.ScoreMode;
 import org.apache.lucene.search.Scorer;
@@ -36,9 +39,9 @@ public final class SegmentMatches {
     public SegmentMatches(QueryContext context, LeafReaderContext segment, Weight weight) throws IOException {
         this.context = context;
         this.segment = segment;
-        this.weight = weight;
+        this.weight = weight instanceof RangeFilterWeight filter ? filter.selectWeight(segment) : weight;
         this.maxDocument = segment.reader().maxDoc();
-        this.count = weight.count(segment);
+        this.count = this.weight.count(segment);
     }
 
     public static SegmentMatches ofLiveDocuments(QueryContext context, LeafReaderContext segment) throws IOException {
@@ -75,8 +78,15 @@ public final class SegmentMatches {
             FixedBitSet bits = new FixedBitSet(maxDocument);
             if (weight.getQuery() instanceof TermQuery) {
                 copyPostings(bits);
+            } else if (weight.getQuery() instanceof NumericDocValuesRangeQuery range) {
+                DocValues.getSortedNumeric(segment.reader(), range.getField())
+                        .rangeIntoBitSet(0, maxDocument, range.lowerValue(), range.upperValue(), bits, 0);
             } else {
                 scoreRange(new MatchRecorder(bits, 0), 0, maxDocument);
+            }
+            Bits liveDocuments = segment.reader().getLiveDocs();
+            if (liveDocuments != null) {
+                liveDocuments.applyMask(bits, 0);
             }
             count = bits.cardinality();
             matchBits = bits;
@@ -91,10 +101,6 @@ public final class SegmentMatches {
         while (postings.docID() < maxDocument) {
             context.getTask().checkActive();
             postings.intoBitSet((int) Math.min(maxDocument, (long) postings.docID() + WINDOW_SIZE), bits, 0);
-        }
-        Bits liveDocuments = segment.reader().getLiveDocs();
-        if (liveDocuments != null) {
-            liveDocuments.applyMask(bits, 0);
         }
     }
 

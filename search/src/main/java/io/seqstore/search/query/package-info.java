@@ -1,2 +1,2 @@
-/** Parses the query DSL, binds it to the fields of a shard, and reads matches and their values in batches. */
+/** Binds a parsed query to one shard, and iterates its matches. */
 package io.seqstore.search.query;

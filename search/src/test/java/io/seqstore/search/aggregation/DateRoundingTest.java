@@ -3,7 +3,7 @@ package io.seqstore.search.aggregation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Json;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.OffsetDateTime;

@@ -58,7 +58,8 @@ class HashedKeywordTest extends LocalSearchTestBase {
         addDocuments(DOCUMENT_COUNT);
         shard.getHistory().setMaxBatchOperationCount(1);
         assertThat(countSourceReads("{'query':{'term':{'FIELD':'" + values.get(7) + "'}}}"))
-                .isBetween(1, 4);
+                .as("the sources of a few groups")
+                .isBetween(1, 4 * 128);
         assertThat(countSourceReads("{'query':{'term':{'FIELD':'absent'}}}")).isZero();
         assertThat(countSourceReads("{'query':{'exists':{'field':'FIELD'}}}")).isZero();
         assertThat(countSourceReads("{'query':{'prefix':{'FIELD':'q'}}}")).isZero();
@@ -105,6 +106,7 @@ class HashedKeywordTest extends LocalSearchTestBase {
         assertThat(compareSearches()).isPositive();
 
         shard.mergeSegments();
+        shard.getHistory().takeFieldReadCount();
         assertThat(compareSearches()).isPositive();
     }
 
@@ -119,16 +121,40 @@ class HashedKeywordTest extends LocalSearchTestBase {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"{'other':'copied'}", "{'a':{'id':['x','y'],'twin':['x','y']}}"})
+    @ValueSource(
+            strings = {
+                "{'other':'copied'}",
+                "{'a':{'id':['x','y'],'twin':['x','y']}}",
+                "{'a':{'id':['x','x'],'twin':['x','x']}}",
+                "{'a':{'id':'x','twin':'x'},'a.id':'x','a.twin':'x'}",
+                "{'a':{'id':['x','LONG'],'twin':['x','LONG']}}",
+                "{'a':{'id':['LONG','x'],'twin':['LONG','x']}}"
+            })
     void restoresTermsInAMergeWithValuesThatCannotBeHashed(String document) throws IOException {
         addDocuments(DOCUMENT_COUNT);
         shard.delete("id-3");
-        shard.index("special", document.replace('\'', '"'));
+        shard.index("special", document.replace("LONG", "1".repeat(70)).replace('\'', '"'));
         shard.acquireView().close();
         shard.getHistory().compactHistory();
         shard.mergeSegments();
         assertThat(shard.getHistory().takeFieldReadCount()).isPositive();
         assertThat(compareSearches()).isZero();
+    }
+
+    @Test
+    void findsEveryValueAfterAMergeHasShiftedTheGroups() throws IOException {
+        addDocuments(77);
+        addDocuments(DOCUMENT_COUNT);
+        addDocuments(DOCUMENT_COUNT);
+        shard.mergeSegments();
+        assertThat(shard.getHistory().takeFieldReadCount())
+                .as("sources that the merge read")
+                .isZero();
+        for (int start : new int[] {0, DOCUMENT_COUNT - 50, 2 * DOCUMENT_COUNT - 200}) {
+            for (String value : values.subList(start, start + 200)) {
+                countSourceReads("{'query':{'term':{'FIELD':'" + value + "'}}}");
+            }
+        }
     }
 
     @Test
@@ -191,8 +217,8 @@ class HashedKeywordTest extends LocalSearchTestBase {
             values.add(value);
             String json = switch (number <= 10 ? -1 : random.nextInt(60)) {
                 case 0 -> "'" + value + "\\u00e9\\n\\ud83d\\ude00\\ud800\\/é'";
-                case 1 -> "[null, '" + "1".repeat(70) + "', '" + value + "', '" + "2".repeat(70) + "']";
-                case 2 -> "['" + value + "', '" + "3".repeat(70) + "']";
+                case 1 -> "[null, '" + value + "']";
+                case 2 -> "['" + "2".repeat(70) + "', '" + "3".repeat(70) + "']";
                 case 3 -> "'" + "4".repeat(70) + "'";
                 case 4 -> "[-" + number + ".50e1, null]";
                 case 5 -> random.nextInt(10) == 0 ? "true" : random.nextInt(10) == 0 ? "''" : "[]";

@@ -21,6 +21,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 class HashedTokensTest extends LocalSearchTestBase {
     private static final int DOCUMENT_COUNT = TokenHashWriter.MIN_DOCUMENT_COUNT + 3_000;
 
+    /** A segment with the highest limit on the occurrences of a hashed token. */
+    private static final int LARGE_DOCUMENT_COUNT = 68_536;
+
     /** The twins get their values by {@code copy_to}, from a path that is no prefix of their names. */
     private static final String MAPPING = """
             {"properties": {"other": {"type": "keyword", "copy_to": ["a.text", "a.twin"]}, "a": {"properties": {
@@ -105,6 +108,23 @@ class HashedTokensTest extends LocalSearchTestBase {
         compareSearches();
     }
 
+    /** Each number is as rare as a hashed token may be, and occurs in enough equal texts for a template. */
+    @Test
+    void keepsATokenThatAMergeHashesOutOfTheTemplates() throws IOException {
+        createShard(7, true);
+        int numberCount = TokenHashWriter.MIN_DOCUMENT_COUNT / 2;
+        for (int segment = 0; segment < 4; segment++) {
+            for (int number = 0; number < numberCount; number++) {
+                addDocument(segment + "-" + number, "{'a':{'text':'added user " + number + "'}}");
+            }
+            shard.acquireView().close();
+        }
+        shard.mergeSegments();
+        assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'match':{'FIELD':'4711'}}}"))
+                .isPositive();
+        countSourceReads("{" + EXACT_TOTAL + "'query':{'match':{'FIELD':'added'}}}");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"{'other':'copied 77123'}", "{'a':{'text':['x 77123','y']}}"})
     void restoresTermsInAMergeWithTextsThatCannotBeHashed(String document) throws IOException {
@@ -121,7 +141,7 @@ class HashedTokensTest extends LocalSearchTestBase {
     @Test
     void readsFewSourcesUnlessAPatternFitsAHashedToken() throws IOException {
         createShard(5, true);
-        addDocuments(DOCUMENT_COUNT, 20_000);
+        addDocuments(LARGE_DOCUMENT_COUNT, 20_000);
         shard.getHistory().setMaxBatchOperationCount(1);
         String identifier = findIdentifier();
         assertThat(countSourceReads("{'query':{'match':{'FIELD':'" + identifier + "'}}}"))
@@ -145,9 +165,9 @@ class HashedTokensTest extends LocalSearchTestBase {
                                 "{'query':{'bool':{'filter':[{'wildcard':{'FIELD':'*47*'}},{'range':{'number':{'lt':100}}}]}}}"))
                 .isBetween(50, 300);
         assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'wildcard':{'FIELD':'*dded*'}}}"))
-                .isBetween(1, DOCUMENT_COUNT / 20);
+                .isBetween(1, LARGE_DOCUMENT_COUNT / 20);
         assertThat(countSourceReads("{" + EXACT_TOTAL + "'query':{'regexp':{'FIELD':'.*dd[a-z]d.*'}}}"))
-                .isBetween(1, DOCUMENT_COUNT / 5);
+                .isBetween(1, LARGE_DOCUMENT_COUNT / 5);
     }
 
     private void createShard(long seed, boolean hasNorms) throws IOException {

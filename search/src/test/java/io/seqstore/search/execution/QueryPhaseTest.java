@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.mapping.Mapping;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -484,7 +484,9 @@ class QueryPhaseTest extends LocalSearchTestBase {
                 429,
                 "search.memory_limit");
         assertRefused(
-                "{'query':{'query_string':{'query':'" + "a:/.*a.{8}/ ".repeat(2000) + "','lenient':true}}}",
+                IntStream.range(0, 2000)
+                        .mapToObj(index -> "a:/" + index + ".*a.{8}/ ")
+                        .collect(Collectors.joining("", "{'query':{'query_string':{'query':'", "','lenient':true}}}")),
                 429,
                 "search.memory_limit");
         assertRefused(

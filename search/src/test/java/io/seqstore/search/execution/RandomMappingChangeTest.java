@@ -12,13 +12,13 @@ import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.ShardIndex;
 import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.mapping.DynamicField;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.MappingUpdates;
 import io.seqstore.search.mapping.ObjectMode;
-import io.seqstore.search.query.FieldTypes;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.FieldTypes;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -368,7 +368,7 @@ class RandomMappingChangeTest {
                 .forEach(value -> assertThat(counts.get(createMatchQuery(value.path, value.token)))
                         .as("%s after %s", value, describeSteps())
                         .isEqualTo(value.isIndexed ? 1 : 0));
-        FieldCatalog catalog = history.getCatalog();
+        MappedFields catalog = history.getCatalog();
         for (String path : PATHS) {
             long nullCount = valuesById.keySet().stream()
                     .filter(id ->

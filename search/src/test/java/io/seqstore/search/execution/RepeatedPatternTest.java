@@ -5,15 +5,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.query.sort.Hit;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Repeated patterns use cached matches, and must equal a full scan for any field, range and deletions. */
 class RepeatedPatternTest extends LocalSearchTestBase {
+    private static final String ALPHABET = "abcdefghijklmnopqrstuvwxyzABCD\u00e9";
+
     private final Random random = new Random(1);
     private final NavigableMap<Integer, List<String>> termsById = new TreeMap<>();
 
@@ -40,6 +46,36 @@ class RepeatedPatternTest extends LocalSearchTestBase {
                 checkPattern(0, pattern, random.nextInt(documentCount));
                 checkPattern(1, pattern, random.nextInt(documentCount));
             }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"name", "name.keyword"})
+    void skipsOnlyTermBlocksWithoutAMatch(String field) throws IOException {
+        TestIndex shard = addShard();
+        List<String> names = new ArrayList<>();
+        for (int id = 0; id < 12_000; id++) {
+            String name = random.ints(4 + random.nextInt(5), 0, ALPHABET.length())
+                    .mapToObj(index -> ALPHABET.substring(index, index + 1))
+                    .collect(Collectors.joining());
+            // A repeated value gives the text field a template.
+            names.add(id % 4 == 0 ? "common" : name);
+            shard.index("id-" + id, "{\"name\":\"" + names.getLast() + "\"}");
+        }
+        boolean isText = field.equals("name");
+        for (int round = 0; round < 200; round++) {
+            String name = names.get(random.nextInt(names.size()));
+            String part = name.substring(random.nextInt(name.length() - 3));
+            String pattern = (round % 3 == 0 ? "?" : "") + "*" + part + (round % 2 == 0 ? "*" : "");
+            boolean ignoresCase = isText || round % 5 == 0;
+            Pattern regex = Pattern.compile(
+                    pattern.replace("*", ".*").replace('?', '.'), ignoresCase ? Pattern.CASE_INSENSITIVE : 0);
+            String query =
+                    "{'wildcard':{'%s':{'value':'%s','case_insensitive':%b}}}".formatted(field, pattern, ignoresCase);
+            assertThat(runSearch("{'size':0,'track_total_hits':true,'query':" + query + "}")
+                            .getTotalHits())
+                    .as(query)
+                    .isEqualTo(names.stream().filter(regex.asMatchPredicate()).count());
         }
     }
 

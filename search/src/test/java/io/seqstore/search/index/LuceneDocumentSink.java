@@ -4,9 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.mapping.Analyzers;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -31,7 +31,7 @@ import org.apache.lucene.util.BytesRef;
 
 /** Adds one Lucene document at a time to an {@link IndexWriter} that merges on the calling thread. */
 final class LuceneDocumentSink implements DocumentSink {
-    private static final String SEQ_NO_FIELD = FieldCatalog.SEQ_NO.getIndexedName();
+    private static final String SEQ_NO_FIELD = MappedFields.SEQ_NO.getIndexedName();
 
     private final Map<String, FieldMapping> textFields = new HashMap<>();
     private final List<Field> document = new ArrayList<>();

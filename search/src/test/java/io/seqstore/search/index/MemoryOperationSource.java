@@ -13,8 +13,8 @@ import io.seqstore.common.batch.SourceAppender;
 import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class MemoryOperationSource implements OperationSource {
     private final List<Entry> entries = new ArrayList<>();
     private final Map<String, Long> liveSeqNos = new HashMap<>();
     private final Set<Long> droppedSeqNos = new HashSet<>();
-    private FieldCatalog catalog = new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
+    private MappedFields catalog = new MappedFields(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
     private int fieldLimit = FIELD_LIMIT;
     private int fieldReadCount;
     private Batch lastBatch;
@@ -63,7 +63,7 @@ public final class MemoryOperationSource implements OperationSource {
 
     public void setDynamicFields(DynamicFields fields) {
         List<Mapping> versions = List.copyOf(mappings);
-        catalog = new FieldCatalog(versions.getLast(), () -> versions, fields, fieldLimit);
+        catalog = new MappedFields(versions.getLast(), () -> versions, fields, fieldLimit);
     }
 
     /** With false, batches have only rows, as below feature level 3. */
@@ -204,7 +204,7 @@ public final class MemoryOperationSource implements OperationSource {
     }
 
     @Override
-    public synchronized FieldCatalog getCatalog() {
+    public synchronized MappedFields getCatalog() {
         return catalog;
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.search.index.tail.TailLeaf;
 import io.seqstore.search.mapping.DynamicField;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.FieldMapping;
@@ -14,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -63,6 +65,55 @@ class ShardIndexTest {
             }
             assertThat(listFiles("copy")).hasSize(1);
             assertThat(index.getTailBytes()).isZero();
+            assertLiveDocuments(index);
+        }
+    }
+
+    @Test
+    void viewsAreExactWhileAFrozenTailIsWrittenAndSegmentsAreMerged() throws Exception {
+        Map<Long, List<Long>> expectedBySeqNo = new LinkedHashMap<>();
+        for (int round = 0; round < 1_500; round++) {
+            // A single operation usually supersedes nothing of the frozen tail, and thirty often do.
+            long seqNo = appendOperations(round % 8 == 0 ? 30 : 1);
+            expectedBySeqNo.put(seqNo, liveSeqNos.values().stream().sorted().toList());
+        }
+        AtomicBoolean isAppending = new AtomicBoolean(true);
+        int twoTailViewCount = 0;
+        try (ShardIndex index = openIndex("copy");
+                ExecutorService threads = Executors.newFixedThreadPool(2)) {
+            List<Future<?>> tasks = new ArrayList<>();
+            for (IORunnable step : List.<IORunnable>of(
+                    () -> index.sealTail(-1), () -> index.getMerger().mergeSegments(Long.MAX_VALUE))) {
+                tasks.add(threads.submit(() -> {
+                    while (isAppending.get()) {
+                        step.run();
+                        Thread.sleep(1);
+                    }
+                    return null;
+                }));
+            }
+            try {
+                for (Map.Entry<Long, List<Long>> expected : expectedBySeqNo.entrySet()) {
+                    index.appendOperations(expected.getKey());
+                    try (SearchView view = index.acquireView()) {
+                        assertThat(readLiveSeqNos(view)).isEqualTo(expected.getValue());
+                        long tailCount = view.getReader().leaves().stream()
+                                .filter(leaf -> leaf.reader() instanceof TailLeaf)
+                                .count();
+                        twoTailViewCount += tailCount == 2 ? 1 : 0;
+                    }
+                }
+            } finally {
+                isAppending.set(false);
+            }
+            for (Future<?> task : tasks) {
+                task.get();
+            }
+            index.sealTail(-1);
+            index.commit();
+        }
+        assertThat(twoTailViewCount).isPositive();
+        try (ShardIndex index = openIndex("copy")) {
             assertLiveDocuments(index);
         }
     }

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -243,8 +243,8 @@ class TypeVerifierTest {
     @Test
     void refusesAProposalThatALaterMappingContradicts() {
         DynamicFieldsBuilder shard = new DynamicFieldsBuilder(history.getCatalog());
-        shard.proposeField(FieldCatalog.createField("value", "text"), 0);
-        shard.proposeField(FieldCatalog.createField("labels.key", "text"), 0);
+        shard.proposeField(MappedFields.createField("value", "text"), 0);
+        shard.proposeField(MappedFields.createField("labels.key", "text"), 0);
         history.addMapping(Mapping.parse("""
                 {"properties":{"value":{"type":"long"},"labels":{"type":"flattened"}}}"""));
 
@@ -317,7 +317,7 @@ class TypeVerifierTest {
     /** Acts as another shard of the index. */
     private void decideField(String path, String typeName) {
         DynamicFieldsBuilder fields = new DynamicFieldsBuilder(history.getCatalog());
-        fields.proposeField(FieldCatalog.createField(path, typeName), 0);
+        fields.proposeField(MappedFields.createField(path, typeName), 0);
         history.setDynamicFields(fields.build());
     }
 

@@ -36,7 +36,7 @@ class MappingTest {
     @Test
     void rendersDynamicFieldsWithoutReplacingExplicitOnes() {
         JsonNode json =
-                MAPPING.toJson(List.of(FieldCatalog.createField("a.b", "long"), FieldCatalog.createField("c", "long")));
+                MAPPING.toJson(List.of(MappedFields.createField("a.b", "long"), MappedFields.createField("c", "long")));
 
         assertThat(json)
                 .isEqualTo(readJson("{'properties':{'a':{'properties':{'b':{'type':'text'}}},'c':{'type':'long'}}}"));
@@ -63,9 +63,9 @@ class MappingTest {
     @Test
     void resolvesAliasesAndOrdersVariants() {
         Mapping mapping = MAPPING.merge(readJson("{'properties':{'c':{'type':'alias','path':'a.b'}}}"));
-        FieldCatalog catalog = new FieldCatalog(
+        MappedFields catalog = new MappedFields(
                 mapping,
-                new DynamicFields(List.of(DynamicField.of(List.of(FieldCatalog.createField("a.b", "long"))))),
+                new DynamicFields(List.of(DynamicField.of(List.of(MappedFields.createField("a.b", "long"))))),
                 1000);
 
         assertThat(catalog.getVariants("c"))

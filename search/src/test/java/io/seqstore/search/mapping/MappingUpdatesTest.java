@@ -16,7 +16,7 @@ class MappingUpdatesTest {
     @ValueSource(strings = {"false", "strict"})
     void keepsExistingFieldsWhenDynamicMappingIsDisabled(String dynamic) {
         List<FieldMapping> dynamicFields =
-                List.of(FieldCatalog.createField("a.b", "long"), FieldCatalog.createField("c..d", "long"));
+                List.of(MappedFields.createField("a.b", "long"), MappedFields.createField("c..d", "long"));
         Mapping updated = MappingUpdates.applyUpdate(
                 Mapping.EMPTY, dynamicFields, Json.MAPPER.createObjectNode().put("dynamic", dynamic));
         assertThat(updated.getFields()).extracting(FieldMapping::name).containsExactly("a.b");
@@ -27,7 +27,7 @@ class MappingUpdatesTest {
     void definesAFieldAsItIsIndexedWhenDynamicMappingIsDisabled(String path, String recordedType, String expectedType) {
         Mapping updated = MappingUpdates.applyUpdate(
                 Mapping.EMPTY,
-                List.of(FieldCatalog.createField(path, recordedType)),
+                List.of(MappedFields.createField(path, recordedType)),
                 Json.MAPPER.createObjectNode().put("dynamic", false));
         assertThat(updated.getFields()).extracting(FieldMapping::typeName).containsExactly(expectedType);
     }
@@ -86,7 +86,7 @@ class MappingUpdatesTest {
     @Test
     void acceptsARestatedScalarThatHasGotMembers() {
         List<FieldMapping> fields =
-                List.of(FieldCatalog.createField("value", "long"), FieldCatalog.createField("value.code", "long"));
+                List.of(MappedFields.createField("value", "long"), MappedFields.createField("value.code", "long"));
         assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, fields, createUpdate("'type':'long'"))
                         .toJson())
                 .isEmpty();
@@ -98,14 +98,14 @@ class MappingUpdatesTest {
     @ParameterizedTest
     @ValueSource(strings = {"No.", ".Session.Id", "params..name"})
     void acceptsARestatedPathWithAnEmptyComponent(String path) {
-        List<FieldMapping> fields = List.of(FieldCatalog.createField(path, "long"));
-        FieldCatalog source = new FieldCatalog(Mapping.EMPTY, new DynamicFields(List.of(DynamicField.of(fields))), 10);
+        List<FieldMapping> fields = List.of(MappedFields.createField(path, "long"));
+        MappedFields source = new MappedFields(Mapping.EMPTY, new DynamicFields(List.of(DynamicField.of(fields))), 10);
         assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, fields, source.toMappingJson())
                         .toJson())
                 .isEmpty();
 
         JsonNode update = source.toCopyableMappingJson();
-        DynamicFieldsBuilder copy = new DynamicFieldsBuilder(new FieldCatalog(Mapping.EMPTY, DynamicFields.EMPTY, 10));
+        DynamicFieldsBuilder copy = new DynamicFieldsBuilder(new MappedFields(Mapping.EMPTY, DynamicFields.EMPTY, 10));
         assertThat(MappingUpdates.addListedFields(copy, update)).isEqualTo(fields);
         assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, List.of(), fields, update)
                         .toJson())
@@ -119,7 +119,7 @@ class MappingUpdatesTest {
     @Test
     void keepsARestatedFieldWithAFlattenedVariantDynamic() {
         List<FieldMapping> variants =
-                List.of(FieldCatalog.createField("labels", "long"), FieldCatalog.createField("labels", "flattened"));
+                List.of(MappedFields.createField("labels", "long"), MappedFields.createField("labels", "flattened"));
 
         assertThat(MappingUpdates.applyUpdate(Mapping.EMPTY, variants, Mapping.EMPTY.toJson(variants))
                         .getFields())

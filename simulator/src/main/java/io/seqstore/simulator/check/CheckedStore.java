@@ -10,8 +10,8 @@ import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.replication.port.DocumentVersion;
-import io.seqstore.replication.port.FileSnapshot;
-import io.seqstore.replication.port.SnapshotInstaller;
+import io.seqstore.replication.port.FileCopyInstaller;
+import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.replication.port.StoredOperation;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -241,12 +241,12 @@ public final class CheckedStore implements CopyStore {
     }
 
     @Override
-    public FileSnapshot openSnapshot() throws IOException {
-        return store.openSnapshot();
+    public FileCopyStream openFileCopy() throws IOException {
+        return store.openFileCopy();
     }
 
     @Override
-    public SnapshotInstaller beginInstall(byte[] descriptor) throws IOException {
+    public FileCopyInstaller beginInstall(byte[] descriptor) throws IOException {
         return store.beginInstall(descriptor);
     }
 

@@ -219,8 +219,8 @@ public final class NodeProcess {
     }
 
     /** Makes this process a defective build, which reads each response of a controller as {@code decoder} rewrites it. */
-    public void setResponseDecoder(UnaryOperator<byte[]> decoder) {
-        controlPorts.setResponseDecoder(decoder);
+    public void setPollDecoder(UnaryOperator<byte[]> decoder) {
+        controlPorts.setPollDecoder(decoder);
     }
 
     void reportDiskState(DiskState state) {

@@ -11,11 +11,11 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.port.ControllerPorts;
 import io.seqstore.controller.port.EventLoop;
 import io.seqstore.controller.port.Network;
-import io.seqstore.controller.protocol.MessageTypes;
 import io.seqstore.controller.server.MetadataPublisher;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.transport.Handshake;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -55,7 +55,7 @@ final class SimulatedPorts implements ControllerPorts, Network {
     private final List<Consumer<NodeAddress>> disconnectListeners = new ArrayList<>();
     private final Set<Request> unansweredRequests = new LinkedHashSet<>();
     private double diskUsedFraction;
-    private UnaryOperator<byte[]> responseDecoder = UnaryOperator.identity();
+    private UnaryOperator<byte[]> pollDecoder = UnaryOperator.identity();
     private boolean paused;
     private boolean closed;
     private boolean poweredOff;
@@ -96,8 +96,8 @@ final class SimulatedPorts implements ControllerPorts, Network {
         diskUsedFraction = fraction;
     }
 
-    void setResponseDecoder(UnaryOperator<byte[]> decoder) {
-        responseDecoder = decoder;
+    void setPollDecoder(UnaryOperator<byte[]> decoder) {
+        pollDecoder = decoder;
     }
 
     /** Delays one thread, while the others of the process continue. */
@@ -167,7 +167,9 @@ final class SimulatedPorts implements ControllerPorts, Network {
             network.sendDuplicateSometimes(
                     address.name(), destination.name(), () -> deliverMessage(destination, messageType, payload, null));
         }
-        return request.response;
+        return poll
+                ? request.response.thenApply(response -> new WireReader(pollDecoder.apply(response.getBuffer())))
+                : request.response;
     }
 
     private void deliverMessage(
@@ -229,8 +231,7 @@ final class SimulatedPorts implements ControllerPorts, Network {
     private void respond(Request request, @Nullable WireWriter response, @Nullable StoreException error) {
         boolean sent = network.sendAtMostOnce(address.name(), request.sender.address.name(), () -> {
             if (response != null) {
-                request.sender.ioLoop.execute(() -> request.response.complete(
-                        new WireReader(request.sender.responseDecoder.apply(response.toByteArray()))));
+                request.sender.ioLoop.execute(() -> request.response.complete(new WireReader(response.toByteArray())));
             } else if (error != null) {
                 request.sender.ioLoop.execute(() -> request.response.completeExceptionally(error));
             } else {

@@ -1,13 +1,17 @@
 package io.seqstore.simulator.cluster;
 
+import static java.util.Objects.requireNonNull;
+
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
+import io.seqstore.common.batch.BatchDelta;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.storage.SealedBatchSource;
+import java.util.List;
 import java.util.SplittableRandom;
 
 /**
@@ -38,11 +42,24 @@ record SimulatedSealedBatchSource(SimulatedCluster cluster, SimulatedNode node, 
     private Offer fetchFrom(SimulatedNode peer, ShardId shardId, Request request) {
         try {
             Offer offer = peer.getProcess().getStorage().createOffer(shardId, request);
-            if (offer.batch() == null) {
+            if (offer.delta() == null) {
                 return offer;
             }
             cluster.getCoverage().countState(Coverage.State.SEALED_BATCH_FETCHED);
-            return random.nextInt(4) > 0 ? offer : new Offer(offer.lastSeqNo(), falsifyBatch(offer.batch()));
+            if (random.nextInt(4) > 0) {
+                return Offer.readFrom(offer.encodeOffer().toReader());
+            }
+            Request wholeRequest = new Request(
+                    request.fromSeqNo(),
+                    request.checkpoint(),
+                    request.maxBytes(),
+                    request.isMerge(),
+                    /* mayShareInputs= */ false);
+            BatchDelta whole = requireNonNull(peer.getProcess()
+                    .getStorage()
+                    .createOffer(shardId, wholeRequest)
+                    .delta());
+            return Offer.ofWholeBatch(falsifyBatch(requireNonNull(whole.restoreBatch(List.of()))));
         } catch (StoreException _) {
             return Offer.PENDING; // The peer's copy has failed.
         }

@@ -509,7 +509,7 @@ enum Mutation {
             "SealingScenarioTest#powerLossAtEveryFileOperationLosesNothing"),
     DELETE_SEALED_INPUT_BEFORE_MANIFEST(
             "../storage/CopyWriter",
-            "replacedSegments.addAll(inputs);",
+            "replacedFiles.addAll(inputs);",
             "guard.getReclaimer().retireFiles(inputs, true);",
             "SealingScenarioTest#powerLossAtEveryFileOperationLosesNothing"),
     PUBLISH_UNSYNCED_SEALED_BATCH(

@@ -4,6 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteOutcome;
+import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.controller.protocol.ClusterWitness;
+import io.seqstore.controller.protocol.MetadataPoll;
 import io.seqstore.controller.state.Command;
 import io.seqstore.simulator.cluster.ControllerGroup;
 import io.seqstore.simulator.cluster.ControllerMachine;
@@ -47,7 +52,9 @@ class ControllerScenarioTest extends Scenario {
         controller.setDivergenceListener((name, _) -> stoppedNames.add(name));
         indexDocument("a");
         long version = replicaB.getProcess().getMetadataVersion();
-        replicaB.getProcess().setResponseDecoder(replaceText(replicaB.getName(), "node-9"));
+        replicaB.getProcess()
+                .setPollDecoder(
+                        bytes -> replaceText(replicaB.getName(), "node-9").apply(decompressDeltas(bytes)));
 
         requestHandoff(replicaA);
 
@@ -209,6 +216,19 @@ class ControllerScenarioTest extends Scenario {
     private void requestHandoff(SimulatedNode successor) {
         controller.submitCommand(new Command.MovePrimary(shardId, successor.getName()));
         scheduler.runFor(3_000);
+    }
+
+    private static byte[] decompressDeltas(byte[] pollResponse) {
+        WireReader reader = new WireReader(pollResponse);
+        if (reader.readVarLong() == 0) {
+            return pollResponse;
+        }
+        ClusterWitness.readFrom(reader);
+        reader.readLong();
+        return new WireWriter()
+                .writeRawBytes(pollResponse, 0, reader.getPosition())
+                .writeCollection(MetadataPoll.readDeltas(reader), MetadataDelta::writeTo)
+                .toByteArray();
     }
 
     private static UnaryOperator<byte[]> replaceText(String text, String replacement) {

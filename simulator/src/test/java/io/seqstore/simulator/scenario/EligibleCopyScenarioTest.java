@@ -245,7 +245,7 @@ class EligibleCopyScenarioTest extends Scenario {
         replicaB.eraseDisk();
         AtomicBoolean offeredWhileEligible = new AtomicBoolean();
         network.holdMessages(envelope -> {
-            if (envelope.message().payload() instanceof ToReplica.SnapshotOffer
+            if (envelope.message().payload() instanceof ToReplica.FileCopyOffer
                     && !getEligibleNodes().isEmpty()) {
                 offeredWhileEligible.set(true);
             }

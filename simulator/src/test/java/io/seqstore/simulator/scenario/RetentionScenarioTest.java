@@ -115,7 +115,7 @@ class RetentionScenarioTest extends Scenario {
         indexDocument("a");
 
         assertThat(sessionIdsByPayload.get(ToReplica.Replicate.class))
-                .isGreaterThan(sessionIdsByPayload.get(ToReplica.SnapshotOffer.class));
+                .isGreaterThan(sessionIdsByPayload.get(ToReplica.FileCopyOffer.class));
     }
 
     @Test
@@ -306,7 +306,7 @@ class RetentionScenarioTest extends Scenario {
     void fileCopyWithoutProgressReleasesTheHistory() {
         overwriteWithoutReplicaA();
         compactAfter(2 * RETENTION_MILLIS);
-        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.SnapshotChunk);
+        network.holdMessages(envelope -> envelope.message().payload() instanceof ToReplica.FileCopyChunk);
         replicaA.startProcess();
         scheduler.runFor(2_000);
         assertThat(getStatus(primary).retentionFloor()).isEqualTo(-1);
@@ -326,7 +326,7 @@ class RetentionScenarioTest extends Scenario {
         overwriteWithoutReplicaA();
         compactAfter(2 * RETENTION_MILLIS);
         network.holdMessages(envelope ->
-                envelope.message().payload() instanceof ToReplica.SnapshotChunk chunk && chunk.offset() > 0);
+                envelope.message().payload() instanceof ToReplica.FileCopyChunk chunk && chunk.offset() > 0);
         replicaA.startProcess();
         scheduler.runFor(2_000);
         assertThat(getStatus(replicaA).globalCheckpoint()).isZero();
@@ -374,7 +374,7 @@ class RetentionScenarioTest extends Scenario {
         stopAndAwaitRemoval(replicaB);
         Set<Long> sessionIds = new HashSet<>();
         network.holdMessages(envelope -> {
-            if (envelope.message().payload() instanceof ToReplica.SnapshotOffer) {
+            if (envelope.message().payload() instanceof ToReplica.FileCopyOffer) {
                 sessionIds.add(envelope.message().sessionId());
             }
             return false;
@@ -503,7 +503,7 @@ class RetentionScenarioTest extends Scenario {
         compactAfter(2 * RETENTION_MILLIS);
         stopAndAwaitRemoval(replicaB);
         network.holdMessages(envelope ->
-                envelope.message().payload() instanceof ToReplica.SnapshotChunk chunk && chunk.offset() > 0);
+                envelope.message().payload() instanceof ToReplica.FileCopyChunk chunk && chunk.offset() > 0);
         replicaA.startProcess();
         scheduler.runFor(2_000);
         replicaA.setDiskState(DiskState.AT_FLOOD_STAGE);

@@ -10,8 +10,8 @@ import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunMerger;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
-import io.seqstore.storage.segment.Segment;
-import io.seqstore.storage.segment.SegmentAppender;
+import io.seqstore.storage.segment.HistorySegment;
+import io.seqstore.storage.segment.HistorySegmentAppender;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -36,7 +36,7 @@ public final class Compaction {
     private final Runnable cancellationCheck;
     private final Roaring64NavigableMap droppedSeqNos;
     private final CompactionPlan plan;
-    private final List<Segment> outputSegments = new ArrayList<>();
+    private final List<HistorySegment> outputSegments = new ArrayList<>();
     private final List<DataFile> createdFiles = new ArrayList<>();
     private final List<DataFile> replacedFiles = new ArrayList<>();
     private @Nullable IdRun outputRun;
@@ -93,8 +93,8 @@ public final class Compaction {
         if (droppedSeqNos.isEmpty() && !input.hasUnfinishedCompaction()) {
             return false;
         }
-        List<Segment> group = new ArrayList<>();
-        for (Segment segment : input.segments()) {
+        List<HistorySegment> group = new ArrayList<>();
+        for (HistorySegment segment : input.segments()) {
             if (!group.isEmpty() && input.isSealed(group.getLast()) != input.isSealed(segment)) {
                 rewriteSegments(group, directory, segmentBytes);
                 group.clear();
@@ -120,7 +120,7 @@ public final class Compaction {
     }
 
     /** Returns the segments that replace those of the input. */
-    public List<Segment> getOutputSegments() {
+    public List<HistorySegment> getOutputSegments() {
         return outputSegments;
     }
 
@@ -163,8 +163,10 @@ public final class Compaction {
         return droppedSeqNos.isEmpty() ? -1 : droppedSeqNos.last();
     }
 
-    private void rewriteSegments(List<Segment> segments, CopyDirectory directory, int segmentBytes) throws IOException {
-        try (SegmentAppender appender = new SegmentAppender(directory, List.of(), segmentBytes, limitSeqNo)) {
+    private void rewriteSegments(List<HistorySegment> segments, CopyDirectory directory, int segmentBytes)
+            throws IOException {
+        try (HistorySegmentAppender appender =
+                new HistorySegmentAppender(directory, List.of(), segmentBytes, limitSeqNo)) {
             CompactionSealer sealer = plan.sealingPolicy == null
                     ? null
                     : new CompactionSealer(
@@ -191,7 +193,7 @@ public final class Compaction {
                 sealer.writeGroup();
             }
             appender.sealSegment();
-            List<Segment> written = appender.publishSegments();
+            List<HistorySegment> written = appender.publishSegments();
             outputSegments.addAll(written);
             createdFiles.addAll(written);
             replacedFiles.addAll(segments);

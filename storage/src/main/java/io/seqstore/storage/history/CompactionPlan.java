@@ -6,7 +6,7 @@ import io.seqstore.common.batch.BatchSealer;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.storage.io.DataFile;
-import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.segment.HistorySegment;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -70,7 +70,7 @@ public final class CompactionPlan {
      */
     public void measureOutput(long maxOutputBytes) throws IOException {
         long outputBytes = 0;
-        for (Segment segment : files.segments()) {
+        for (HistorySegment segment : files.segments()) {
             if (outputBytes <= maxOutputBytes && rewritesSegment(segment)) {
                 releasedBytesByFile.put(segment.getFileNumber(), 0L);
                 files.withSegments(List.of(segment)).visitBatches(0, Long.MAX_VALUE, (_, location) -> {
@@ -94,7 +94,7 @@ public final class CompactionPlan {
     public boolean restrictOutput(long maxOutputBytes) {
         partial = true;
         long outputBytes = 0;
-        for (Segment segment : files.segments()) {
+        for (HistorySegment segment : files.segments()) {
             outputBytes += estimateOutputBytes(segment);
             if (outputBytes > maxOutputBytes) {
                 releasedBytesByFile.remove(segment.getFileNumber());
@@ -142,12 +142,12 @@ public final class CompactionPlan {
                                 .sum());
     }
 
-    private long estimateOutputBytes(Segment segment) {
+    private long estimateOutputBytes(HistorySegment segment) {
         return segment.getSizeBytes()
                 - releasedBytesByFile.getOrDefault(segment.getFileNumber(), segment.getSizeBytes());
     }
 
-    boolean rewritesSegment(Segment segment) {
+    boolean rewritesSegment(HistorySegment segment) {
         return releasedBytesByFile.containsKey(segment.getFileNumber());
     }
 

@@ -2,7 +2,7 @@ package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchSealer;
-import io.seqstore.storage.segment.SegmentAppender;
+import io.seqstore.storage.segment.HistorySegmentAppender;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,14 +13,15 @@ import org.jspecify.annotations.Nullable;
 /** Seals the surviving operations of a compaction, in the groups of a {@link SealingPolicy}. Not thread-safe. */
 final class CompactionSealer {
     private final SealingPolicy policy;
-    private final SegmentAppender appender;
+    private final HistorySegmentAppender appender;
     private final LongPredicate seqNoFilter;
     private final long sparseSeqNo;
     private final List<Batch> inputs = new ArrayList<>();
     private SealingPolicy.@Nullable Group group;
     private boolean hasChangedInput;
 
-    CompactionSealer(SealingPolicy policy, SegmentAppender appender, LongPredicate seqNoFilter, long sparseSeqNo) {
+    CompactionSealer(
+            SealingPolicy policy, HistorySegmentAppender appender, LongPredicate seqNoFilter, long sparseSeqNo) {
         this.policy = policy;
         this.appender = appender;
         this.seqNoFilter = seqNoFilter;

@@ -7,8 +7,8 @@ import io.seqstore.storage.idindex.IdRunInfo;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.segment.BatchLocation;
-import io.seqstore.storage.segment.Segment;
-import io.seqstore.storage.segment.SegmentInfo;
+import io.seqstore.storage.segment.HistorySegment;
+import io.seqstore.storage.segment.HistorySegmentInfo;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param sealedSeqNo the segments that end at or below it are sealed, and no segment spans it
  */
 public record FileSet(
-        List<Segment> segments,
+        List<HistorySegment> segments,
         List<IdRun> runs,
         long compactedSeqNo,
         long unreplayableSeqNo,
@@ -34,13 +34,13 @@ public record FileSet(
     @FunctionalInterface
     public interface BatchVisitor {
         /** Returns whether to continue. */
-        boolean visitBatch(Segment segment, BatchLocation location) throws IOException;
+        boolean visitBatch(HistorySegment segment, BatchLocation location) throws IOException;
     }
 
     /** Opens no file. */
     public static FileSet readFrom(WireReader reader, CopyDirectory directory) {
         return new FileSet(
-                reader.readList(entry -> new Segment(directory, SegmentInfo.readFrom(entry))),
+                reader.readList(entry -> new HistorySegment(directory, HistorySegmentInfo.readFrom(entry))),
                 reader.readList(entry -> new IdRun(directory, IdRunInfo.readFrom(entry))),
                 reader.readLong(),
                 reader.readLong(),
@@ -71,7 +71,7 @@ public record FileSet(
     FileSet openMappings() throws IOException {
         FileSet mapped = withFiles(new ArrayList<>(), new ArrayList<>());
         try {
-            for (Segment segment : segments) {
+            for (HistorySegment segment : segments) {
                 mapped.segments.add(segment.openMapping());
             }
             for (IdRun run : runs) {
@@ -106,7 +106,7 @@ public record FileSet(
                 .sum();
     }
 
-    public FileSet withSegments(List<Segment> newSegments) {
+    public FileSet withSegments(List<HistorySegment> newSegments) {
         return withFiles(newSegments, runs);
     }
 
@@ -116,7 +116,7 @@ public record FileSet(
     }
 
     /** Returns a set with the same limits and summary. */
-    public FileSet withFiles(List<Segment> newSegments, List<IdRun> newRuns) {
+    public FileSet withFiles(List<HistorySegment> newSegments, List<IdRun> newRuns) {
         return new FileSet(
                 newSegments,
                 newRuns,
@@ -127,7 +127,7 @@ public record FileSet(
                 sealedSeqNo);
     }
 
-    public boolean isSealed(Segment segment) {
+    public boolean isSealed(HistorySegment segment) {
         return segment.getInfo().lastSeqNo() <= sealedSeqNo;
     }
 
@@ -136,7 +136,7 @@ public record FileSet(
     }
 
     /** Returns the first segment that ends at or after {@code seqNo}. */
-    public @Nullable Segment findCeilingSegment(long seqNo) {
+    public @Nullable HistorySegment findCeilingSegment(long seqNo) {
         int index = findCeilingIndex(seqNo);
         return index == segments.size() ? null : segments.get(index);
     }
@@ -160,7 +160,7 @@ public record FileSet(
 
     /** Visits the batches that overlap an inclusive range. Returns false if the visitor or the range ended the visit. */
     public boolean visitBatches(long fromSeqNo, long toSeqNo, BatchVisitor visitor) throws IOException {
-        for (Segment segment : segments.subList(findCeilingIndex(fromSeqNo), segments.size())) {
+        for (HistorySegment segment : segments.subList(findCeilingIndex(fromSeqNo), segments.size())) {
             for (int index = segment.findCeilingIndex(fromSeqNo);
                     index < segment.getInfo().batchCount();
                     index++) {

@@ -4,7 +4,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.storage.segment.BatchLocation;
-import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.segment.HistorySegment;
 import java.io.IOException;
 
 /** Keeps the decoded metadata of a node's large batches, so that a get reads only the ranges of its source. Thread-safe. */
@@ -14,7 +14,7 @@ public final class MetadataCache {
     private static final int DECODED_REQUEST_BYTES = 40;
 
     /** A cached batch reads through the view that loaded it, so it serves only readers that have pinned that view. */
-    private record Key(Segment view, int offset) {}
+    private record Key(HistorySegment view, int offset) {}
 
     private final Cache<Key, Batch> batches;
 
@@ -33,7 +33,7 @@ public final class MetadataCache {
         return lastSeqNo - firstSeqNo >= MIN_SLOT_COUNT;
     }
 
-    Batch readMetadata(Segment segment, BatchLocation location) throws IOException {
+    Batch readMetadata(HistorySegment segment, BatchLocation location) throws IOException {
         if (!isShared(location.firstSeqNo(), location.lastSeqNo()) || segment.isGrowing()) {
             return segment.readMetadata(location);
         }

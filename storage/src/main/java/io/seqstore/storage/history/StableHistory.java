@@ -9,7 +9,7 @@ import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdTable;
 import io.seqstore.storage.segment.BatchLocation;
-import io.seqstore.storage.segment.Segment;
+import io.seqstore.storage.segment.HistorySegment;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -27,7 +27,7 @@ public final class StableHistory {
 
     @FunctionalInterface
     private interface BatchLoader {
-        Batch loadBatch(Segment segment, BatchLocation location) throws IOException;
+        Batch loadBatch(HistorySegment segment, BatchLocation location) throws IOException;
     }
 
     private final AtomicLong nodeHeapBytes;
@@ -169,7 +169,7 @@ public final class StableHistory {
 
     /** Returns the first batch that ends at or after {@code seqNo}. Its blocks may be loaded on use. */
     public @Nullable Batch findCeilingBatch(long seqNo) throws IOException {
-        Segment segment;
+        HistorySegment segment;
         synchronized (this) {
             int segmentIndex = files.findCeilingIndex(seqNo);
             if (segmentIndex == files.segments().size()) {
@@ -184,7 +184,7 @@ public final class StableHistory {
     /** Returns the whole batches that overlap an inclusive range, stopping once they total {@code maxBytes}. */
     public List<Batch> readBatches(long fromSeqNo, long toSeqNo, int maxBytes) throws IOException {
         BatchCollector collector = new BatchCollector(maxBytes);
-        visitBatches(fromSeqNo, toSeqNo, maxBytes, Segment::readBatch, collector::addBatch);
+        visitBatches(fromSeqNo, toSeqNo, maxBytes, HistorySegment::readBatch, collector::addBatch);
         return collector.batches;
     }
 
@@ -216,7 +216,7 @@ public final class StableHistory {
 
     /** Passes the batches that end at or after {@code fromSeqNo} to {@code visitor} until it returns false. It reads no source. */
     public void visitMetadata(long fromSeqNo, Predicate<Batch> visitor) throws IOException {
-        visitBatches(fromSeqNo, Long.MAX_VALUE, Long.MAX_VALUE, Segment::readMetadata, visitor);
+        visitBatches(fromSeqNo, Long.MAX_VALUE, Long.MAX_VALUE, HistorySegment::readMetadata, visitor);
     }
 
     private void visitBatches(
@@ -249,7 +249,7 @@ public final class StableHistory {
     }
 
     /** Publishes {@code segments}, which now also hold the first {@code batchCount} unwritten batches. */
-    public synchronized void publishSegments(List<Segment> segments, int batchCount) {
+    public synchronized void publishSegments(List<HistorySegment> segments, int batchCount) {
         files = files.withSegments(segments);
         unwrittenBatches.removeFirst(batchCount);
         updateHeapBytes();

@@ -8,6 +8,7 @@ import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.DataFile;
 import io.seqstore.storage.io.FileFormat;
 import io.seqstore.storage.io.LazyMapping;
+import io.seqstore.storage.io.ReadableFile;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Consumer;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 /** An immutable, memory-mapped hash table. Every lookup verifies the checksums of the bytes that it uses. */
 public final class IdRun implements DataFile {
     static final String EXTENSION = ".ids";
+
+    private static final int MAX_HEAP_COPY_BYTES = 1 << 20;
 
     private final IdRunInfo info;
     private final CheckedFile mapping;
@@ -33,6 +36,20 @@ public final class IdRun implements DataFile {
     /** See {@link LazyMapping#openMapping}. */
     public IdRun openMapping() throws IOException {
         return new IdRun(info, mapping.openMapping());
+    }
+
+    /**
+     * Returns this run, or a copy in the heap if it is small, for one pass over it. Closing a mapping takes a handshake with every
+     * thread of the JVM, and a replica maps its runs for nothing else.
+     */
+    IdRun openForScan(CopyDirectory directory) throws IOException {
+        if (info.fileBytes() > MAX_HEAP_COPY_BYTES) {
+            return this;
+        }
+        try (ReadableFile file = directory.openFiles().createHandle(mapping.getPath())) {
+            byte[] content = file.readBytes(0, (int) info.fileBytes());
+            return new IdRun(info, new LazyMapping(directory.disk(), mapping.getPath(), content));
+        }
     }
 
     public IdRunInfo getInfo() {

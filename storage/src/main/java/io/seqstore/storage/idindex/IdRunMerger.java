@@ -32,6 +32,10 @@ public final class IdRunMerger {
         return runs.subList(startIndex, runs.size());
     }
 
+    public static boolean isInLowestTier(IdRun run) {
+        return getTier(run) == 0;
+    }
+
     private static int getTier(IdRun run) {
         return (Long.SIZE + 1 - Long.numberOfLeadingZeros(run.getInfo().entryCount() / LOWEST_TIER_ENTRY_COUNT)) / 2;
     }
@@ -39,7 +43,10 @@ public final class IdRunMerger {
     /** Writes and syncs a run with the newest entry of each key, if {@code entryFilter} accepts that entry. */
     public static IdRun mergeRuns(CopyDirectory directory, List<IdRun> runs, Predicate<IdEntry> entryFilter)
             throws IOException {
-        Cursor[] cursors = runs.reversed().stream().map(Cursor::new).toArray(Cursor[]::new);
+        List<Cursor> cursors = new ArrayList<>();
+        for (IdRun run : runs.reversed()) {
+            cursors.add(new Cursor(run.openForScan(directory)));
+        }
         long maxEntryCount =
                 runs.stream().mapToLong(run -> run.getInfo().entryCount()).sum();
         List<IdEntry> collidingEntries = new ArrayList<>();

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.Checksums;
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Release;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -14,36 +15,48 @@ import java.util.HexFormat;
 import java.util.function.Consumer;
 
 /**
- * The kinds of durable file. Each starts with its magic number and format version. A start reads no data file, so a new
- * version of one also needs a new version of {@link #MANIFEST}, and a new log format one of {@link #WAL_CONTROL}.
+ * The kinds of durable file, with the lowest supported feature level that may write them. Each starts with its magic number
+ * and format version. A start reads no data file, so a new version of one
+ * also needs a new version of {@link #MANIFEST}, and a new log format one of {@link #WAL_CONTROL}.
  */
 public enum FileFormat {
-    WAL_CONTROL("SQWC", 2),
-    MANIFEST("SQMF", 2),
-    SEGMENT("SQSG", 1),
-    SEGMENT_INDEX("SQSI", 1),
-    ID_RUN("SQID", 1),
-    FILE_COPY("SQFC", 1),
-    DETACHED_COPY("SQDC", 1),
-    SNAPSHOT("SQSN", 2),
-    SNAPSHOT_INCREMENT("SQIN", 1),
-    ARCHIVE_DIRECTORY("SQAD", 1),
-    RAFT_LOG("SQRL", 1),
+    WAL_CONTROL("SQWC", 2, Release.FEATURE_LEVEL_0_3_0),
+    MANIFEST("SQMF", 2, Release.FEATURE_LEVEL_0_3_0),
+    SEGMENT("SQSG", 1, Release.FEATURE_LEVEL_0_3_0),
+    SEGMENT_INDEX("SQSI", 1, Release.FEATURE_LEVEL_0_3_0),
+    ID_RUN("SQID", 1, Release.FEATURE_LEVEL_0_3_0),
+    FILE_COPY("SQFC", 1, Release.FEATURE_LEVEL_0_3_0),
+    DETACHED_COPY("SQDC", 1, Release.FEATURE_LEVEL_0_3_0),
+    SNAPSHOT("SQSN", 2, Release.FEATURE_LEVEL_0_3_0),
+    SNAPSHOT_INCREMENT("SQIN", 1, Release.FEATURE_LEVEL_0_3_0),
+    ARCHIVE_DIRECTORY("SQAD", 1, Release.FEATURE_LEVEL_0_4_0),
+    RAFT_LOG("SQRL", 1, Release.FEATURE_LEVEL_0_3_0),
     /** Every release must be able to read it, so its version never changes. */
-    FEATURE_LEVEL("SQFL", 1),
-    CLUSTER_STATE("SCTL", 1);
+    FEATURE_LEVEL("SQFL", 1, Release.FEATURE_LEVEL_0_3_0),
+    CLUSTER_STATE("SCTL", 1, Release.FEATURE_LEVEL_0_3_0);
 
     public static final int HEADER_BYTES = 8;
 
     private final int magicNumber;
     private final int version;
+    private final int featureLevel;
 
-    FileFormat(String magicText, int version) {
+    FileFormat(String magicText, int version, int featureLevel) {
+        this.featureLevel = featureLevel;
         this.version = version;
         magicNumber = LittleEndian.getInt(magicText.getBytes(UTF_8), 0);
     }
 
+    /** For a format that every level of this release may write. */
     public WireWriter createHeader() {
+        return createHeader(Release.CURRENT.minFeatureLevel());
+    }
+
+    private WireWriter createHeader(int currentLevel) {
+        if (currentLevel < featureLevel) {
+            throw new IllegalStateException(
+                    this + " needs feature level " + featureLevel + ", but is written at level " + currentLevel);
+        }
         return new WireWriter().writeInt(magicNumber).writeInt(version);
     }
 
@@ -60,7 +73,12 @@ public enum FileFormat {
     }
 
     public byte[] encodeContent(Consumer<WireWriter> bodyEncoder) {
-        WireWriter writer = createHeader();
+        return encodeContent(Release.CURRENT.minFeatureLevel(), bodyEncoder);
+    }
+
+    /** Throws if this format needs a feature level above {@code currentLevel}. */
+    public byte[] encodeContent(int currentLevel, Consumer<WireWriter> bodyEncoder) {
+        WireWriter writer = createHeader(currentLevel);
         bodyEncoder.accept(writer);
         writer.writeInt(Checksums.computeCrc32c(writer.getBuffer(), 0, writer.getLength()));
         return writer.toByteArray();

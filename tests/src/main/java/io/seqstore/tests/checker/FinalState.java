@@ -3,7 +3,7 @@ package io.seqstore.tests.checker;
 import io.seqstore.tests.checker.Violations.Rule;
 import io.seqstore.tests.history.Event.FeedPage;
 import io.seqstore.tests.history.Event.FinalCopy;
-import io.seqstore.tests.history.History;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.history.Version;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +19,7 @@ final class FinalState {
 
     private final Map<String, ShardHistory> shards = new HashMap<>();
 
-    FinalState(History history, Violations violations) {
+    FinalState(RecordedHistory history, Violations violations) {
         List<FinalCopy> copies = history.getEvents(FinalCopy.class).stream()
                 .sorted(Comparator.comparingLong(copy -> copy.history().fromSeqNo()))
                 .toList();

@@ -3,8 +3,8 @@ package io.seqstore.tests.checker;
 import io.seqstore.tests.checker.Violations.Rule;
 import io.seqstore.tests.history.Action;
 import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.RecordedHistory;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -17,7 +17,7 @@ public final class HistoryChecker {
     private HistoryChecker() {}
 
     /** {@code fileCopyAllowed} is true if a disk was lost or a copy was absent for longer than the retention period. */
-    public static Violations checkHistory(History history, boolean fileCopyAllowed) {
+    public static Violations checkHistory(RecordedHistory history, boolean fileCopyAllowed) {
         Violations violations = new Violations();
         Map<String, Long> counts = countEvents(history);
         if (!counts.keySet().containsAll(REQUIRED_CATEGORIES)) {
@@ -39,7 +39,7 @@ public final class HistoryChecker {
     }
 
     /** Returns how many requests of each category the history holds. */
-    public static Map<String, Long> countEvents(History history) {
+    public static Map<String, Long> countEvents(RecordedHistory history) {
         Map<String, Long> counts = new TreeMap<>();
         for (Event event : history.events()) {
             switch (event) {

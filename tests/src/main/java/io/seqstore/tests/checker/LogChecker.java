@@ -3,8 +3,8 @@ package io.seqstore.tests.checker;
 import io.seqstore.tests.checker.Violations.Rule;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Event.Bulk;
-import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.history.Version;
 import java.util.HashMap;
 import java.util.List;
@@ -20,13 +20,13 @@ final class LogChecker {
     private final Map<Long, Version> storedByValue = new HashMap<>();
     private final Map<Long, Long> storedCountsByBulk = new HashMap<>();
 
-    private LogChecker(History history, Violations violations) {
+    private LogChecker(RecordedHistory history, Violations violations) {
         this.violations = violations;
         attemptsByBulk = history.getEvents(Bulk.class).stream()
                 .collect(Collectors.groupingBy(Bulk::firstValue, TreeMap::new, Collectors.toList()));
     }
 
-    static void checkLogs(History history, FinalState finalState, Violations violations) {
+    static void checkLogs(RecordedHistory history, FinalState finalState, Violations violations) {
         String index = history.getHeader().logIndex();
         LogChecker checker = new LogChecker(history, violations);
         finalState.getOperations(index).forEach(checker::checkStoredDocument);

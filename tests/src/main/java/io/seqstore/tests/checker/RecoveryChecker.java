@@ -4,7 +4,7 @@ import io.seqstore.tests.checker.Violations.Rule;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Event.Assignment;
 import io.seqstore.tests.history.Event.Recovery;
-import io.seqstore.tests.history.History;
+import io.seqstore.tests.history.RecordedHistory;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 final class RecoveryChecker {
     private RecoveryChecker() {}
 
-    static void checkRecoveries(History history, boolean fileCopyAllowed, Violations violations) {
+    static void checkRecoveries(RecordedHistory history, boolean fileCopyAllowed, Violations violations) {
         Map<String, List<Event.ShardEvent>> eventsByShard = history.getEvents(Event.ShardEvent.class).stream()
                 .collect(Collectors.groupingBy(event -> event.index() + "/" + event.shard()));
         for (List<Event.ShardEvent> events : eventsByShard.values()) {

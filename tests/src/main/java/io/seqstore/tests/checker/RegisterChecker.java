@@ -6,8 +6,8 @@ import io.seqstore.tests.history.Action;
 import io.seqstore.tests.history.Event;
 import io.seqstore.tests.history.Event.RegisterRequest;
 import io.seqstore.tests.history.Event.RegisterSearch;
-import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.history.Version;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -29,13 +29,13 @@ final class RegisterChecker {
         this.violations = violations;
     }
 
-    static void checkRegisters(History history, FinalState finalState, Violations violations) {
+    static void checkRegisters(RecordedHistory history, FinalState finalState, Violations violations) {
         RegisterChecker checker = new RegisterChecker(history.getHeader(), finalState, violations);
         checker.collectObservations(history);
         checker.checkOrders(history);
     }
 
-    private void collectObservations(History history) {
+    private void collectObservations(RecordedHistory history) {
         finalState
                 .getOperations(header.registerIndex())
                 .forEach(version -> getObservations(version.id()).add(version));
@@ -72,7 +72,7 @@ final class RegisterChecker {
         return observationsByKey.computeIfAbsent(key, _ -> new LinkedHashSet<>());
     }
 
-    private void checkOrders(History history) {
+    private void checkOrders(RecordedHistory history) {
         Map<String, List<RegisterRequest>> requestsByKey =
                 history.getEvents(RegisterRequest.class).stream().collect(Collectors.groupingBy(RegisterRequest::key));
         Map<String, LinearizabilityChecker> checkersByKey = new HashMap<>();

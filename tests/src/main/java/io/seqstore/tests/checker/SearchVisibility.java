@@ -1,7 +1,7 @@
 package io.seqstore.tests.checker;
 
 import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.History;
+import io.seqstore.tests.history.RecordedHistory;
 import java.util.Comparator;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -10,7 +10,7 @@ import java.util.TreeMap;
 final class SearchVisibility {
     private final NavigableMap<Long, Long> latestRefreshStartByEnd = new TreeMap<>();
 
-    SearchVisibility(History history, String index) {
+    SearchVisibility(RecordedHistory history, String index) {
         latestRefreshStartByEnd.put(Long.MIN_VALUE, Long.MIN_VALUE);
         history.getEvents(Event.Refresh.class).stream()
                 .filter(refresh -> refresh.index().equals(index))

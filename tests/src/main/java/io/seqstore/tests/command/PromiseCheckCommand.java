@@ -2,9 +2,9 @@ package io.seqstore.tests.command;
 
 import io.seqstore.tests.checker.HistoryChecker;
 import io.seqstore.tests.checker.Violations;
-import io.seqstore.tests.history.History;
+import io.seqstore.tests.history.RecordedHistory;
+import io.seqstore.tests.workload.ClientWorkload;
 import io.seqstore.tests.workload.FinalReader;
-import io.seqstore.tests.workload.Workload;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -41,7 +41,7 @@ public final class PromiseCheckCommand {
             @Mixin WorkloadOptions options,
             @Option(names = "--seconds", defaultValue = "60", paramLabel = "N", description = "Duration.") int seconds)
             throws IOException, InterruptedException {
-        try (Workload workload = new Workload(target.urls, options, target.historyFile)) {
+        try (ClientWorkload workload = new ClientWorkload(target.urls, options, target.historyFile)) {
             workload.recordNote("recording for " + seconds + " s on " + target.urls);
             Thread.sleep(Duration.ofSeconds(seconds));
         }
@@ -53,7 +53,7 @@ public final class PromiseCheckCommand {
             @Option(names = "--allow-file-copy", description = "A disk was lost, or the retention period expired.")
                     boolean fileCopyAllowed)
             throws IOException {
-        History history = FinalReader.appendFinalReads(History.read(target.historyFile), target.urls);
+        RecordedHistory history = FinalReader.appendFinalReads(RecordedHistory.read(target.historyFile), target.urls);
         HistoryChecker.countEvents(history)
                 .forEach((category, count) -> System.out.printf("%,12d %s%n", count, category));
         Violations violations = HistoryChecker.checkHistory(history, fileCopyAllowed);

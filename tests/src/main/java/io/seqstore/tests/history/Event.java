@@ -108,7 +108,7 @@ public sealed interface Event {
     record ModelCheck(Call call, String kind, @Nullable String difference) implements Event {}
 
     /** All documents that {@code groups} must hold after the run. */
-    record ModelState(String index, List<Long> groups, List<StoredDocument> documents) implements Event {}
+    record ModelState(String index, List<Long> groups, List<LiveDocument> documents) implements Event {}
 
     /** A response that is wrong whatever the other requests did. */
     record InvalidResponse(String description) implements Event {}

@@ -3,7 +3,7 @@ package io.seqstore.tests.model;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.History;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.http.JsonClient;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -41,7 +41,7 @@ public final class CopyComparison {
     }
 
     /** Returns one event per comparison, or none if the history has no model clients. */
-    public static List<Event> compareCopies(History history, JsonClient client) {
+    public static List<Event> compareCopies(RecordedHistory history, JsonClient client) {
         List<Event.ModelState> states = history.getEvents(Event.ModelState.class);
         if (states.isEmpty()) {
             return List.of();

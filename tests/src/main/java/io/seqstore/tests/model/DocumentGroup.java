@@ -2,7 +2,7 @@ package io.seqstore.tests.model;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.tests.history.StoredDocument;
+import io.seqstore.tests.history.LiveDocument;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -24,7 +24,7 @@ final class DocumentGroup {
     /** Client-supplied and generated ids, live or not. */
     final List<String> ids = new ArrayList<>();
 
-    final Map<String, StoredDocument> liveDocuments = new HashMap<>();
+    final Map<String, LiveDocument> liveDocuments = new HashMap<>();
 
     /** The highest {@code _version} of any document or tombstone. */
     long maxVersionNumber;

@@ -4,10 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.history.Event;
+import io.seqstore.tests.history.LiveDocument;
 import io.seqstore.tests.history.Outcome;
 import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.history.Recorder.Exchange;
-import io.seqstore.tests.history.StoredDocument;
 import io.seqstore.tests.http.JsonClient;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -118,9 +118,9 @@ public final class ModelClient {
     private boolean deleteByQuery(JsonClient client) {
         waitForVisibility(client);
         DocumentGroup group = ModelSources.selectUniform(groups);
-        List<StoredDocument> documents = List.copyOf(group.liveDocuments.values());
+        List<LiveDocument> documents = List.copyOf(group.liveDocuments.values());
         ModelQuery query = generateQuery(List.of(group.number), documents);
-        List<StoredDocument> matches = query.findMatches(documents);
+        List<LiveDocument> matches = query.findMatches(documents);
         Exchange exchange = recorder.sendRequest(
                 client, "POST", "/" + index + "/_delete_by_query?scroll_size=20", "{\"query\":" + query.json() + "}");
         delayVisibility(exchange);
@@ -166,14 +166,14 @@ public final class ModelClient {
         Exchange exchange =
                 recorder.sendRequest(client, "POST", "/" + index + "/_mget?preference=_local", Map.of("docs", items));
         return recorder.checkResponse(exchange, "multi-gets", body -> {
-            Map<String, StoredDocument> expected = new HashMap<>(group.liveDocuments);
-            Map<String, StoredDocument> actual = new HashMap<>();
+            Map<String, LiveDocument> expected = new HashMap<>(group.liveDocuments);
+            Map<String, LiveDocument> actual = new HashMap<>();
             for (JsonNode document : body.required("docs")) {
                 String id = document.required("_id").asText();
                 if (document.has("error")) {
                     expected.remove(id);
                 } else if (document.required("found").asBoolean()) {
-                    actual.put(id, StoredDocument.parseHit(document));
+                    actual.put(id, LiveDocument.parseHit(document));
                 }
             }
             return Differences.compareMaps(expected, actual);
@@ -218,7 +218,7 @@ public final class ModelClient {
                 + (searchReplicas ? "&preference=_local" : "");
     }
 
-    private static ModelQuery generateQuery(List<Long> groupNumbers, List<StoredDocument> documents) {
+    private static ModelQuery generateQuery(List<Long> groupNumbers, List<LiveDocument> documents) {
         ModelQuery scope = ModelQuery.matchGroups(groupNumbers);
         return documents.isEmpty()
                 ? scope

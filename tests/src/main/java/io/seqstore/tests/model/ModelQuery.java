@@ -3,7 +3,7 @@ package io.seqstore.tests.model;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.Json;
-import io.seqstore.tests.history.StoredDocument;
+import io.seqstore.tests.history.LiveDocument;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -38,7 +38,7 @@ record ModelQuery(String json, Predicate<JsonNode> predicate) {
         return createBool("filter", json + "," + other.json, predicate.and(other.predicate));
     }
 
-    List<StoredDocument> findMatches(Collection<StoredDocument> documents) {
+    List<LiveDocument> findMatches(Collection<LiveDocument> documents) {
         return documents.stream()
                 .filter(document -> predicate.test(document.source()))
                 .toList();

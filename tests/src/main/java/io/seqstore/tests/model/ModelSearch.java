@@ -2,7 +2,7 @@ package io.seqstore.tests.model;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.LongNode;
-import io.seqstore.tests.history.StoredDocument;
+import io.seqstore.tests.history.LiveDocument;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -94,8 +94,8 @@ record ModelSearch(
                         aggregation == null ? "false" : "true,\"aggs\":{\"top\":{" + aggregation.json + "}}");
     }
 
-    List<StoredDocument> findSortedMatches(Collection<StoredDocument> documents) {
-        Comparator<StoredDocument> order = Comparator.comparingLong(
+    List<LiveDocument> findSortedMatches(Collection<LiveDocument> documents) {
+        Comparator<LiveDocument> order = Comparator.comparingLong(
                 document -> document.source().path(sortField).asLong() * (descending ? -1 : 1));
         return query.findMatches(documents).stream()
                 .sorted(order.thenComparingLong(
@@ -103,17 +103,17 @@ record ModelSearch(
                 .toList();
     }
 
-    static List<StoredDocument> parseHits(JsonNode response) {
+    static List<LiveDocument> parseHits(JsonNode response) {
         return response.requiredAt("/hits/hits")
                 .valueStream()
-                .map(StoredDocument::parseHit)
+                .map(LiveDocument::parseHit)
                 .toList();
     }
 
     /** Returns how {@code response} differs from the result on {@code documents}, or null. */
     @Nullable
-    String findDifference(Collection<StoredDocument> documents, JsonNode response) {
-        List<StoredDocument> matches = findSortedMatches(documents);
+    String findDifference(Collection<LiveDocument> documents, JsonNode response) {
+        List<LiveDocument> matches = findSortedMatches(documents);
         Map<String, Object> expected =
                 Differences.indexByPosition(matches.stream().limit(size).toList());
         Map<String, Object> actual = Differences.indexByPosition(parseHits(response));
@@ -133,9 +133,9 @@ record ModelSearch(
         return difference == null ? null : difference + " for " + formatBody();
     }
 
-    private static Map<String, Bucket> computeBuckets(Aggregation aggregation, List<StoredDocument> matches) {
+    private static Map<String, Bucket> computeBuckets(Aggregation aggregation, List<LiveDocument> matches) {
         Map<String, Bucket> buckets = new HashMap<>();
-        for (StoredDocument match : matches) {
+        for (LiveDocument match : matches) {
             Bucket single = new Bucket(
                     1,
                     aggregation.sumField == null

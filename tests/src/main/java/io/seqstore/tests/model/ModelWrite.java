@@ -3,7 +3,7 @@ package io.seqstore.tests.model;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.tests.history.StoredDocument;
+import io.seqstore.tests.history.LiveDocument;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -27,7 +27,7 @@ record ModelWrite(
     static ModelWrite generateWrite(DocumentGroup group, long value) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         String id = ModelSources.selectUniform(group.ids);
-        StoredDocument current = group.liveDocuments.get(id);
+        LiveDocument current = group.liveDocuments.get(id);
         ObjectNode metadata = group.createMetadata().put("_id", id);
         ObjectNode source = ModelSources.generateSource(group.number, value);
         return switch (random.nextInt(10)) {
@@ -56,7 +56,7 @@ record ModelWrite(
                 });
     }
 
-    private static ObjectNode addCondition(ObjectNode metadata, DocumentGroup group, @Nullable StoredDocument current) {
+    private static ObjectNode addCondition(ObjectNode metadata, DocumentGroup group, @Nullable LiveDocument current) {
         ThreadLocalRandom random = ThreadLocalRandom.current();
         int choice = random.nextInt(5);
         if (choice == 0 && current != null) {
@@ -89,7 +89,7 @@ record ModelWrite(
     @Nullable
     String applyResult(JsonNode item) {
         String id = item.required("_id").asText();
-        StoredDocument current = group.liveDocuments.get(id);
+        LiveDocument current = group.liveDocuments.get(id);
         Expectation expected = predictResult(current);
         String result = item.path("result").asText(item.at("/error/type").asText());
         long versionNumber = item.path("_version").asLong();
@@ -107,14 +107,14 @@ record ModelWrite(
             group.ids.add(id);
         }
         if (expected.source != null) {
-            group.liveDocuments.put(id, StoredDocument.parseMetadata(item, group.routing, expected.source));
+            group.liveDocuments.put(id, LiveDocument.parseMetadata(item, group.routing, expected.source));
         } else if (deletes) {
             group.liveDocuments.remove(id);
         }
         return null;
     }
 
-    private Expectation predictResult(@Nullable StoredDocument current) {
+    private Expectation predictResult(@Nullable LiveDocument current) {
         if (conflictsWith(current)) {
             return new Expectation(CONFLICT, null);
         }
@@ -135,7 +135,7 @@ record ModelWrite(
                 : new Expectation("updated", merged);
     }
 
-    private boolean conflictsWith(@Nullable StoredDocument current) {
+    private boolean conflictsWith(@Nullable LiveDocument current) {
         if (metadata.has("if_seq_no")) {
             return current == null
                     || current.seqNo() != metadata.required("if_seq_no").asLong();

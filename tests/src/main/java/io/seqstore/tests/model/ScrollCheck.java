@@ -1,8 +1,8 @@
 package io.seqstore.tests.model;
 
+import io.seqstore.tests.history.LiveDocument;
 import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.history.Recorder.Exchange;
-import io.seqstore.tests.history.StoredDocument;
 import io.seqstore.tests.http.JsonClient;
 import java.util.List;
 import java.util.Map;
@@ -15,7 +15,7 @@ final class ScrollCheck {
     private static final String KEEP_ALIVE = "10s";
 
     private final Recorder recorder;
-    private List<StoredDocument> remainingHits = List.of();
+    private List<LiveDocument> remainingHits = List.of();
     private @Nullable String scrollId;
 
     ScrollCheck(Recorder recorder) {
@@ -27,7 +27,7 @@ final class ScrollCheck {
     }
 
     /** {@code searchPath} ends with a query string. */
-    boolean openScroll(JsonClient client, String searchPath, ModelQuery query, List<StoredDocument> documents) {
+    boolean openScroll(JsonClient client, String searchPath, ModelQuery query, List<LiveDocument> documents) {
         ModelSearch search = new ModelSearch(query, "@timestamp", true, PAGE_SIZE, ModelSearch.AGGREGATIONS.getFirst());
         remainingHits = search.findSortedMatches(documents);
         return checkPage(
@@ -47,7 +47,7 @@ final class ScrollCheck {
     }
 
     private boolean checkPage(JsonClient client, Exchange page) {
-        List<StoredDocument> expected = remainingHits.stream().limit(PAGE_SIZE).toList();
+        List<LiveDocument> expected = remainingHits.stream().limit(PAGE_SIZE).toList();
         if (!recorder.checkResponse(
                 page, "scroll pages", body -> Differences.compareLists(expected, ModelSearch.parseHits(body)))) {
             return false;

@@ -3,9 +3,9 @@ package io.seqstore.tests.model;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.tests.history.Event;
+import io.seqstore.tests.history.LiveDocument;
 import io.seqstore.tests.history.Recorder;
 import io.seqstore.tests.history.Recorder.Exchange;
-import io.seqstore.tests.history.StoredDocument;
 import io.seqstore.tests.http.JsonClient;
 import java.util.ArrayDeque;
 import java.util.Map;
@@ -90,7 +90,7 @@ final class SnapshotCheck {
                 .forEach(hit -> ((ObjectNode) hit).put("_seq_no", 0).put("_primary_term", 0));
         return search.findDifference(
                 snapshot.documents().stream()
-                        .map(document -> new StoredDocument(
+                        .map(document -> new LiveDocument(
                                 document.id(), document.routing(), document.versionNumber(), 0, 0, document.source()))
                         .toList(),
                 response);

@@ -30,19 +30,20 @@ final class CopyLocations {
             nodeNamesByUrl.put(client.getBaseUrl(), name.asText());
         }
         Event.Header header = recorder.getHeader();
-        Recorder.Exchange copies = recorder.sendRequest(client, "GET", Queries.formatShardsPath(header), null);
+        Recorder.Exchange copies = recorder.sendRequest(client, "GET", ReadRequests.formatShardsPath(header), null);
         if (copies.status() != 200) {
             return;
         }
-        for (Event.Assignment assignment : Queries.parseAssignments(copies.body())) {
+        for (Event.Assignment assignment : ReadRequests.parseAssignments(copies.body())) {
             if (!assignment.equals(latestAssignments.put(assignment.index() + "/" + assignment.shard(), assignment))) {
                 recorder.recordEvent(assignment);
                 getNodes(assignment.index(), assignment.shard()).addAllAbsent(assignment.nodes());
             }
         }
-        Recorder.Exchange recoveries = recorder.sendRequest(client, "GET", Queries.formatRecoveryPath(header), null);
+        Recorder.Exchange recoveries =
+                recorder.sendRequest(client, "GET", ReadRequests.formatRecoveryPath(header), null);
         if (recoveries.status() == 200) {
-            Queries.parseRecoveries(recoveries.body()).stream()
+            ReadRequests.parseRecoveries(recoveries.body()).stream()
                     .filter(recordedRecoveries::add)
                     .forEach(recorder::recordEvent);
         }

@@ -6,8 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.batch.ShardRouting;
 import io.seqstore.tests.history.Action;
 import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.history.Version;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
@@ -48,7 +48,7 @@ public final class FinalReader {
     }
 
     /** Returns {@code history} followed by the final reads. Fails unless all copies get in sync and converge. */
-    public static History appendFinalReads(History history, List<String> urls) {
+    public static RecordedHistory appendFinalReads(RecordedHistory history, List<String> urls) {
         try {
             return readConvergedCopies(history, urls);
         } catch (CopiesChangedException _) {
@@ -56,7 +56,7 @@ public final class FinalReader {
         }
     }
 
-    private static History readConvergedCopies(History history, List<String> urls) {
+    private static RecordedHistory readConvergedCopies(RecordedHistory history, List<String> urls) {
         FinalReader reader = new FinalReader(urls, history.getHeader());
         JsonNode copies = reader.convergedCopies;
         copies.valueStream()
@@ -73,8 +73,8 @@ public final class FinalReader {
                 reader.events.add(new Event.InvalidResponse("_verify returned " + digests));
             }
         }
-        reader.events.addAll(
-                Queries.parseRecoveries(reader.sendRequest("GET", Queries.formatRecoveryPath(reader.header), null)));
+        reader.events.addAll(ReadRequests.parseRecoveries(
+                reader.sendRequest("GET", ReadRequests.formatRecoveryPath(reader.header), null)));
         // A coordinator may still have been retrying a write whose client had timed out.
         return reader.waitForConvergence().equals(copies)
                 ? history.append(reader.events).append(CopyComparison.compareCopies(history, reader.selectClient()))
@@ -84,7 +84,7 @@ public final class FinalReader {
     private JsonNode waitForConvergence() {
         return retryUntilSuccess("every copy is in sync, with both checkpoints at seq_no.max (P6)", () -> {
             JsonNode copies =
-                    selectClient().get(Queries.formatShardsPath(header)).requireSuccess();
+                    selectClient().get(ReadRequests.formatShardsPath(header)).requireSuccess();
             for (JsonNode copy : copies) {
                 if (!copy.path("state").asText().equals("STARTED")
                         || !copy.hasNonNull("seq_no.max")
@@ -119,19 +119,19 @@ public final class FinalReader {
         long globalCheckpoint = maxSeqNo;
         while (nextSeqNo <= maxSeqNo) {
             long fromSeqNo = nextSeqNo;
-            String path = Queries.formatFeedPath(index, shardNumber, node, fromSeqNo);
+            String path = ReadRequests.formatFeedPath(index, shardNumber, node, fromSeqNo);
             JsonNode response = retryUnlessCopiesMove(path, () -> {
                 JsonResponse attempt = selectClient().get(path);
                 return attempt.status() == 410 ? attempt.getJson() : attempt.requireSuccess();
             });
             if (response.has("operations")) {
-                Event.FeedPage page = Queries.parseFeedPage(index, shardNumber, node, fromSeqNo, response);
+                Event.FeedPage page = ReadRequests.parseFeedPage(index, shardNumber, node, fromSeqNo, response);
                 operations.addAll(page.operations());
                 nextSeqNo = page.nextSeqNo();
                 globalCheckpoint = page.globalCheckpoint();
             } else {
                 operations.clear();
-                firstSeqNo = Queries.parseOldestSeqNo(response);
+                firstSeqNo = ReadRequests.parseOldestSeqNo(response);
                 nextSeqNo = firstSeqNo;
             }
             if (nextSeqNo <= fromSeqNo) {
@@ -218,14 +218,14 @@ public final class FinalReader {
         for (String parameter : parameters) {
             String path = "/" + index + "/_search" + parameter;
             if (index.equals(header.registerIndex())) {
-                events.add(Queries.parseRegisterSearch(
-                        Event.Call.createFinalRead(path), sendRequest("POST", path, Queries.REGISTER_SEARCH)));
+                events.add(ReadRequests.parseRegisterSearch(
+                        Event.Call.createFinalRead(path), sendRequest("POST", path, ReadRequests.REGISTER_SEARCH)));
                 continue;
             }
             bulks.stream().gather(Gatherers.windowFixed(2_000)).forEach(window -> {
                 JsonNode response =
-                        sendRequest("POST", path, Queries.formatLogSearch(window.getFirst(), window.getLast()));
-                events.add(Queries.parseLogSearch(
+                        sendRequest("POST", path, ReadRequests.formatLogSearch(window.getFirst(), window.getLast()));
+                events.add(ReadRequests.parseLogSearch(
                         Event.Call.createFinalRead(path), window.getFirst(), window.getLast(), response));
             });
         }
@@ -251,7 +251,8 @@ public final class FinalReader {
 
     /** The failure of a node during the final reads is no move, even if its copies are rebuilt elsewhere. */
     private boolean hasCopyMoved() {
-        JsonNode copies = selectClient().get(Queries.formatShardsPath(header)).requireSuccess();
+        JsonNode copies =
+                selectClient().get(ReadRequests.formatShardsPath(header)).requireSuccess();
         return !listPlacement(copies).containsAll(listPlacement(convergedCopies))
                 && selectClient()
                         .get("/_cat/nodes?format=json&h=name")

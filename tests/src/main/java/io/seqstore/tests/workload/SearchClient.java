@@ -40,15 +40,15 @@ final class SearchClient {
                 client,
                 "POST",
                 path,
-                logs ? Queries.formatLogSearch(minBulk, latestLogValue) : Queries.REGISTER_SEARCH);
+                logs ? ReadRequests.formatLogSearch(minBulk, latestLogValue) : ReadRequests.REGISTER_SEARCH);
         if (exchange.status() != 200) {
             recorder.recordFailure(exchange);
             return false;
         }
         recorder.recordEvent(
                 logs
-                        ? Queries.parseLogSearch(exchange.call(), minBulk, latestLogValue, exchange.body())
-                        : Queries.parseRegisterSearch(exchange.call(), exchange.body()));
+                        ? ReadRequests.parseLogSearch(exchange.call(), minBulk, latestLogValue, exchange.body())
+                        : ReadRequests.parseRegisterSearch(exchange.call(), exchange.body()));
         return true;
     }
 
@@ -59,15 +59,15 @@ final class SearchClient {
         String node = locations.selectNode(index, shardNumber, client, true);
         String shard = index + "/" + shardNumber;
         long fromSeqNo = feedPositions.getOrDefault(shard, 0L);
-        Exchange exchange =
-                recorder.sendRequest(client, "GET", Queries.formatFeedPath(index, shardNumber, node, fromSeqNo), null);
+        Exchange exchange = recorder.sendRequest(
+                client, "GET", ReadRequests.formatFeedPath(index, shardNumber, node, fromSeqNo), null);
         switch (exchange.status()) {
             case 200 -> {
-                Event.FeedPage page = Queries.parseFeedPage(index, shardNumber, node, fromSeqNo, exchange.body());
+                Event.FeedPage page = ReadRequests.parseFeedPage(index, shardNumber, node, fromSeqNo, exchange.body());
                 recorder.recordEvent(page);
                 feedPositions.merge(shard, page.globalCheckpoint() + 1, Math::max);
             }
-            case 410 -> feedPositions.merge(shard, Queries.parseOldestSeqNo(exchange.body()), Math::max);
+            case 410 -> feedPositions.merge(shard, ReadRequests.parseOldestSeqNo(exchange.body()), Math::max);
             default -> recorder.recordFailure(exchange);
         }
         return exchange.status() == 200;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.checker.Violations.Rule;
 import io.seqstore.tests.history.Action;
 import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.history.Version;
 import java.util.ArrayList;
 import java.util.List;
@@ -372,7 +372,7 @@ class HistoryCheckerTest {
     private Violations findViolations() {
         addFinalCopy(LOGS, 0, storedLogs);
         addFinalCopy(REGISTERS, oldestRegisterSeqNo, storedRegisters);
-        return HistoryChecker.checkHistory(new History(events), false);
+        return HistoryChecker.checkHistory(new RecordedHistory(events), false);
     }
 
     private void assertViolations(Rule... expectedRules) {

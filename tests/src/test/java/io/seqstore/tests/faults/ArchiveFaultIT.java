@@ -4,14 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.snapshot.S3Server;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -26,6 +29,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
 import org.junit.jupiter.api.io.TempDir;
+import software.amazon.awssdk.services.s3.model.S3Object;
 
 /** A policy takes a data stream from hot to archived to deleted under ingest, while nodes, the controller leader and the object store fail. */
 @Tag("external")
@@ -88,6 +92,58 @@ class ArchiveFaultIT {
 
             checkDeletion(client, store);
         }
+    }
+
+    /** The upload of the isolated node ends after another coordinator has deleted its snapshot. */
+    @Test
+    void deletionRemovesTheBlobsOfAnAbandonedUpload() throws Exception {
+        try (S3Server store = new S3Server(directory);
+                FaultScenario scenario = FaultScenario.start(
+                        store.createClusterBuilder(3).withSetting("indices.lifecycle.poll_interval", "300ms"),
+                        new WorkloadOptions())) {
+            scenario.stopWorkload();
+            JsonClient client = scenario.cluster.getClient("node-2");
+            String policy = """
+                    {"policy":{"phases":{"cold":{"actions":{"searchable_snapshot":{"snapshot_repository":"remote"}}},
+                      "delete":{"min_age":"%s","actions":{"delete":{}}}}}}""";
+            client.put("/_snapshot/remote", Map.of("type", "s3", "settings", Map.of("bucket", S3Server.BUCKET)))
+                    .requireSuccess();
+            client.put("/_ilm/policy/expiring", policy.formatted("1d")).requireSuccess();
+            client.put("/expiring", "{\"settings\":{\"number_of_shards\":6}}").requireSuccess();
+            scenario.cluster.waitForGreen();
+            client.post("/expiring/_doc", "{}").requireSuccess();
+
+            scenario.injectFault(new Fault.StallAtStage("archive.before_upload"), "node-1");
+            client.put("/expiring/_settings", Map.of("index.lifecycle.name", "expiring"))
+                    .requireSuccess();
+            Polling.waitUntil(
+                    "other nodes have uploaded",
+                    () -> store.listObjects("archives/").size() >= 6);
+            List<String> abandonedKeys = listKeys(store);
+            scenario.isolateNode("node-1");
+            Polling.waitUntil(
+                    "another coordinator has archived the index and deleted the first attempt",
+                    () -> client.get("/expiring/_settings").text().contains("snapshot_name")
+                            && Collections.disjoint(listKeys(store), abandonedKeys));
+            scenario.injectFault(new Fault.None(), "node-1");
+            Polling.sleepMillis(2000);
+            scenario.healNetwork();
+
+            List<String> snapshots =
+                    client.get("/expiring/_settings").requireSuccess().findValuesAsText("snapshot_name");
+            client.put("/_ilm/policy/expiring", policy.formatted("0s")).requireSuccess();
+            Polling.waitUntil(
+                    "the archive is deleted",
+                    () -> store.listObjects("archives/" + snapshots.getFirst()).isEmpty());
+            List<String> remainingKeys = listKeys(store);
+            KnownBug.expectFailure(
+                    "blobs of an abandoned upload",
+                    () -> assertThat(remainingKeys).isEmpty());
+        }
+    }
+
+    private static List<String> listKeys(S3Server store) {
+        return store.listObjects("archives/").stream().map(S3Object::key).toList();
     }
 
     private void injectFaults(FaultScenario scenario, S3Server store) throws Exception {

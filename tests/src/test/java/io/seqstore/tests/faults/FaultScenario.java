@@ -10,13 +10,13 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.checker.HistoryChecker;
 import io.seqstore.tests.checker.Violations;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.history.History;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.injection.Fault;
 import io.seqstore.tests.injection.FaultAgent;
 import io.seqstore.tests.injection.ProxyNetwork;
+import io.seqstore.tests.workload.ClientWorkload;
 import io.seqstore.tests.workload.FinalReader;
-import io.seqstore.tests.workload.Workload;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -59,7 +59,7 @@ final class FaultScenario implements AutoCloseable {
     private final Path directory = Files.createTempDirectory("seqstore-faults-");
     private final ProxyNetwork network;
     private final Path historyFile;
-    private Workload workload;
+    private ClientWorkload workload;
 
     private FaultScenario(TestCluster.Builder builder) throws IOException {
         FaultAgent.writeJar(directory.resolve("agent.jar"));
@@ -92,7 +92,7 @@ final class FaultScenario implements AutoCloseable {
         FaultScenario scenario = new FaultScenario(builder);
         try {
             scenario.cluster.startAllNodes();
-            scenario.workload = new Workload(scenario.getUrls(), options, scenario.historyFile);
+            scenario.workload = new ClientWorkload(scenario.getUrls(), options, scenario.historyFile);
             scenario.waitForWrites();
         } catch (Exception | AssertionError failure) {
             scenario.close();
@@ -436,9 +436,9 @@ final class FaultScenario implements AutoCloseable {
     private Map<String, Long> checkHistory(boolean fileCopyAllowed) throws Exception {
         stopWorkload();
         assertThat(cluster.getNodes()).as("nodes that exited").allMatch(node -> cluster.isRunning(node.name()));
-        History history;
+        RecordedHistory history;
         try {
-            history = FinalReader.appendFinalReads(History.read(historyFile), getUrls());
+            history = FinalReader.appendFinalReads(RecordedHistory.read(historyFile), getUrls());
         } catch (RuntimeException | AssertionError failure) {
             // A deadlocked node logs nothing.
             cluster.saveThreadDumps();

@@ -1,16 +1,24 @@
 package io.seqstore.tests.faults;
 
 import static io.seqstore.tests.Polling.waitUntil;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
 
 /** Held bulks leave half of the request memory to other clients. */
@@ -20,6 +28,9 @@ class HeldBulkMemoryIT {
 
     /** winston sends this action line. Its parameter {@code timeout} does not bound a hold. */
     private static final String BULK = "{\"index\":{},\"attempts\":0}\n{\"text\":\"" + "x".repeat(500_000) + "\"}\n";
+
+    private static final String INCOMPLETE_REQUEST =
+            "POST /logs/_bulk HTTP/1.1\r\nHost: localhost\r\nContent-Length: 500000\r\n\r\n" + "x".repeat(400_000);
 
     @Test
     void bulksWithAnUnknownOutcomeAreHeldOnlyWithinTheirShare() throws Exception {
@@ -47,6 +58,52 @@ class HeldBulkMemoryIT {
             cluster.resumeNode(primary);
 
             assertThat(responses).anyMatch(response -> response.join().text().contains("\"errors\":false"));
+        }
+    }
+
+    /** The node refuses the bulk instead of leaving it unread, and the ingester of the Java client then drops it. */
+    @Test
+    void bulkOfTheJavaClientWaitsForRequestMemory() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("http.max_in_flight_bytes", "8mb")
+                .start()) {
+            String bulk = BULK.replace(",\"attempts\":0", "");
+            JsonClient client = cluster.getClient();
+            JsonClient javaClient = client.withHeader("x-elastic-client-meta", "es=8.19.0,jv=25,hl=2,t=8.19.0");
+            javaClient.post("/logs/_bulk", bulk).requireSuccess();
+            List<Socket> uploads = new ArrayList<>();
+            CompletableFuture<JsonResponse> response;
+            try {
+                // An upload that competes with the probing bulk can be refused, so no fixed number of them suffices.
+                waitUntil("the incomplete requests fill the memory", () -> {
+                    if (client.post("/logs/_bulk", bulk).status() == 429) {
+                        return true;
+                    }
+                    uploads.add(startIncompleteRequest(cluster.getNode("node-1").httpPort()));
+                    return false;
+                });
+                response = CompletableFuture.supplyAsync(
+                        () -> javaClient.post("/logs/_bulk", bulk), Thread::startVirtualThread);
+                response.thenApply(_ -> true)
+                        .completeOnTimeout(false, 10, TimeUnit.SECONDS)
+                        .join();
+            } finally {
+                IOUtils.close(uploads);
+            }
+
+            int status = response.join().status();
+            KnownBug.expectFailure(
+                    "clients-2 (no request memory)", () -> assertThat(status).isEqualTo(200));
+        }
+    }
+
+    private static Socket startIncompleteRequest(int port) {
+        try {
+            Socket socket = new Socket("127.0.0.1", port);
+            socket.getOutputStream().write(INCOMPLETE_REQUEST.getBytes(UTF_8));
+            return socket;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 

@@ -14,8 +14,8 @@ import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.history.Event;
-import io.seqstore.tests.history.History;
 import io.seqstore.tests.history.Outcome;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.upgrade.NextRelease;
@@ -104,7 +104,7 @@ class RollingUpgradeIT {
             }
             scenario.stopWorkload();
             assertThat(findFailedRequests(
-                            History.read(cluster.getOutputDirectory().resolve("history.ndjson")),
+                            RecordedHistory.read(cluster.getOutputDirectory().resolve("history.ndjson")),
                             findRemovedRunningNodes()))
                     .isEmpty();
             System.out.println(scenario.checkPromises());
@@ -269,7 +269,7 @@ class RollingUpgradeIT {
 
     /** Returns whether the node that {@code request} is pinned to was removed, or did not always have a copy of the key's shard. */
     private static boolean isPinnedToUnstableCopy(
-            Event.RegisterRequest request, History history, Set<String> removedNodes) {
+            Event.RegisterRequest request, RecordedHistory history, Set<String> removedNodes) {
         String[] targetParts = request.call().target().split("_only_nodes:", 2);
         Event.Header header = history.getHeader();
         int shardNumber = ShardRouting.getShardNumber(request.key(), header.shardCount());
@@ -287,7 +287,7 @@ class RollingUpgradeIT {
      * Omits requests that were sent to a node while it restarted, which a load balancer sends to another, and gets that
      * are pinned to a copy of that node before it is in sync again, or to a node whose copies were removed or moved.
      */
-    private static List<Event> findFailedRequests(History history, Set<String> removedNodes) {
+    private static List<Event> findFailedRequests(RecordedHistory history, Set<String> removedNodes) {
 
         List<Event.Call> outages = new ArrayList<>();
         Map<String, Long> outageStartNanos = new HashMap<>();

@@ -33,8 +33,8 @@ class UsageIT {
                     .requireSuccess()
                     .at("/data_streams/0/indices/0/index_name")
                     .asText();
-            String victim = cluster.findPrimaryNode(indexName, 0);
-            JsonClient client = cluster.getClient(victim.equals("node-1") ? "node-2" : "node-1");
+            String failedNode = cluster.findPrimaryNode(indexName, 0);
+            JsonClient client = cluster.getClient(failedNode.equals("node-1") ? "node-2" : "node-1");
 
             AtomicBoolean isStopped = new AtomicBoolean();
             CompletableFuture<Void> writer = CompletableFuture.runAsync(
@@ -45,12 +45,12 @@ class UsageIT {
                     },
                     Thread::startVirtualThread);
             Polling.waitUntil("documents are stored", () -> documentCount.get() > 2_000 || writer.isDone());
-            cluster.killNodes(victim);
+            cluster.killNodes(failedNode);
             long countAtFailure = documentCount.get();
             Polling.waitUntil("writes continue", () -> documentCount.get() > countAtFailure + 2_000 || writer.isDone());
             isStopped.set(true);
             writer.join();
-            cluster.startNodes(victim);
+            cluster.startNodes(failedNode);
             cluster.waitForGreen();
             checkUsage(cluster, documentCount.get());
 

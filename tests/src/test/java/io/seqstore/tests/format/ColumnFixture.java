@@ -40,6 +40,22 @@ final class ColumnFixture {
                 .text();
         assertThat(response)
                 .isEqualTo("{\"hits\":{\"hits\":[{\"_source\":" + String.join("},{\"_source\":", SOURCES) + "}]}}");
+        verifyCount(client, "pod.name.keyword:pod-7", "\"pod-7\"");
+        verifyCount(client, "pod.team.keyword:team-3", "\"team-3\"");
+        verifyCount(client, "user.keyword:user-1", "\"user-1\"");
+        verifyCount(client, "message:10.0.42.7", " 10.0.42.7 ");
+    }
+
+    private static void verifyCount(JsonClient client, String query, String sourceText) {
+        long expectedCount =
+                SOURCES.stream().filter(source -> source.contains(sourceText)).count();
+        assertThat(client.get("/columns/_count?q=" + query)
+                        .requireSuccess()
+                        .required("count")
+                        .asLong())
+                .as(query)
+                .isPositive()
+                .isEqualTo(expectedCount);
     }
 
     private static void writeBulk(JsonClient client, int bulk) {

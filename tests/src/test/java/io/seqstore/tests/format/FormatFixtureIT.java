@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * Every release must open the data directories of earlier ones. To add a fixture, copy {@code target/format-fixture.zip} to
@@ -49,11 +49,9 @@ class FormatFixtureIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"0.1.0", "0.2.0", "0.3.0"})
-    void opensDataDirectoryOfRelease(String version) throws Exception {
-        verifyArchive(
-                MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + ".zip"),
-                /* hasColumns= */ false);
+    @CsvSource({"0.1.0,false", "0.2.0,false", "0.3.0,false", "0.4.0,true"})
+    void opensDataDirectoryOfRelease(String version, boolean hasColumns) throws Exception {
+        verifyArchive(MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + ".zip"), hasColumns);
     }
 
     private static void writeContent(JsonClient client) {

@@ -10,10 +10,10 @@ import io.seqstore.tests.checker.HistoryChecker;
 import io.seqstore.tests.checker.Violations;
 import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
-import io.seqstore.tests.history.History;
+import io.seqstore.tests.history.RecordedHistory;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.workload.ClientWorkload;
 import io.seqstore.tests.workload.FinalReader;
-import io.seqstore.tests.workload.Workload;
 import io.seqstore.tests.workload.WorkloadOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,7 +52,7 @@ class ReleaseUpgradeIT {
             options.shardCount = 4;
             ReleaseBuild.selectVersion(version, cluster, nodes);
             cluster.startAllNodes();
-            try (Workload workload = new Workload(urls, options, historyFile)) {
+            try (ClientWorkload workload = new ClientWorkload(urls, options, historyFile)) {
                 workload.waitForWrites(WRITE_TIMEOUT);
                 // The log then ends with promotions, and some copies are behind.
                 cluster.killNodes(nodes[1]);
@@ -65,7 +65,7 @@ class ReleaseUpgradeIT {
                 workload.waitForWrites(WRITE_TIMEOUT);
                 cluster.waitForGreen();
             }
-            History history = FinalReader.appendFinalReads(History.read(historyFile), urls);
+            RecordedHistory history = FinalReader.appendFinalReads(RecordedHistory.read(historyFile), urls);
             Violations violations = HistoryChecker.checkHistory(history, false);
             assertThat(violations.getViolatedRules())
                     .withFailMessage("%s: %s", historyFile, violations)

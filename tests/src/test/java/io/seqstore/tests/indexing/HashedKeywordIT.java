@@ -6,6 +6,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.http.JsonResponse;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
@@ -92,17 +94,61 @@ class HashedKeywordIT {
                     .requireSuccess()
                     .get("id")
                     .asText();
-            try (Stream<Path> files = Files.walk(cluster.getNode("node-1").getDataDirectory())) {
-                List<Path> segments =
-                        files.filter(file -> file.toString().endsWith(".seg")).toList();
-                assertThat(segments).isNotEmpty();
-                for (Path segment : segments) {
-                    Files.write(segment, new byte[(int) Files.size(segment)], StandardOpenOption.WRITE);
-                }
-            }
+            corruptSegments(cluster, "node-1");
             assertAnswers(body -> searchPointInTime(client, id, body));
             cluster.waitForGreen();
             assertAnswers(body -> searchPointInTime(client, id, body));
+        }
+    }
+
+    @Test
+    void pointInTimeFailsOnceNoCopyHasItsSources() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(2).start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/logs", "{\"settings\":{\"number_of_shards\":1,\"number_of_replicas\":1}}")
+                    .requireSuccess();
+            cluster.waitForGreen();
+            writeDocuments(client, DOCUMENT_COUNT);
+            client.post("/logs/_forcemerge", "").requireSuccess();
+            client.post("/logs/_flush").requireSuccess();
+            client.post("/logs/_refresh").requireSuccess();
+            String primary = cluster.findPrimaryNode("logs", 0);
+            String replica = primary.equals("node-1") ? "node-2" : "node-1";
+            String id = client.post("/logs/_pit?keep_alive=5m&preference=_only_nodes:" + replica)
+                    .requireSuccess()
+                    .get("id")
+                    .asText();
+            writeDocuments(client, DOCUMENT_COUNT / 2);
+            Polling.waitUntil("the primary has compacted the overwritten versions", () -> {
+                client.post("/logs/_refresh").requireSuccess();
+                client.post("/logs/_forcemerge").requireSuccess();
+                return client.get("/logs/_operations?shard=0&from_seq_no=0&preference=_only_nodes:" + primary)
+                                .status()
+                        == 410;
+            });
+            corruptSegments(cluster, replica);
+
+            JsonResponse response = client.post(
+                    "/_search",
+                    "{'pit':{'id':'%s'},'size':0,'query':{'wildcard':{'trace.id.keyword':'*ab-*'}}}"
+                            .formatted(id)
+                            .replace('\'', '"'));
+
+            assertThat(response.status()).as(response.text()).isEqualTo(503);
+            assertThat(response.text()).contains("no other has the sources of its view");
+            cluster.waitForGreen();
+            assertSearchResults(client);
+        }
+    }
+
+    private static void corruptSegments(TestCluster cluster, String nodeName) throws IOException {
+        try (Stream<Path> files = Files.walk(cluster.getNode(nodeName).getDataDirectory())) {
+            List<Path> segments =
+                    files.filter(file -> file.toString().endsWith(".seg")).toList();
+            assertThat(segments).isNotEmpty();
+            for (Path segment : segments) {
+                Files.write(segment, new byte[(int) Files.size(segment)], StandardOpenOption.WRITE);
+            }
         }
     }
 

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.tests.history.StoredDocument;
+import io.seqstore.tests.history.LiveDocument;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,7 +31,7 @@ class ModelTest {
             """)
     void detectsAWrongSearchResponse(String correctText, String wrongText, String expectedKey) throws IOException {
         ModelSearch search = ModelSearch.summarizeGroups(List.of(1L));
-        List<StoredDocument> documents = List.of(createDocument());
+        List<LiveDocument> documents = List.of(createDocument());
         assertThat(search.findDifference(documents, parseObject(SEARCH_RESPONSE)))
                 .isNull();
         assertThat(search.findDifference(documents, parseObject(SEARCH_RESPONSE.replace(correctText, wrongText))))
@@ -65,8 +65,8 @@ class ModelTest {
         assertThat(write.applyResult(item)).isNull();
     }
 
-    private static StoredDocument createDocument() throws IOException {
-        return new StoredDocument("a", "", 2, 3, 4, parseObject(SOURCE));
+    private static LiveDocument createDocument() throws IOException {
+        return new LiveDocument("a", "", 2, 3, 4, parseObject(SOURCE));
     }
 
     private static ObjectNode parseObject(String json) throws IOException {

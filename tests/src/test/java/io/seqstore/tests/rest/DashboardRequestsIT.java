@@ -130,6 +130,32 @@ class DashboardRequestsIT extends SharedCluster {
     }
 
     @Test
+    void categorizesTheFirstValueOfEachShapeOfSource() {
+        first.sendRequest("""
+                PUT /shapes {'mappings':{'properties':{'log.text':{'type':'text','copy_to':'all'},'all':{'type':'text'}}}}""");
+        String sources = """
+                {'create':{}}
+                {'log':{'text':['disk full','second value']}}
+                {'create':{}}
+                {'log.text':'disk\\u0020full'}
+                {'create':{}}
+                {'log':{'text':null}}
+                {'create':{}}
+                {'other':'no message'}
+                """;
+        // A small bulk is stored as rows, and a large one as columns.
+        first.sendRequest("POST /shapes/_bulk " + sources);
+        first.sendRequest("POST /shapes/_bulk?refresh=true " + sources.repeat(500));
+
+        for (String field : List.of("log.text", "all")) {
+            first.checkResponse(
+                    "POST /shapes/_search {'size':0,'aggs':{'a':{'categorize_text':{'field':'" + field + "'}}}}",
+                    200,
+                    "{'aggregations':{'a':{'buckets':[{'key':'disk full','doc_count':1002}]}}}");
+        }
+    }
+
+    @Test
     void appliesScriptsToValuesAndBuckets() {
         checkSearch("""
                 {'size':0,'query':{'range':{'n':{'lt':6}}},'aggs':{

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -177,6 +178,38 @@ class WriteLimitIT {
         assertThat(items.findValuesAsText("status")).containsExactly("409", "412");
         assertThat(items.at("/1/create/error/reason").asText()).isEqualTo("the write index is [" + newIndexName + "]");
         assertThat(first.countDocuments(stream)).isOne();
+    }
+
+    @Test
+    void slicedResendNamesNoWriteIndexBesideAnUnknownOutcome() throws Exception {
+        first.sendRequest("PUT /pinned {'settings':{'number_of_shards':6,'number_of_replicas':0}}");
+        first.sendRequest("PUT /successor");
+        cluster.waitForGreen();
+        String pendingItems = IntStream.range(0, 60)
+                .mapToObj("{\"create\":{\"_index\":\"pinned\",\"_id\":\"%d\"}}\n{}\n"::formatted)
+                .collect(Collectors.joining());
+        String redirectedItem = "{\"create\":{\"_index\":\"successor\",\"_id\":\"1\"}}\n{}\n";
+        // A slice has at most 1,000 targets.
+        String sliceBoundary = IntStream.range(0, 1_000)
+                .mapToObj("{\"delete\":{\"_index\":\"absent-%d\",\"_id\":\"1\"}}\n"::formatted)
+                .collect(Collectors.joining());
+        String path = "/_bulk?resend_index=pinned&timeout=2s";
+
+        cluster.killNodes("node-3");
+        try {
+            JsonResponse pendingFirst = first.client().post(path, pendingItems + sliceBoundary + redirectedItem);
+            JsonResponse redirectFirst = first.client()
+                    .post(path, redirectedItem + sliceBoundary + pendingItems.replace("_id\":\"", "_id\":\"later-"));
+
+            assertThat(pendingFirst.requireSuccess().findValuesAsText("status"))
+                    .contains("201", "503")
+                    .endsWith("429");
+            assertThat(redirectFirst.status()).isEqualTo(503);
+            assertThat(redirectFirst.text()).contains("repeat the bulk with [resend_index]");
+        } finally {
+            cluster.startNodes("node-3");
+            cluster.waitForGreen();
+        }
     }
 
     @Test

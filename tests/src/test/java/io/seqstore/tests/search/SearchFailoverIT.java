@@ -46,27 +46,27 @@ class SearchFailoverIT {
             SampleLogs.createIndex(
                     cluster, "replicated", "{\"number_of_shards\":3,\"refresh_interval\":\"-1\"}", 0, 300);
             SampleLogs.createIndex(cluster, "single", "{\"number_of_shards\":3,\"number_of_replicas\":0}", 0, 300);
-            String victim = cluster.findPrimaryNode("single", 0);
-            JsonClient survivor = cluster.getClient(victim.equals("node-1") ? "node-2" : "node-1");
-            JsonClient victimClient = cluster.getClient(victim);
-            String pinnedCount = "/replicated/_count?preference=_only_nodes:" + victim;
+            String failedNode = cluster.findPrimaryNode("single", 0);
+            JsonClient survivor = cluster.getClient(failedNode.equals("node-1") ? "node-2" : "node-1");
+            JsonClient victimClient = cluster.getClient(failedNode);
+            String pinnedCount = "/replicated/_count?preference=_only_nodes:" + failedNode;
             assertThat(SampleLogs.countDocuments(victimClient, pinnedCount)).isEqualTo(300);
 
             // The paused copies miss a write and its refresh.
-            cluster.pauseNode(victim);
+            cluster.pauseNode(failedNode);
             assertThat(Polling.retryUntilSuccess(
                             "other copies answer", () -> SampleLogs.countDocuments(survivor, "/replicated/_count")))
                     .isEqualTo(300);
             survivor.put("/replicated/_doc/late?refresh=true", "{}").requireSuccess();
             assertThat(SampleLogs.countDocuments(survivor, "/replicated/_count"))
                     .isEqualTo(301);
-            cluster.resumeNode(victim);
+            cluster.resumeNode(failedNode);
             assertThat(Polling.retryUntilSuccess(
                             "the resumed copies answer", () -> SampleLogs.countDocuments(victimClient, pinnedCount)))
                     .isEqualTo(301);
 
             cluster.waitForGreen();
-            cluster.killNodes(victim);
+            cluster.killNodes(failedNode);
             assertThat(survivor.get("/replicated/_search?size=400")
                             .requireSuccess()
                             .at("/hits/hits"))

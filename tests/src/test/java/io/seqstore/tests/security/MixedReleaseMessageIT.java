@@ -1,10 +1,10 @@
 package io.seqstore.tests.security;
 
-import static io.seqstore.controller.protocol.MessageTypes.COUNT_REACHABLE_NODES;
-import static io.seqstore.controller.protocol.MessageTypes.READ_LOG_POSITION;
-import static io.seqstore.node.shard.MessageTypes.ANNOUNCE_CREDENTIALS;
-import static io.seqstore.node.shard.MessageTypes.KEEP_ALIVE;
 import static io.seqstore.tests.Polling.waitUntil;
+import static io.seqstore.transport.MessageTypes.ANNOUNCE_CREDENTIALS;
+import static io.seqstore.transport.MessageTypes.COUNT_REACHABLE_NODES;
+import static io.seqstore.transport.MessageTypes.KEEP_ALIVE;
+import static io.seqstore.transport.MessageTypes.READ_LOG_POSITION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.harness.ReleaseBuild;
@@ -85,6 +85,7 @@ class MixedReleaseMessageIT {
                     () -> listSentTypes(cluster, "node-3").containsAll(EXERCISED_TYPES));
 
             assertThat(listSentTypes(cluster, "node-3")).isSubsetOf(KNOWN_TYPES);
+            assertThat(cluster.readLog("node-1")).doesNotContain("which node [node-3] does not support");
         }
     }
 

@@ -38,6 +38,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.AfterAll;
@@ -271,6 +272,85 @@ class SecuredClusterIT {
         assertThat(createIndexKey("logs-*", "read").get(path).status()).isEqualTo(404);
         assertThat(owner.post("/private" + parameters).status()).isEqualTo(403);
         owner.get(path).requireSuccess();
+    }
+
+    @Test
+    void asyncSearchResultEndsWithTheRoleOrUserThatSubmittedIt() {
+        String role = "{\"indices\": [{\"names\": [\"%s\"], \"privileges\": [\"read\"]}]}";
+        String user = "{\"password\": \"password\", \"roles\": [\"analyst\"]}";
+        String submission = "/_async_search?keep_on_completion=true&wait_for_completion_timeout=1m";
+        admin.put("/_security/role/analyst", role.formatted("private")).requireSuccess();
+        admin.put("/_security/user/analyst", user).requireSuccess();
+        JsonClient submitter = connectUser("node-1", "analyst:password");
+        JsonClient reader = connectUser("node-2", "analyst:password");
+        String privateId = submitter
+                .post("/private" + submission)
+                .requireSuccess()
+                .path("id")
+                .asText();
+        reader.get("/_async_search/" + privateId).requireSuccess();
+
+        admin.put("/_security/role/analyst", role.formatted("logs-a")).requireSuccess();
+
+        assertThat(reader.get("/_async_search/" + privateId).status()).isEqualTo(404);
+        assertThat(reader.get("/_async_search/status/" + privateId).status()).isEqualTo(404);
+        reader.delete("/_async_search/" + privateId).requireSuccess();
+
+        String logsId = submitter
+                .post("/logs-a" + submission)
+                .requireSuccess()
+                .path("id")
+                .asText();
+        reader.get("/_async_search/" + logsId).requireSuccess();
+        admin.delete("/_security/user/analyst").requireSuccess();
+        admin.put("/_security/user/analyst", user).requireSuccess();
+
+        assertThat(reader.get("/_async_search/" + logsId).status()).isEqualTo(404);
+    }
+
+    @Test
+    void revocationEndsADeletionInTheBackground() {
+        int documentCount = 20_000;
+        admin.post("/spared/_bulk?refresh=true", "{\"create\": {}}\n{}\n".repeat(documentCount))
+                .requireSuccess();
+        String taskId = createApiKey(
+                        "deleter", "1d", "{\"indices\": [{\"names\": [\"spared\"], \"privileges\": [\"all\"]}]}")
+                .post("/spared/_delete_by_query?scroll_size=1&wait_for_completion=false&q=*:*", "{}")
+                .requireSuccess()
+                .path("task")
+                .asText();
+
+        admin.send("DELETE", "/_security/api_key", "{\"name\": \"deleter\"}").requireSuccess();
+
+        assertThat(admin.get("/_tasks/" + taskId + "?wait_for_completion=true&timeout=20s")
+                        .text())
+                .contains("the credential of [deleter] was deleted");
+    }
+
+    @Test
+    void concurrentCreationsStayWithinTheKeyQuota() {
+        admin.put("/_security/role/creator", "{\"cluster\": [\"manage_own_api_key\"]}")
+                .requireSuccess();
+        admin.put("/_security/user/creator", "{\"password\": \"password\", \"roles\": [\"creator\"]}")
+                .requireSuccess();
+        List<JsonClient> clients = Stream.of("node-1", "node-2", "node-3")
+                .map(nodeName -> connectUser(nodeName, "creator:password"))
+                .toList();
+
+        List<Integer> statuses = IntStream.range(0, 120)
+                .boxed()
+                .gather(Gatherers.mapConcurrent(
+                        12,
+                        number -> clients.get(number % 3)
+                                .post("/_security/api_key", "{\"name\": \"concurrent\"}")
+                                .status()))
+                .toList();
+
+        assertThat(statuses).containsOnly(200, 400);
+        assertThat(admin.send("DELETE", "/_security/api_key", "{\"username\": \"creator\"}")
+                        .requireSuccess()
+                        .path("invalidated_api_keys"))
+                .hasSize(100);
     }
 
     @Test

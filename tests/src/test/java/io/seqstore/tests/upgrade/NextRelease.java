@@ -72,6 +72,17 @@ public final class NextRelease {
         return compileSources(directory, List.of(patchTieBreakSeed(directory)));
     }
 
+    /** Returns the class path of a build that differs only in the search format version that it records for its archives. */
+    static String compileSearchFormatChange(Path directory) throws IOException {
+        return compileSources(
+                directory,
+                List.of(patchSource(
+                        directory,
+                        "node/archive/ShardBlobs",
+                        "SegmentData.FORMAT_VERSION",
+                        "SegmentData.FORMAT_VERSION + 1")));
+    }
+
     private static String patchTieBreakSeed(Path directory) throws IOException {
         return patchSource(directory, "controller/allocation/NodeSelector", " * 31L", " * 37L");
     }

@@ -11,8 +11,8 @@ import io.seqstore.common.batch.SourceAppender;
 import io.seqstore.search.index.OperationSource;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldProposal;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.Closeable;
 import java.util.ArrayList;
@@ -84,8 +84,8 @@ final class Corpus implements OperationSource {
     }
 
     @Override
-    public synchronized FieldCatalog getCatalog() {
-        return new FieldCatalog(mapping, dynamicFields, 1000);
+    public synchronized MappedFields getCatalog() {
+        return new MappedFields(mapping, dynamicFields, 1000);
     }
 
     @Override

@@ -1,7 +1,7 @@
 package io.seqstore.benchmarks.experiments.indexing;
 
 import io.seqstore.search.index.SearchField;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -79,7 +79,7 @@ final class SearchTimings {
     }
 
     private static SearchField createField(String name, String typeName) {
-        return new SearchField(FieldCatalog.createField(name, typeName));
+        return new SearchField(MappedFields.createField(name, typeName));
     }
 
     /** Returns the median of the last runs; the earlier ones are the warm-up. */

@@ -25,6 +25,7 @@ public final class ByteTable {
     /** The hash in the high half and {@code id + 1} in the low half, or 0. */
     private long[] slots;
 
+    private int slotMask;
     private int size;
     private int missedSlot;
     private int missedHash;
@@ -39,6 +40,7 @@ public final class ByteTable {
         offsets = new int[capacity + 1];
         keys = new long[KEY_LONGS * capacity];
         slots = new long[2 * capacity];
+        slotMask = slots.length - 1;
     }
 
     /** Returns the id of the entry, or -1. The source is padded, and the context is below 2^58. */
@@ -49,9 +51,8 @@ public final class ByteTable {
         long second = length <= MAX_SHORT_BYTES
                 ? Words.getPrefix(source, start + Long.BYTES, Math.max(0, length - Long.BYTES))
                 : HASHER.hashBytesToLong(source, start, length);
-        long mixed = mixWords(mixWords(first ^ SEED, second + Long.reverseBytes(SEED)) ^ header, Words.HASH_MULTIPLIER);
-        int hash = (int) (mixed >>> Integer.SIZE);
-        int mask = slots.length - 1;
+        int hash = hashKey(header, first, second);
+        int mask = slotMask;
         for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
             long entry = slots[slot];
             if (entry == 0) {
@@ -74,7 +75,7 @@ public final class ByteTable {
     public int insertEntry(byte[] source, int start, int end) {
         int id = appendEntry(source, start, end);
         slots[missedSlot] = (long) missedHash << Integer.SIZE | (id + 1);
-        if (2 * size > slots.length) {
+        if (2 * size > slotMask + 1) {
             growSlots();
         }
         return id;
@@ -83,6 +84,11 @@ public final class ByteTable {
     public int internEntry(long context, byte[] source, int start, int end) {
         int id = findEntry(context, source, start, end);
         return id >= 0 ? id : insertEntry(source, start, end);
+    }
+
+    private static int hashKey(long header, long first, long second) {
+        long mixed = mixWords(mixWords(first ^ SEED, second + Long.reverseBytes(SEED)) ^ header, Words.HASH_MULTIPLIER);
+        return (int) (mixed >>> Integer.SIZE);
     }
 
     private int appendEntry(byte[] source, int start, int end) {
@@ -117,8 +123,23 @@ public final class ByteTable {
     }
 
     public void clear() {
+        clear((slotMask + 1) / 2);
+    }
+
+    public long getHeapBytes() {
+        return bytes.length + (long) Integer.BYTES * offsets.length + (long) Long.BYTES * (keys.length + slots.length);
+    }
+
+    /** Takes time in proportion to {@code expectedSize}, whatever the table held before. */
+    public void clear(int expectedSize) {
         size = 0;
-        Arrays.fill(slots, 0);
+        int slotCount = 2 * Integer.highestOneBit(2 * Math.max(expectedSize, INITIAL_CAPACITY) - 1);
+        slotMask = slotCount - 1;
+        if (slots.length < slotCount) {
+            slots = new long[slotCount];
+        } else {
+            Arrays.fill(slots, 0, slotCount, 0);
+        }
     }
 
     private void storeNextKey(long header, long first, long second) {
@@ -137,9 +158,12 @@ public final class ByteTable {
 
     private void growSlots() {
         long[] previousSlots = slots;
-        slots = new long[(previousSlots.length < 1 << 12 ? 4 : 2) * previousSlots.length];
+        int previousCount = slotMask + 1;
+        slots = new long[(previousCount < 1 << 12 ? 4 : 2) * previousCount];
         int mask = slots.length - 1;
-        for (long entry : previousSlots) {
+        slotMask = mask;
+        for (int index = 0; index < previousCount; index++) {
+            long entry = previousSlots[index];
             if (entry != 0) {
                 int slot = (int) (entry >>> Integer.SIZE) & mask;
                 while (slots[slot] != 0) {

@@ -37,14 +37,31 @@ public final class Words {
 
     /** Returns the offset of the first {@code character} in the range, or a number that is at least {@code end}. */
     public static int findByte(byte[] bytes, int start, int end, char character) {
-        for (int offset = start; offset < end; offset += Long.BYTES) {
-            long word = getLong(bytes, offset) ^ (LOW_BITS * character);
-            long marks = (word - LOW_BITS) & ~word & HIGH_BITS;
-            if (marks != 0) {
-                return offset + findFirstMark(marks);
+        long pattern = LOW_BITS * character;
+        for (int offset = start; offset < end; offset += 2 * Long.BYTES) {
+            long low = markFirstZero(getLong(bytes, offset) ^ pattern);
+            long high = markFirstZero(getLong(bytes, offset + Long.BYTES) ^ pattern);
+            if (((low | high) & HIGH_BITS) != 0) {
+                return offset + findFirstMark(low & HIGH_BITS, high & HIGH_BITS);
             }
         }
         return end;
+    }
+
+    /** Returns whether the range has {@code character}. It has no branch per word, so the compiler vectorizes it. */
+    public static boolean containsByte(byte[] bytes, int start, int end, char character) {
+        long pattern = LOW_BITS * character;
+        int wordCount = (end - start) / Long.BYTES;
+        long marks = 0;
+        for (int word = 0; word < wordCount; word++) {
+            marks |= markFirstZero(getLong(bytes, start + Long.BYTES * word) ^ pattern);
+        }
+        return (marks & HIGH_BITS) != 0 || findByte(bytes, start + Long.BYTES * wordCount, end, character) < end;
+    }
+
+    /** Sets the high bit of the first byte that is zero, and of none before it. All other bits are unspecified. */
+    private static long markFirstZero(long word) {
+        return (word - LOW_BITS) & ~word;
     }
 
     /** Sets the high bit of each byte that is between the ASCII characters {@code first} and {@code last}. */
@@ -55,13 +72,24 @@ public final class Words {
 
     /** Returns the first {@code length} bytes at {@code offset}, at most 8, as a little-endian number. */
     public static long getPrefix(byte[] bytes, int offset, int length) {
+        return getLong(bytes, offset) & getPrefixMask(length);
+    }
+
+    /** Returns the bits of the first {@code length} bytes of a word, at most 8. */
+    public static long getPrefixMask(int length) {
         int halfBits = length * (Byte.SIZE / 2);
-        return getLong(bytes, offset) & ~(-1L << halfBits << halfBits);
+        return ~(-1L << halfBits << halfBits);
     }
 
     /** Returns the index of the first marked byte, or 8. */
     public static int findFirstMark(long marks) {
         return Long.numberOfTrailingZeros(marks) >>> 3;
+    }
+
+    /** Returns the index of the first marked byte of two consecutive words, or 16. */
+    public static int findFirstMark(long lowMarks, long highMarks) {
+        int lowBits = Long.numberOfTrailingZeros(lowMarks);
+        return (lowBits + (Long.numberOfTrailingZeros(highMarks) & -(lowBits / Long.SIZE))) >>> 3;
     }
 
     /** Returns the number of significant bits of an unsigned value. */

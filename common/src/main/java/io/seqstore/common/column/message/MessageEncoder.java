@@ -13,9 +13,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits the values of one column into templates and variables. It keeps its buffers between calls; not thread-safe. */
 public final class MessageEncoder {
-    /** Three times as many values per call save 5 to 9% of the bytes, but triple the heap and slow a cold get. */
-    public static final int TARGET_VALUE_COUNT = 32_768;
-
     /** The readable bytes that the input needs after its last value. */
     public static final int PADDING_BYTES = Words.PADDING_BYTES;
 

@@ -30,6 +30,9 @@ public final class IndexingPlanner {
     /** This fraction of a batch is worth a segment. It is also the step in which a backlog is watched. */
     static final int SMALL_BATCH_DIVISOR = 8;
 
+    /** A searched tail takes this fraction of a batch without a caller, which is about what the renewal of a view has time for. */
+    private static final int APPEND_STEP_DIVISOR = 16;
+
     /**
      * Generated ids reach a shard in bursts. Half a batch, or a tail that is worth a segment, is sealed once it has not
      * grown for this long, because a segment is searched faster and takes no heap.
@@ -79,9 +82,9 @@ public final class IndexingPlanner {
     }
 
     /** The caller starts the tasks and the pull of the result, and reports the end of each. */
-    public Plan createPlan(Observation observed) {
+    public IndexingPlan createPlan(Observation observed) {
         observeRole(observed);
-        Plan plan = new Plan();
+        IndexingPlan plan = new IndexingPlan();
         Index index = observed.index();
         if (isPending(retryNanos, observed, plan)) {
             return plan;
@@ -109,8 +112,9 @@ public final class IndexingPlanner {
         runningTasks.remove(task.getSlot());
         unavailableCount = 0;
         // The primary may have merged what this copy has just built.
-        pull.knownVersion = task instanceof Task.Seal ? OptionalLong.empty() : pull.knownVersion;
-        delayNanos = task instanceof Task.Seal seal && !seal.priority().isRecovery() ? maxDelayNanos : delayNanos;
+        boolean sealed = task instanceof Task.Seal || task instanceof Task.SealTail;
+        pull.knownVersion = sealed ? OptionalLong.empty() : pull.knownVersion;
+        delayNanos = sealed && !task.getPriority().isRecovery() ? maxDelayNanos : delayNanos;
         failureCount = task instanceof Task.Commit ? 0 : failureCount;
     }
 
@@ -239,7 +243,7 @@ public final class IndexingPlanner {
                 && observed.stableSeqNo() - index.sealedSeqNo() < index.batchOperationCount();
     }
 
-    private void planOpening(Observation observed, Plan plan) {
+    private void planOpening(Observation observed, IndexingPlan plan) {
         Demand demand = observed.demand();
         if (observed.stableSeqNo() < 0
                 && Math.min(demand.viewSeqNo(), demand.sealSeqNo()) >= 0
@@ -250,7 +254,7 @@ public final class IndexingPlanner {
         }
     }
 
-    private void planReplacement(Observation observed, Index index, Plan plan) {
+    private void planReplacement(Observation observed, Index index, IndexingPlan plan) {
         if (index.fieldTypes() == FieldTypes.UNDECIDED) {
             plan.wakeAtTime(observed.nowNanos() + UNDECIDED_RETRY_NANOS);
         }
@@ -265,10 +269,13 @@ public final class IndexingPlanner {
         }
     }
 
-    private void planExtension(Observation observed, Index index, Plan plan) {
+    private void planExtension(Observation observed, Index index, IndexingPlan plan) {
         long viewSeqNo = Math.max(observed.demand().viewSeqNo(), index.minimumVisibleSeqNo());
         boolean viewDue = viewSeqNo > index.indexedSeqNo() && viewSeqNo <= observed.stableSeqNo();
-        if (viewDue && canAppend(observed, index)) {
+        boolean keepsTail = keepsTail(observed, index);
+        // The next view would otherwise wait for all operations of a refresh interval.
+        boolean appendDue = viewDue || (keepsTail && countUnindexed(observed, index) >= getAppendStep(index));
+        if (appendDue && (keepsTail || canAppend(observed, index))) {
             addTask(new Task.Append(observed.stableSeqNo()), observed, plan);
             viewDue = false;
         }
@@ -284,6 +291,15 @@ public final class IndexingPlanner {
         }
     }
 
+    /** Returns whether the copy is searched and builds its own segments, and its backlog is small enough to pass through the tail. */
+    private boolean keepsTail(Observation observed, Index index) {
+        return observed.demand().searched()
+                && role.inSync()
+                && role.sourceNode() == null
+                && !isRecovering(index.sealedSeqNo())
+                && countUnindexed(observed, index) <= index.batchOperationCount() / 2;
+    }
+
     /**
      * A larger backlog is built faster in parallel. A replica's tail is discarded work, but a first search on it must not
      * depend on the primary's indexing.
@@ -292,13 +308,15 @@ public final class IndexingPlanner {
         int batchCount = index.batchOperationCount();
         int limit = Math.min(
                 batchCount / 2, isFollowing() && !observed.demand().searched() ? MIN_PULLED_OPERATIONS : batchCount);
-        return voids.countOperations(index.indexedSeqNo(), observed.stableSeqNo()) <= limit
+        return countUnindexed(observed, index) <= limit
                 && countUnsealed(observed, index) <= batchCount
                 && !index.tailTooLarge();
     }
 
-    private void planSealing(Observation observed, Index index, boolean viewDue, long limitSeqNo, Plan plan) {
-        if (index.sealedSeqNo() >= observed.stableSeqNo()) {
+    private void planSealing(Observation observed, Index index, boolean viewDue, long limitSeqNo, IndexingPlan plan) {
+        if (index.sealedSeqNo() >= observed.stableSeqNo()
+                || runningTasks.containsKey(Slot.SEAL_TAIL)
+                || runningTasks.get(Slot.EXTEND) instanceof Task.Seal) {
             return;
         }
         boolean requested = viewDue || isSealRequested(observed, index);
@@ -314,10 +332,14 @@ public final class IndexingPlanner {
         }
         boolean parallel =
                 !priority.isRecovery() && (requested || observed.demand().searched());
-        addTask(new Task.Seal(limitSeqNo, priority, parallel), observed, plan);
+        boolean sealsTail = keepsTail(observed, index) && index.indexedSeqNo() > index.sealedSeqNo();
+        addTask(
+                sealsTail ? new Task.SealTail(priority) : new Task.Seal(limitSeqNo, priority, parallel),
+                observed,
+                plan);
     }
 
-    private boolean isSealDue(Observation observed, Index index, Plan plan) {
+    private boolean isSealDue(Observation observed, Index index, IndexingPlan plan) {
         long tailCount = voids.countOperations(index.sealedSeqNo(), index.indexedSeqNo());
         return countUnsealed(observed, index) >= index.batchOperationCount()
                 || index.tailTooLarge()
@@ -339,7 +361,7 @@ public final class IndexingPlanner {
     }
 
     /** A request replaces a pending one only if it is more urgent. */
-    private void planPull(Observation observed, Index index, boolean viewDue, Plan plan) {
+    private void planPull(Observation observed, Index index, boolean viewDue, IndexingPlan plan) {
         Priority priority = selectPullPriority(observed, index);
         if (!observed.hasThread().test(priority)) {
             plan.blockedPriorities.add(priority);
@@ -364,7 +386,7 @@ public final class IndexingPlanner {
             pull.requestId = ++lastRequestId;
             pull.requestDeadlineNanos = deadlineNanos;
             pull.forSearch = viewDue;
-            plan.pull = new Plan.Pull(
+            plan.pull = new IndexingPlan.Pull(
                     pull.requestId,
                     new ListingRequest(index.sealedSeqNo(), requiredSeqNo, pull.knownVersion),
                     timeoutNanos);
@@ -372,10 +394,14 @@ public final class IndexingPlanner {
     }
 
     /** The first unsealed operation starts the delay. After it, only large steps and awaited numbers matter. */
-    private void watchCheckpoint(Observation observed, Index index, Plan plan) {
+    private void watchCheckpoint(Observation observed, Index index, IndexingPlan plan) {
         long stableSeqNo = observed.stableSeqNo();
         int step = stableSeqNo > index.sealedSeqNo() ? index.batchOperationCount() / SMALL_BATCH_DIVISOR : 1;
         plan.wakeAtSeqNo(stableSeqNo + Math.max(1, step));
+        long appendSeqNo = stableSeqNo + getAppendStep(index) - countUnindexed(observed, index);
+        if (appendSeqNo > stableSeqNo && keepsTail(observed, index)) {
+            plan.wakeAtSeqNo(appendSeqNo);
+        }
         Demand demand = observed.demand();
         for (long seqNo : new long[] {
             demand.viewSeqNo(), demand.sealSeqNo(), pull.listedSeqNo, index.minimumVisibleSeqNo(), index.indexedSeqNo()
@@ -384,6 +410,14 @@ public final class IndexingPlanner {
                 plan.wakeAtSeqNo(seqNo);
             }
         }
+    }
+
+    private static int getAppendStep(Index index) {
+        return Math.max(1, index.batchOperationCount() / APPEND_STEP_DIVISOR);
+    }
+
+    private long countUnindexed(Observation observed, Index index) {
+        return voids.countOperations(index.indexedSeqNo(), observed.stableSeqNo());
     }
 
     private long countUnsealed(Observation observed, Index index) {
@@ -407,7 +441,7 @@ public final class IndexingPlanner {
         return role.sourceNode() == null || pull.keepsFailing() ? Long.MAX_VALUE : pull.privateSeqNo;
     }
 
-    private void addTask(Task task, Observation observed, Plan plan) {
+    private void addTask(Task task, Observation observed, IndexingPlan plan) {
         if (runningTasks.containsKey(task.getSlot())) {
             return;
         }
@@ -427,7 +461,7 @@ public final class IndexingPlanner {
     }
 
     /** Returns whether {@code nanos} is a future time, and if so, has the copy planned again then. */
-    private static boolean isPending(OptionalLong nanos, Observation observed, Plan plan) {
+    private static boolean isPending(OptionalLong nanos, Observation observed, IndexingPlan plan) {
         boolean pending = nanos.isPresent() && nanos.getAsLong() - observed.nowNanos() > 0;
         if (pending) {
             plan.wakeAtTime(nanos.getAsLong());

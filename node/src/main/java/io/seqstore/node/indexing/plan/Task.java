@@ -6,6 +6,7 @@ public sealed interface Task {
     enum Slot {
         OPEN,
         EXTEND,
+        SEAL_TAIL,
         REPLACE,
         COMMIT
     }
@@ -22,6 +23,9 @@ public sealed interface Task {
      * @param parallel whether latency matters more than the size of the segments
      */
     record Seal(long limitSeqNo, Priority priority, boolean parallel) implements Task {}
+
+    /** Writes the open tail and the stable operations after it as a segment. Unlike {@link Seal}, it does not delay an {@link Append}. */
+    record SealTail(Priority priority) implements Task {}
 
     /** Fetches and publishes the files of the last listing. */
     record Import(Priority priority) implements Task {}
@@ -40,6 +44,7 @@ public sealed interface Task {
         return switch (this) {
             case Open _ -> Slot.OPEN;
             case Append _, Seal _ -> Slot.EXTEND;
+            case SealTail _ -> Slot.SEAL_TAIL;
             case Import _, Merge _, ForceMerge _, Reindex _ -> Slot.REPLACE;
             case Commit _ -> Slot.COMMIT;
         };
@@ -49,6 +54,7 @@ public sealed interface Task {
     default Priority getPriority() {
         return switch (this) {
             case Seal seal -> seal.priority();
+            case SealTail seal -> seal.priority();
             case Merge _, ForceMerge _, Reindex _ -> Priority.MERGE;
             case Import importTask -> importTask.priority();
             case Open _, Append _, Commit _ -> Priority.REQUESTED;

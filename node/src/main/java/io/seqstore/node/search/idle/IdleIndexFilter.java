@@ -8,19 +8,20 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.RestoreBlock;
-import io.seqstore.node.fields.FieldCatalogs;
+import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.fields.MappedFieldsReader;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.search.idle.IndexSchemas.Schema;
 import io.seqstore.node.search.idle.IndexSchemas.TypeClass;
-import io.seqstore.node.shard.Futures;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.idle.IdleShardChanges;
 import io.seqstore.replication.idle.IdleShardTable;
 import io.seqstore.replication.idle.IdleShardTable.Entry;
 import io.seqstore.replication.idle.IdleShardTable.Evidence;
 import io.seqstore.replication.idle.IdleShardTable.LogReplica;
-import io.seqstore.search.query.TimeFilter;
+import io.seqstore.search.query.field.TimeFilter;
 import io.seqstore.search.query.sort.SortKey;
 import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -121,7 +122,7 @@ public final class IdleIndexFilter {
     public synchronized void observeMetadata(ClusterMetadata updated, MetadataDelta delta) {
         metadata = updated;
         delta.changedIndices().forEach(index -> invalidateSchema(index.indexId()));
-        FieldCatalogs.listIndicesWithChangedFields(delta).forEach(this::invalidateSchema);
+        MappedFieldsReader.listIndicesWithChangedFields(delta).forEach(this::invalidateSchema);
         delta.deletedIndexIds().forEach(this::invalidateSchema);
         delta.deletedIndexIds().forEach(statesByIndexId::remove);
         // Last, because its version tells a search that this delta has been applied.
@@ -164,7 +165,7 @@ public final class IdleIndexFilter {
         return peers.sendRequest(
                         nodeName,
                         Lane.SEARCH,
-                        IdleShardReporter.POLL_MESSAGE_TYPE,
+                        MessageTypes.POLL_IDLE_SHARDS,
                         poll.cursor().writeTo(new WireWriter()),
                         timeout)
                 .thenApply(reader -> Optional.ofNullable(table.applyAnswer(poll, IdleShardChanges.readFrom(reader))));
@@ -237,7 +238,7 @@ public final class IdleIndexFilter {
     /** The ranges apply to all indices of the class, so they are unbounded if this index has just left it. */
     private List<TimeBounds> resolveRanges(IndexMetadata requested, TimeFilter filter, TypeClass typeClass) {
         ClusterMetadata current = metadata;
-        var catalog = FieldCatalogs.getCatalog(
+        var catalog = MappedFieldsReader.getCatalog(
                 current, Objects.requireNonNullElse(current.findIndex(requested.indexId()), requested));
         return TimeFilter.describeTypes(catalog, typeClass.fields()).equals(typeClass.types())
                 ? filter.resolveRanges(catalog)

@@ -5,16 +5,17 @@ import io.seqstore.common.TimeBounds;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.indexing.IndexingService;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
 import io.seqstore.node.shard.LocalCopyListener;
-import io.seqstore.node.shard.Peers;
 import io.seqstore.replication.idle.IdleShardChanges.Cursor;
 import io.seqstore.replication.idle.IdleShardLog;
 import io.seqstore.replication.idle.IdleShardLog.Candidate;
 import io.seqstore.replication.port.CopyListener.CloseReason;
 import io.seqstore.search.index.SearchView;
-import io.seqstore.search.query.TimeFilter;
+import io.seqstore.search.query.field.TimeFilter;
+import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -33,7 +34,6 @@ import org.slf4j.LoggerFactory;
  * by its own schedule, and it has had no batch for one scan. Create it before the first copy opens. Thread-safe.
  */
 public final class IdleShardReporter implements LocalCopyListener {
-    static final int POLL_MESSAGE_TYPE = 234;
 
     private static final Logger LOGGER = LoggerFactory.getLogger(IdleShardReporter.class);
     private static final int MAX_REVOCATION_COUNT = 10_000;
@@ -55,7 +55,7 @@ public final class IdleShardReporter implements LocalCopyListener {
         this.indexing = indexing;
         copies.addListener(this);
         peers.registerHandler(
-                POLL_MESSAGE_TYPE,
+                MessageTypes.POLL_IDLE_SHARDS,
                 reader -> CompletableFuture.completedFuture(
                         log.readChanges(Cursor.readFrom(reader)).encode()));
     }

@@ -4,8 +4,8 @@ import com.github.benmanes.caffeine.cache.Interner;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
-import io.seqstore.node.fields.FieldCatalogs;
-import io.seqstore.search.query.TimeFilter;
+import io.seqstore.node.fields.MappedFieldsReader;
+import io.seqstore.search.query.field.TimeFilter;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class IndexSchemas {
 
         private Schema(ClusterMetadata metadata, IndexMetadata index) {
             mappings = index.mappings();
-            dynamicFields = FieldCatalogs.getEncodedFields(metadata, index.indexId());
+            dynamicFields = MappedFieldsReader.getEncodedFields(metadata, index.indexId());
         }
 
         /** @param fields the result of {@link #internFields} */
@@ -72,8 +72,8 @@ final class IndexSchemas {
 
     /** Computes the class of {@code index}, and caches it in its schema. This can decode the fields of the index. */
     static TypeClass computeClass(ClusterMetadata metadata, IndexMetadata index, List<String> fields) {
-        TypeClass typeClass = CLASSES.intern(
-                new TypeClass(fields, TimeFilter.describeTypes(FieldCatalogs.getCatalog(metadata, index), fields)));
+        TypeClass typeClass = CLASSES.intern(new TypeClass(
+                fields, TimeFilter.describeTypes(MappedFieldsReader.getCatalog(metadata, index), fields)));
         Schema schema = getSchema(metadata, index);
         schema.classes = Stream.concat(Stream.of(typeClass), Stream.of(schema.classes))
                 .limit(MAX_CACHED_CLASS_COUNT)

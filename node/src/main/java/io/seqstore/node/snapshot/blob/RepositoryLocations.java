@@ -2,7 +2,7 @@ package io.seqstore.node.snapshot.blob;
 
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
-import io.seqstore.node.catalog.EntryType;
+import io.seqstore.node.catalog.transaction.EntryType;
 
 /** The registered repositories. */
 public final class RepositoryLocations {

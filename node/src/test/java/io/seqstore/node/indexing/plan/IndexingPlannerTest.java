@@ -36,6 +36,17 @@ class IndexingPlannerTest {
     }
 
     @Test
+    void aViewWaitsNeitherForASegmentNorForAllOperationsSinceTheLastView() {
+        primary.segmentWriteNanos = MILLISECONDS.toNanos(800);
+        shard.runLoad(2, 10, () -> primary.requestView(true));
+        shard.runLoad(30, BATCH_OPERATION_COUNT / 2, () -> primary.requestView(true));
+
+        assertThat(primary.sealedSeqNo).isGreaterThan(10L * BATCH_OPERATION_COUNT);
+        assertThat(primary.longestViewWaitNanos).isLessThan(MILLISECONDS.toNanos(30));
+        assertConvergence(shard);
+    }
+
+    @Test
     void sealsALargeTailSoonAfterItsLastOperation() {
         shard.runLoad(4, 400, () -> primary.requestView(true));
         shard.advanceMillis(2_500);
@@ -208,7 +219,7 @@ class IndexingPlannerTest {
         assertThat(planner.createPlan(observe(-1, createIndex(-1, FieldTypes.SETTLED, false)))
                         .getWakeNanos())
                 .isEmpty();
-        Plan undecided = planner.createPlan(observe(-1, createIndex(-1, FieldTypes.UNDECIDED, false)));
+        IndexingPlan undecided = planner.createPlan(observe(-1, createIndex(-1, FieldTypes.UNDECIDED, false)));
         assertThat(undecided.getWakeNanos()).isPresent();
         assertThat(undecided.getTasks()).isEmpty();
         assertThat(planner.createPlan(observe(-1, createIndex(-1, FieldTypes.DECIDABLE, false)))

@@ -41,6 +41,7 @@ final class SimulatedCopy {
     boolean searchReady;
     boolean merging;
     boolean inSync;
+    long segmentWriteNanos;
 
     // Totals over all restarts.
     long parsedCount;
@@ -173,7 +174,7 @@ final class SimulatedCopy {
         planCount++;
         answerCallers();
         Observation observed = observeState();
-        Plan plan = planner.createPlan(observed);
+        IndexingPlan plan = planner.createPlan(observed);
         plan.getTasks().forEach(this::startTask);
         if (plan.getPull() != null) {
             startPull(plan.getPull());
@@ -246,7 +247,7 @@ final class SimulatedCopy {
         return new Observation(shard.getNowNanos(), stableSeqNo, role, open ? index : null, demand, slots::hasThread);
     }
 
-    private void startPull(Plan.Pull pull) {
+    private void startPull(IndexingPlan.Pull pull) {
         pullCount++;
         SimulatedCopy source = shard.copies.stream()
                 .filter(copy -> copy.name.equals(role.sourceNode()))
@@ -292,12 +293,17 @@ final class SimulatedCopy {
                 Math.min(
                         Math.min(stableSeqNo, seal.limitSeqNo()),
                         indexedSeqNo + SimulatedShard.BATCH_OPERATION_COUNT * 14 / 10);
+            case Task.SealTail _ -> stableSeqNo;
             default -> sealedSeqNo;
         };
+        assertThat(busySlots.contains(Task.Slot.SEAL_TAIL) && task instanceof Task.Seal)
+                .as("a second seal would occupy a thread while it waits for the first")
+                .isFalse();
         Runnable effect = prepareEffect(task, toSeqNo);
         int startIncarnation = incarnation;
         int startOpeningCount = openingCount;
         long durationNanos = MICROSECONDS.toNanos(10 * Math.max(0, toSeqNo - indexedSeqNo))
+                + (task instanceof Task.Seal || task instanceof Task.SealTail ? segmentWriteNanos : 0)
                 + MILLISECONDS.toNanos(1 + shard.random.nextInt(task.getSlot() == Task.Slot.REPLACE ? 100 : 10));
         shard.scheduleEvent(durationNanos, () -> {
             if (incarnation == startIncarnation) {
@@ -323,7 +329,7 @@ final class SimulatedCopy {
         return switch (task) {
             case Task.Open _ -> this::openIndex;
             case Task.Append _ -> () -> parseOperations(toSeqNo);
-            case Task.Seal _ -> {
+            case Task.Seal _, Task.SealTail _ -> {
                 assertThat(toSeqNo).isGreaterThan(sealedSeqNo);
                 yield () -> sealOperations(toSeqNo);
             }

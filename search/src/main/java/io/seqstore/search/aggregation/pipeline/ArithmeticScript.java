@@ -6,7 +6,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.invoke.MethodHandle;

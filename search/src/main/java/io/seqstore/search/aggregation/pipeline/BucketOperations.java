@@ -3,11 +3,11 @@ package io.seqstore.search.aggregation.pipeline;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.query.sort.HitOrder;
 import io.seqstore.search.query.sort.SortKey;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueType;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -23,7 +23,7 @@ import org.apache.lucene.util.BytesRef;
 final class BucketOperations {
     private BucketOperations() {}
 
-    static Pipeline.Operation parse(String type, JsonFields fields, Function<String, BucketPath> paths) {
+    static PipelineAggregation.Operation parse(String type, JsonFields fields, Function<String, BucketPath> paths) {
         if (type.equals("bucket_sort")) {
             return parseSort(fields, paths);
         }
@@ -61,7 +61,7 @@ final class BucketOperations {
                 .getAsDouble();
     }
 
-    private static Pipeline.Operation parseSort(JsonFields fields, Function<String, BucketPath> paths) {
+    private static PipelineAggregation.Operation parseSort(JsonFields fields, Function<String, BucketPath> paths) {
         List<SortKey> keys = fields.getNode("sort") == null
                 ? List.of()
                 : HitOrder.parse(fields.getNode("sort")).keys();

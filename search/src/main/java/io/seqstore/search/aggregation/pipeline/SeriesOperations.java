@@ -5,7 +5,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.aggregation.DateRounding;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.Arrays;
 import java.util.DoubleSummaryStatistics;
 import java.util.List;
@@ -24,7 +24,7 @@ final class SeriesOperations {
 
     private SeriesOperations() {}
 
-    static Pipeline.Operation parse(String type, JsonFields fields, BucketPath path) {
+    static PipelineAggregation.Operation parse(String type, JsonFields fields, BucketPath path) {
         return switch (type) {
             case "derivative" -> createDerivative(path, fields.getParsed("unit", 0L, DateRounding::parseUnitMillis));
             case "cumulative_sum" ->
@@ -48,7 +48,7 @@ final class SeriesOperations {
         };
     }
 
-    private static Pipeline.Operation createDerivative(BucketPath path, long unitMillis) {
+    private static PipelineAggregation.Operation createDerivative(BucketPath path, long unitMillis) {
         return (buckets, output) -> {
             for (int index = 1; index < buckets.size(); index++) {
                 Double previous = path.readValue(buckets.get(index - 1));
@@ -66,7 +66,7 @@ final class SeriesOperations {
         };
     }
 
-    private static Pipeline.Operation createSerialDifference(BucketPath path, int lag) {
+    private static PipelineAggregation.Operation createSerialDifference(BucketPath path, int lag) {
         return (buckets, output) -> {
             for (int index = lag; index < buckets.size(); index++) {
                 double difference =
@@ -78,7 +78,7 @@ final class SeriesOperations {
         };
     }
 
-    private static Pipeline.Operation createMovingFunction(
+    private static PipelineAggregation.Operation createMovingFunction(
             BucketPath path, int window, int shift, ToDoubleFunction<DoubleStream> function) {
         return (buckets, output) -> {
             List<ObjectNode> filled = buckets.stream()
@@ -143,7 +143,8 @@ final class SeriesOperations {
                 / values.length);
     }
 
-    private static void summarizeBuckets(String type, BucketPath path, ObjectNode holder, Pipeline.Output output) {
+    private static void summarizeBuckets(
+            String type, BucketPath path, ObjectNode holder, PipelineAggregation.Output output) {
         JsonNode sibling = BucketPath.findResult(holder, path.getFirstName());
         if (!sibling.has("buckets")) {
             throw StoreException.ofIllegalArgument("[buckets_path] of [" + type

@@ -18,7 +18,6 @@ final class BuildBuffers {
     static final class Scratch {
         final WordTokenizer tokenizer = new WordTokenizer();
         final DictionaryIds.Scratch dictionary = new DictionaryIds.Scratch();
-        final long[] lookupKeys = new long[2 * TermTable.MAX_LOOKUP_COUNT];
         final int[] lookupIndices = new int[TermTable.MAX_LOOKUP_COUNT];
     }
 

@@ -4,7 +4,7 @@ import io.seqstore.search.index.format.ColumnWriter;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
-import io.seqstore.search.index.format.KeyColumns;
+import io.seqstore.search.index.format.SegmentKeyColumns;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.Arrays;
@@ -60,7 +60,7 @@ abstract class FieldBuilder {
         return true;
     }
 
-    /** See {@link KeyColumns#getWritingOrder}. */
+    /** See {@link SegmentKeyColumns#getWritingOrder}. */
     int getWritingOrder() {
         return 0;
     }

@@ -3,12 +3,12 @@ package io.seqstore.search.index.build;
 import io.seqstore.search.index.document.DocumentSink.RunAppender;
 import io.seqstore.search.index.document.DocumentSink.StringColumnConsumer;
 import io.seqstore.search.index.document.StringValues;
-import io.seqstore.search.index.format.ColumnReader;
+import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
 import io.seqstore.search.index.format.HashedKeywordWriter;
-import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.format.OrdinalRuns;
+import io.seqstore.search.index.format.SegmentKeyColumns;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.index.format.TermsWriter;
 import java.io.IOException;
@@ -25,6 +25,9 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
     /** See {@link FieldEntry#hasTextParent}. */
     boolean hasTextParent;
 
+    /** The last document of which the field has refused a scalar. */
+    private int skippedDocument = -1;
+
     KeywordFieldBuilder(SegmentBuilder segment) {
         super(segment);
         table = new TermTable(buffers);
@@ -35,6 +38,15 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
     public void accept(byte[] bytes, int offset, int length) {
         int index = reserveValues(0, 1, null, 0);
         values[index] = table.addTerm(bytes, offset, length);
+    }
+
+    /** The source would not tell which of several scalars the field has, so such a field keeps its terms. */
+    @Override
+    public void skipValue() {
+        skippedDocument = segment.getDocumentCount();
+        if (hasDocument(0)) {
+            declareSourcePath(0);
+        }
     }
 
     @Override
@@ -54,6 +66,9 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
     }
 
     private int reserveValues(int start, int count, int @Nullable [] rows, int currentRow) {
+        if (skippedDocument == segment.getDocumentCount()) {
+            declareSourcePath(0);
+        }
         if (valueCount + count > values.length) {
             values = buffers.ints.growArray(values, valueCount + count);
         }
@@ -72,7 +87,7 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
 
     @Override
     int getWritingOrder() {
-        return KeyColumns.getWritingOrder(getLayout(), table.getTermCount(), valueCount);
+        return SegmentKeyColumns.getWritingOrder(getLayout(), table.getTermCount(), valueCount);
     }
 
     @Override
@@ -122,7 +137,7 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
                             counts,
                             terms.termCount,
                             valueCount,
-                            ColumnReader.GROUP_SHIFT));
+                            FieldEntry.GroupIndex.SCANNED_GROUP_SHIFT));
             buffers.ints.releaseArray(counts);
             return written;
         }
@@ -142,6 +157,10 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
                 }
             }
             start = end;
+        }
+        if (keptCount < valueCount) {
+            // A merge could take the field for single-valued and hash it, although a source has several scalars.
+            declareSourcePath(0);
         }
         valueCount = keptCount;
     }

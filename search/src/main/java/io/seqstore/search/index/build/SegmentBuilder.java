@@ -2,9 +2,9 @@ package io.seqstore.search.index.build;
 
 import io.seqstore.search.index.document.DocumentSink;
 import io.seqstore.search.index.format.SegmentWriter;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -138,7 +138,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
                 keyword.hasTextParent = hasTextParent(name, keyword);
             }
         });
-        if (fields.get(FieldCatalog.SEQ_NO.getIndexedName()) instanceof NumericFieldBuilder seqNos) {
+        if (fields.get(MappedFields.SEQ_NO.getIndexedName()) instanceof NumericFieldBuilder seqNos) {
             writer.setSeqNos(seqNos::getValue);
         }
         List<Map.Entry<String, FieldBuilder>> ordered = new ArrayList<>(fields.entrySet());

@@ -2,7 +2,7 @@ package io.seqstore.search.index.build;
 
 import io.seqstore.search.index.format.OrdinalRuns;
 import java.io.IOException;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** The distinct terms of a {@link TermTable} in ascending order. Closing it releases its arrays. */
 final class SortedTerms implements AutoCloseable {
@@ -21,16 +21,16 @@ final class SortedTerms implements AutoCloseable {
     private final int[] idsByOrdinal;
 
     SortedTerms(TermTable table, BuildBuffers buffers) {
-        this(table, _ -> true, buffers);
+        this(table, null, table.getTermCount(), buffers);
     }
 
-    /** Only the ids that {@code selector} accepts get an ordinal. */
-    SortedTerms(TermTable table, IntPredicate selector, BuildBuffers buffers) {
+    /** Only the first {@code idCount} of {@code ids} get an ordinal; null stands for all ids. */
+    SortedTerms(TermTable table, int @Nullable [] ids, int idCount, BuildBuffers buffers) {
         this.table = table;
         this.buffers = buffers;
         ordinalsById = buffers.ints.acquireArray(table.getTermCount());
-        idsByOrdinal = buffers.ints.acquireArray(table.getTermCount());
-        termCount = new TermSorter(table, buffers).sortTerms(selector, ordinalsById, idsByOrdinal);
+        idsByOrdinal = buffers.ints.acquireArray(idCount);
+        termCount = new TermSorter(table, idCount, buffers).sortTerms(ids, ordinalsById, idsByOrdinal);
     }
 
     int getOrdinal(int id) {

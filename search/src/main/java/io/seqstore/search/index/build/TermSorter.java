@@ -4,7 +4,7 @@ import com.carrotsearch.hppc.IntStack;
 import io.seqstore.search.index.format.RadixSort;
 import io.seqstore.search.index.format.TermBytes;
 import java.util.Arrays;
-import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorts the terms of a {@link TermTable} a few bytes at a time. Each term is one long: a window of its bytes, how many
@@ -19,25 +19,28 @@ final class TermSorter {
 
     private final TermTable table;
     private final BuildBuffers buffers;
+    private final int termCount;
     private final int windowBytes;
     private final int idBits;
     private final long[] entries;
     private final IntStack pendingRanges = new IntStack();
 
-    TermSorter(TermTable table, BuildBuffers buffers) {
+    TermSorter(TermTable table, int termCount, BuildBuffers buffers) {
+        this.termCount = termCount;
         this.table = table;
         this.buffers = buffers;
         windowBytes = table.getTermCount() <= 1 << 21 ? 5 : 4;
         idBits = Long.SIZE - windowBytes * Byte.SIZE - LENGTH_BITS;
-        entries = buffers.longs.acquireArray(table.getTermCount());
+        entries = buffers.longs.acquireArray(termCount);
     }
 
-    /** Fills the ordinal of every selected id and one id for every ordinal. Returns the number of distinct terms. */
-    int sortTerms(IntPredicate selector, int[] ordinalsById, int[] idsByOrdinal) {
-        int termCount = 0;
-        for (int id = 0; id < table.getTermCount(); id++) {
-            entries[termCount] = id;
-            termCount += selector.test(id) ? 1 : 0;
+    /**
+     * Fills the ordinal of each of {@code ids}, or of every id if that is null, and one id for every ordinal. Returns the number of distinct
+     * terms.
+     */
+    int sortTerms(int @Nullable [] ids, int[] ordinalsById, int[] idsByOrdinal) {
+        for (int index = 0; index < termCount; index++) {
+            entries[index] = ids == null ? index : ids[index];
         }
         pendingRanges.push(0, termCount, 0);
         while (!pendingRanges.isEmpty()) {

@@ -1,16 +1,18 @@
 package io.seqstore.search.index.build;
 
 import static io.seqstore.search.index.format.TermBytes.PADDING_BYTES;
-import static io.seqstore.search.index.format.TermBytes.loadWord;
 
+import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.search.index.format.TermBytes;
 import java.util.Arrays;
 
 /**
- * Assigns ids to the terms of one field. It remembers terms in a small direct-mapped cache instead of a complete hash
- * table, so a lookup touches one cache line, and no input causes long probe sequences. An evicted term gets a second
- * id; {@link TermSorter} finds such duplicates.
+ * Assigns ids to the terms of one field. It remembers terms in a small cache instead of a complete hash table, so a lookup touches one
+ * cache line, and no input causes long probe sequences. An evicted term gets a second id; {@link TermSorter} finds such duplicates.
+ *
+ * <p>A set of the cache has two slots. A new term takes the second, and moves to the first when it recurs. So unique terms evict only
+ * each other.
  */
 final class TermTable {
     static final int MAX_LOOKUP_COUNT = 256;
@@ -20,8 +22,20 @@ final class TermTable {
     private static final int ID_MASK = (1 << ID_BITS) - 1;
     private static final long LONG_TERM_TAG = 15;
     private static final int MAX_SLOT_COUNT = 1 << 15;
+    private static final int SET_WORDS = 4;
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;
+
+    // By the length of a short term, the masks of its two words.
+    private static final long[] HEAD_MASKS = new long[16];
+    private static final long[] TAIL_MASKS = new long[16];
+
+    static {
+        for (int length = 1; length <= INLINE_BYTES; length++) {
+            HEAD_MASKS[length] = -1L >>> Math.max(0, Long.SIZE - length * Byte.SIZE);
+            TAIL_MASKS[length] = length <= Long.BYTES ? 0 : HEAD_MASKS[length - Long.BYTES];
+        }
+    }
 
     private final BuildBuffers buffers;
 
@@ -48,9 +62,7 @@ final class TermTable {
     /** {@code text} must have 16 readable bytes after the term. */
     int addTerm(byte[] text, int offset, int length) {
         countLookups(1);
-        long head = computeHead(text, offset, length);
-        long tag = computeTag(text, offset, length);
-        return resolveTerm(text, offset, length, getSlot(cache, head, tag), head, tag);
+        return resolveTerm(text, offset, length);
     }
 
     /**
@@ -65,8 +77,8 @@ final class TermTable {
         for (int done = 0; done < count; done += MAX_LOOKUP_COUNT) {
             int groupCount = Math.min(MAX_LOOKUP_COUNT, count - done);
             countLookups(groupCount);
-            computeKeys(text, bounds, first + done, groupCount);
-            resolveKeys(text, bounds, first + done, groupCount, ids, idsOffset + done);
+            int missCount = findFrequentTerms(text, bounds, first + done, groupCount, ids, idsOffset + done);
+            resolveMisses(text, bounds, first + done, missCount, ids, idsOffset + done);
         }
     }
 
@@ -103,85 +115,42 @@ final class TermTable {
         lookupCount += count;
     }
 
-    private static long computeHead(byte[] text, int offset, int length) {
-        return length <= INLINE_BYTES ? loadWord(text, offset, length) : hashLongTerm(text, offset, length);
-    }
-
-    private static long computeTag(byte[] text, int offset, int length) {
-        return length <= INLINE_BYTES ? computeShortTag(text, offset, length) : ((long) length << 4) | LONG_TERM_TAG;
-    }
-
     private static long computeShortTag(byte[] text, int offset, int length) {
-        return (loadWord(text, offset + Long.BYTES, Math.max(0, length - Long.BYTES)) << 4) | (length + 1);
+        return ((LittleEndian.getLong(text, offset + Long.BYTES) & TAIL_MASKS[length & 15]) << 4) | (length + 1);
     }
 
-    /** Long terms are listed, and handled in a loop of their own, since a branch on the length would be unpredictable. */
-    private void computeKeys(byte[] text, int[] bounds, int first, int count) {
-        long[] keys = buffers.scratch.lookupKeys;
-        for (int group = 0; group < count; group += Long.SIZE) {
-            long longTerms = 0;
-            for (int index = group; index < Math.min(count, group + Long.SIZE); index++) {
-                int start = bounds[2 * (first + index)];
-                int length = bounds[2 * (first + index) + 1] - start;
-                keys[2 * index] = loadWord(text, start, length);
-                keys[2 * index + 1] = computeShortTag(text, start, length);
-                longTerms |= (long) ((INLINE_BYTES - length) >>> 31) << index;
-            }
-            for (; longTerms != 0; longTerms &= longTerms - 1) {
-                int index = group + Long.numberOfTrailingZeros(longTerms);
-                int start = bounds[2 * (first + index)];
-                int length = bounds[2 * (first + index) + 1] - start;
-                keys[2 * index] = hashLongTerm(text, start, length);
-                keys[2 * index + 1] = computeTag(text, start, length);
-            }
-        }
-    }
-
-    /** Long terms and misses need branches, which would serialize cache misses. So earlier loops load what they will read. */
-    private void resolveKeys(byte[] text, int[] bounds, int first, int count, int[] ids, int idsOffset) {
-        long[] keys = buffers.scratch.lookupKeys;
-        int[] unresolved = buffers.scratch.lookupIndices;
+    /**
+     * Stores the ids of the short terms that are in the first slot of their set, lists the indices of the others, and returns their number.
+     * It has no unpredictable branch, so its cache misses overlap.
+     */
+    private int findFrequentTerms(byte[] text, int[] bounds, int first, int count, int[] ids, int idsOffset) {
+        int[] misses = buffers.scratch.lookupIndices;
         long[] slots = cache;
-        loadSlots(keys, count, ids, idsOffset);
-        int unresolvedCount = 0;
+        int missCount = 0;
         for (int index = 0; index < count; index++) {
-            long tag = keys[2 * index + 1];
-            int slot = ids[idsOffset + index];
-            long entry = slots[slot + 1];
-            long difference =
-                    (slots[slot] ^ keys[2 * index]) | ((entry >>> ID_BITS) ^ tag) | (((tag & LONG_TERM_TAG) + 1) >>> 4);
-            ids[idsOffset + index] = (int) entry & ID_MASK;
-            unresolved[unresolvedCount] = index;
-            unresolvedCount += (int) ((difference | -difference) >>> 63);
-        }
-        long sum = 0;
-        for (int number = 0; number < unresolvedCount; number++) {
-            int index = unresolved[number];
-            // A short term is never compared, so it loads the first id.
-            int longMask = (int) -(((keys[2 * index + 1] & LONG_TERM_TAG) + 1) >>> 4);
-            sum += bytes[offsets[ids[idsOffset + index] & longMask]];
-        }
-        buffers.prefetchSink = sum;
-        for (int number = 0; number < unresolvedCount; number++) {
-            int index = unresolved[number];
             int start = bounds[2 * (first + index)];
-            long head = keys[2 * index];
-            long tag = keys[2 * index + 1];
-            ids[idsOffset + index] = resolveTerm(
-                    text, start, bounds[2 * (first + index) + 1] - start, getSlot(slots, head, tag), head, tag);
+            int length = bounds[2 * (first + index) + 1] - start;
+            // No slot has the tag of a longer term.
+            int shortLength = Math.min(length, INLINE_BYTES + 1) & 15;
+            long head = LittleEndian.getLong(text, start) & HEAD_MASKS[shortLength];
+            long tag = computeShortTag(text, start, shortLength);
+            int slot = getSet(slots, head, tag) & (slots.length - 1);
+            long entry = slots[(slot + 1) & (slots.length - 1)];
+            long difference = (slots[slot] ^ head) | ((entry >>> ID_BITS) ^ tag);
+            ids[idsOffset + index] = (int) entry & ID_MASK;
+            misses[missCount & (MAX_LOOKUP_COUNT - 1)] = index;
+            missCount += (int) ((difference | -difference) >>> 63);
         }
+        return missCount;
     }
 
-    private void loadSlots(long[] keys, int count, int[] target, int targetOffset) {
-        long[] slots = cache;
-        for (int index = 0; index < count; index++) {
-            target[targetOffset + index] = getSlot(slots, keys[2 * index], keys[2 * index + 1]);
+    private void resolveMisses(byte[] text, int[] bounds, int first, int missCount, int[] ids, int idsOffset) {
+        int[] misses = buffers.scratch.lookupIndices;
+        for (int number = 0; number < missCount; number++) {
+            int index = misses[number];
+            int start = bounds[2 * (first + index)];
+            ids[idsOffset + index] = resolveTerm(text, start, bounds[2 * (first + index) + 1] - start);
         }
-        long sum = 0;
-        for (int index = 0; index < count; index++) {
-            sum += slots[target[targetOffset + index]];
-        }
-        buffers.prefetchSink = sum;
     }
 
     private static long hashLongTerm(byte[] text, int offset, int length) {
@@ -195,22 +164,42 @@ final class TermTable {
         return hash;
     }
 
-    private int resolveTerm(byte[] text, int offset, int length, int slot, long head, long tag) {
-        long entry = cache[slot + 1];
+    private int resolveTerm(byte[] text, int offset, int length) {
+        boolean isShort = length <= INLINE_BYTES;
+        long head =
+                isShort ? LittleEndian.getLong(text, offset) & HEAD_MASKS[length] : hashLongTerm(text, offset, length);
+        long tag = isShort ? computeShortTag(text, offset, length) : ((long) length << 4) | LONG_TERM_TAG;
+        long[] slots = cache;
+        int set = getSet(slots, head, tag);
+        if (slots[set] == head && hasTerm(slots[set + 1], tag, text, offset, length)) {
+            return (int) slots[set + 1] & ID_MASK;
+        }
+        long entry = slots[set + 3];
+        if (slots[set + 2] == head && hasTerm(entry, tag, text, offset, length)) {
+            slots[set + 2] = slots[set];
+            slots[set + 3] = slots[set + 1];
+            slots[set] = head;
+            slots[set + 1] = entry;
+            return (int) entry & ID_MASK;
+        }
+        slots[set + 2] = head;
+        slots[set + 3] = (tag << ID_BITS) | termCount;
+        return appendTerm(text, offset, length);
+    }
+
+    /** Completes the comparison with a slot whose first word is equal. */
+    private boolean hasTerm(long entry, long tag, byte[] text, int offset, int length) {
         int id = (int) entry & ID_MASK;
-        boolean found = ((cache[slot] ^ head) | ((entry >>> ID_BITS) ^ tag)) == 0
-                && (length <= INLINE_BYTES
-                        || Arrays.equals(bytes, offsets[id], offsets[id] + length, text, offset, offset + length));
-        return found ? id : appendTerm(text, offset, length, slot, head, tag);
+        return entry >>> ID_BITS == tag
+                && (length <= INLINE_BYTES || Words.matchBytes(bytes, offsets[id], text, offset, length));
     }
 
-    private static int getSlot(long[] slots, long head, long tag) {
-        return (int) ((head * FIRST_MULTIPLIER + tag * SECOND_MULTIPLIER)
-                        >>> Long.numberOfLeadingZeros(slots.length - 1L))
-                & ~1;
+    private static int getSet(long[] slots, long head, long tag) {
+        return (int) (((head + (tag << ID_BITS)) * FIRST_MULTIPLIER) >>> Long.numberOfLeadingZeros(slots.length - 1L))
+                & -SET_WORDS;
     }
 
-    private int appendTerm(byte[] source, int offset, int length, int slot, long head, long tag) {
+    private int appendTerm(byte[] source, int offset, int length) {
         int id = termCount++;
         int start = offsets[id];
         if (termCount == offsets.length) {
@@ -221,9 +210,6 @@ final class TermTable {
         }
         TermBytes.copyWords(source, offset, bytes, start, length);
         offsets[termCount] = start + length;
-        cache[slot] = head;
-        cache[slot + 1] = (tag << ID_BITS) | id;
-
         return id;
     }
 
@@ -237,7 +223,10 @@ final class TermTable {
         long[] previous = cache;
         cache = acquireCache(Math.min(MAX_SLOT_COUNT, 4 * nextResizeCheck));
         for (int slot = 0; slot < previous.length; slot += 2) {
-            int target = getSlot(cache, previous[slot], previous[slot + 1] >>> ID_BITS);
+            if (previous[slot + 1] == 0) {
+                continue;
+            }
+            int target = getSet(cache, previous[slot], previous[slot + 1] >>> ID_BITS) + slot % SET_WORDS;
             cache[target] = previous[slot];
             cache[target + 1] = previous[slot + 1];
         }

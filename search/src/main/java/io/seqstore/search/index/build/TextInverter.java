@@ -48,6 +48,16 @@ final class TextInverter {
 
     private final int[] occurrenceCounts;
 
+    /** The term ids that are not hashed. */
+    private final int[] keptIds;
+
+    private final int keptCount;
+
+    /** The document and term id of each hashed occurrence, and room for one more. */
+    private final long[] hashedOccurrences;
+
+    private int hashedCount;
+
     /** {@code isHashing} permits hashed tokens. */
     TextInverter(
             CollectedField.Text field,
@@ -67,11 +77,12 @@ final class TextInverter {
         assigner = new TemplateAssigner(textCount, weights, valueCount, NORM_COUNT);
         textNorms = buffers.bytes.acquireArray(textCount);
         codes = buffers.acquireZeros(field.terms().idCount());
-        for (int text = 0; text < textCount; text++) {
-            countOccurrences(text);
-        }
+        countOccurrences();
         rareTokens = isHashing ? RareTokens.selectTokens(field, codes, buffers, segmentDocumentCount) : null;
-        terms = new SortedTerms(table, id -> !isHashed(id), buffers);
+        hashedOccurrences = buffers.longs.acquireArray(rareTokens == null ? 1 : rareTokens.getOccurrenceCount() + 1);
+        keptIds = buffers.ints.acquireArray(field.terms().idCount());
+        keptCount = selectKeptIds();
+        terms = new SortedTerms(table, keptIds, keptCount, buffers);
         occurrenceCounts = buffers.acquireZeros(terms.termCount);
     }
 
@@ -86,7 +97,7 @@ final class TextInverter {
         OccurrenceSorter inTemplates = new OccurrenceSorter(buffers, terms.termCount);
         for (int text = 0; text < textCount; text++) {
             if (assigner.getLevel(text) > 0 && assigner.isFirstValue(text) && weights[text] > 0) {
-                collectOccurrences(text, assigner.getTemplate(text), -1, inTemplates);
+                collectConstants(text, inTemplates);
             }
         }
         byte[] norms = buffers.bytes.acquireArray(segmentDocumentCount);
@@ -95,42 +106,57 @@ final class TextInverter {
         writeTerms(textWriter, direct, inTemplates);
         int[] templates = buffers.ints.acquireArray(valueCount);
         OrdinalRuns.mapValues(field.textIndices(), valueCount, assigner.getTemplates(), templates);
-        FieldValues written =
-                textWriter.finishField(templates, () -> rareTokens == null ? null : rareTokens.writeHashes(writer));
+        FieldValues written = textWriter.finishField(
+                templates, () -> rareTokens == null ? null : rareTokens.writeHashes(writer, hashedOccurrences));
         terms.close();
+        buffers.longs.releaseArray(hashedOccurrences);
         buffers.bytes.releaseArray(norms);
         buffers.bytes.releaseArray(textNorms);
-        for (int[] array : new int[][] {templates, weights, codes, occurrenceCounts}) {
+        for (int[] array : new int[][] {templates, weights, codes, occurrenceCounts, keptIds}) {
             buffers.ints.releaseArray(array);
         }
         return written;
     }
 
-    private boolean isHashed(int id) {
-        return rareTokens != null && rareTokens.isHashed(id);
+    private void countOccurrences() {
+        int text = 0;
+        while (text < textCount) {
+            int weight = weights[text];
+            int start = textStarts[text];
+            do {
+                text++;
+            } while (text < textCount && weights[text] == weight);
+            countOccurrences(start, textStarts[text], weight);
+        }
     }
 
-    private void countOccurrences(int text) {
-        int weight = weights[text];
-        for (int index = textStarts[text]; index < textStarts[text + 1]; index++) {
+    private void countOccurrences(int start, int end, int weight) {
+        for (int index = start; index < end; index++) {
             if (tokens[index] >= 0) {
                 codes[tokens[index]] += weight;
             }
         }
     }
 
+    /** Fills {@link #keptIds}, returns their number, and gives the other ids {@link #HASHED_CODE}. */
+    private int selectKeptIds() {
+        int count = 0;
+        for (int id = 0; id < field.terms().idCount(); id++) {
+            int hashedMask = rareTokens == null ? 0 : rareTokens.getHashedMask(id);
+            codes[id] |= HASHED_CODE & hashedMask;
+            keptIds[count] = id;
+            count += 1 + hashedMask;
+        }
+        return count;
+    }
+
     private void classifyTerms() {
         CollectedField.TermIds ids = field.terms();
-        for (int id = 0; id < ids.idCount(); id++) {
-            if (!isHashed(id)) {
-                occurrenceCounts[terms.getOrdinal(id)] += codes[id];
-            }
+        for (int index = 0; index < keptCount; index++) {
+            occurrenceCounts[terms.getOrdinal(keptIds[index])] += codes[keptIds[index]];
         }
-        for (int id = 0; id < ids.idCount(); id++) {
-            if (isHashed(id)) {
-                codes[id] = HASHED_CODE;
-                continue;
-            }
+        for (int index = 0; index < keptCount; index++) {
+            int id = keptIds[index];
             int ordinal = terms.getOrdinal(id);
             int start = ids.offsets()[id];
             codes[id] = (ordinal << CLASS_BITS)
@@ -175,37 +201,59 @@ final class TextInverter {
             if (!isConstant[text]) {
                 int document = field.documents().getDocument(value);
                 norms[document] = textNorms[text];
-                isConstant[text] = !collectOccurrences(text, document, 0, target);
+                isConstant[text] = !collectOccurrences(text, document, target);
             }
         }
     }
 
     /**
-     * Adds the direct occurrences of a text, or its constants if {@code constantMask} is -1, and returns whether there are
-     * any. It stores the others too, since a branch on them would be unpredictable.
+     * Adds the direct and the hashed occurrences of a text, and returns whether there are any. It stores the others too, since a branch
+     * on them would be unpredictable.
      */
-    private boolean collectOccurrences(int text, int document, int constantMask, OccurrenceSorter target) {
+    private boolean collectOccurrences(int text, int document, OccurrenceSorter target) {
         int level = assigner.getLevel(text);
         int end = textStarts[text + 1];
         target.reserveOccurrences(end - textStarts[text]);
         int[] ordinals = target.ordinals;
         long[] occurrences = target.occurrences;
+        long[] hashed = hashedOccurrences;
         int count = target.count;
-        int position = 0;
+        int newHashedCount = hashedCount;
+        long occurrence = Occurrences.packOccurrence(document, 0);
         for (int index = textStarts[text]; index < end; index++) {
+            int token = tokens[index];
+            if (token < 0) {
+                occurrence = Occurrences.packOccurrence(
+                        document, CollectedField.Text.skipPositions(Occurrences.getPosition(occurrence), token));
+                continue;
+            }
+            int code = codes[token];
+            ordinals[count] = code >>> CLASS_BITS;
+            occurrences[count] = occurrence++;
+            count += ((level - (code & CLASS_MASK)) & ~code) >>> 31;
+            hashed[newHashedCount] = (long) document << Integer.SIZE | token;
+            newHashedCount += code >>> 31;
+        }
+        boolean isFound = count > target.count || newHashedCount > hashedCount;
+        target.count = count;
+        hashedCount = newHashedCount;
+        return isFound;
+    }
+
+    /** Adds the constants of the first text of a template. */
+    private void collectConstants(int text, OccurrenceSorter target) {
+        target.reserveOccurrences(textStarts[text + 1] - textStarts[text]);
+        int position = 0;
+        for (int index = textStarts[text]; index < textStarts[text + 1]; index++) {
             int token = tokens[index];
             if (token < 0) {
                 position = CollectedField.Text.skipPositions(position, token);
                 continue;
             }
-            int code = codes[token];
-            ordinals[count] = code >>> CLASS_BITS;
-            occurrences[count] = Occurrences.packOccurrence(document, position++);
-            count += (((level - (code & CLASS_MASK)) ^ constantMask) & ~code) >>> 31;
+            target.ordinals[target.count] = codes[token] >>> CLASS_BITS;
+            target.occurrences[target.count] = Occurrences.packOccurrence(assigner.getTemplate(text), position++);
+            target.count += (codes[token] & CLASS_MASK) <= assigner.getLevel(text) ? 1 : 0;
         }
-        boolean isFound = count > target.count;
-        target.count = count;
-        return isFound;
     }
 
     private void writeTerms(TextWriter writer, OccurrenceSorter direct, OccurrenceSorter inTemplates)

@@ -21,7 +21,7 @@ final class WordTokenizer {
     private static final int PAGE_CAPACITY = 2 * MAX_PAGE_BYTES + 2 * Long.SIZE;
 
     // The bit of each class in a byte of `classes`.
-    private static final int ALWAYS_IN_TOKEN = 0;
+    private static final int UNDERSCORE = 0;
     private static final int LETTER = 1;
     private static final int DIGIT = 2;
     private static final int JOINS_LETTERS = 3;
@@ -171,20 +171,35 @@ final class WordTokenizer {
         return (word + LOW_BITS * (128 - first)) & ~(word + LOW_BITS * (127 - last)) & HIGH_BITS;
     }
 
+    /** Returns the high bit of each ASCII byte that differs from {@code character}, and any other bits. */
+    private static long markOthers(long word, char character) {
+        return (word ^ (LOW_BITS * character)) + LOW_BITS * 127;
+    }
+
+    /** The compiler uses vector instructions only for a short loop, so each adds a few classes. */
     private void classifyWords(int wordCount) {
+        byte[] bytes = equivalents;
+        long[] target = classes;
         for (int index = 0; index < wordCount; index++) {
-            long word = LittleEndian.getLong(equivalents, index * Long.BYTES);
-            long letters = markAsciiRange(word, 'a', 'z');
-            long digits = markAsciiRange(word, '0', '9');
-            long joinsEither = markAsciiRange(word, '.', '.') | markAsciiRange(word, '\'', '\'');
-            classes[index + 1] = (letters | digits | markAsciiRange(word, '_', '_')) >>> (7 - ALWAYS_IN_TOKEN)
-                    | letters >>> (7 - LETTER)
-                    | digits >>> (7 - DIGIT)
-                    | (joinsEither | markAsciiRange(word, ':', ':')) >>> (7 - JOINS_LETTERS)
-                    | (joinsEither | markAsciiRange(word, ',', ',') | markAsciiRange(word, ';', ';'))
-                            >>> (7 - JOINS_DIGITS);
+            long word = LittleEndian.getLong(bytes, index * Long.BYTES);
+            target[index + 1] =
+                    markAsciiRange(word, 'a', 'z') >>> (7 - LETTER) | markAsciiRange(word, '0', '9') >>> (7 - DIGIT);
         }
-        classes[wordCount + 1] = 0;
+        for (int index = 0; index < wordCount; index++) {
+            long word = LittleEndian.getLong(bytes, index * Long.BYTES);
+            long joinsEither = ~(markOthers(word, '.') & markOthers(word, '\'')) & HIGH_BITS;
+            target[index + 1] |= joinsEither >>> (7 - JOINS_LETTERS) | joinsEither >>> (7 - JOINS_DIGITS);
+        }
+        for (int index = 0; index < wordCount; index++) {
+            long word = LittleEndian.getLong(bytes, index * Long.BYTES);
+            target[index + 1] |= (~(markOthers(word, ',') & markOthers(word, ';')) & HIGH_BITS) >>> (7 - JOINS_DIGITS);
+        }
+        for (int index = 0; index < wordCount; index++) {
+            long word = LittleEndian.getLong(bytes, index * Long.BYTES);
+            target[index + 1] |= (~markOthers(word, ':') & HIGH_BITS) >>> (7 - JOINS_LETTERS)
+                    | (~markOthers(word, '_') & HIGH_BITS) >>> (7 - UNDERSCORE);
+        }
+        target[wordCount + 1] = 0;
     }
 
     private void joinClasses(int wordCount) {
@@ -192,8 +207,8 @@ final class WordTokenizer {
             long word = classes[index + 1];
             long neighbors =
                     (word << Byte.SIZE | classes[index] >>> 56) & (word >>> Byte.SIZE | classes[index + 2] << 56);
-            long joined = neighbors & (word >>> (JOINS_LETTERS - LETTER));
-            tokenBytes[index] = word | joined >>> LETTER | joined >>> DIGIT;
+            long inToken = word | (neighbors & (word >>> (JOINS_LETTERS - LETTER)));
+            tokenBytes[index] = inToken >>> UNDERSCORE | inToken >>> LETTER | inToken >>> DIGIT;
         }
     }
 

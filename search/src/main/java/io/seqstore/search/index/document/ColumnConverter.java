@@ -4,7 +4,7 @@ import com.carrotsearch.hppc.ByteArrayList;
 import io.seqstore.common.column.ByteStrings;
 import io.seqstore.common.column.Column;
 import io.seqstore.common.column.TokenKind;
-import io.seqstore.common.column.ValueType;
+import io.seqstore.common.column.ValueEncoding;
 import io.seqstore.search.index.document.DocumentSink.BytesConsumer;
 import io.seqstore.search.index.document.DocumentSink.NumberColumnConsumer;
 import io.seqstore.search.index.document.DocumentSink.RunAppender;
@@ -77,7 +77,7 @@ final class ColumnConverter {
         this.kind = kind;
         this.column = column;
         this.decoder = decoder;
-        ordinals = column.getType() == ValueType.DICTIONARY ? column.getOrdinals() : null;
+        ordinals = column.getType() == ValueEncoding.DICTIONARY ? column.getOrdinals() : null;
         entryCount =
                 ordinals == null ? column.getValueCount() : column.getStrings().getCount();
     }
@@ -106,12 +106,12 @@ final class ColumnConverter {
     }
 
     private long[] convertNumbers(ValueEncoder encoder) {
-        if (column.getType() == ValueType.NUMBER
+        if (column.getType() == ValueEncoding.NUMBER
                 && column.getScale() == 0
                 && encoder.keepsIntegers(column.getNumbers())) {
             return column.getNumbers();
         }
-        if (column.getType() == ValueType.TIMESTAMP) {
+        if (column.getType() == ValueEncoding.TIMESTAMP) {
             long[] instants = encoder.convertTimestamps(decodeEntry(0), column.getNumbers(), column.getScale());
             if (instants != null) {
                 return instants;
@@ -152,7 +152,7 @@ final class ColumnConverter {
     private StringValues getVerbatimStrings() {
         if (verbatimStrings == null) {
             ByteStrings strings = column.getStrings();
-            verbatimStrings = column.isNumeric() || (column.getType() != ValueType.HEX && strings.hasEscapes())
+            verbatimStrings = column.isNumeric() || (column.getType() != ValueEncoding.HEX && strings.hasEscapes())
                     ? decodeStrings()
                     : new StringValues(strings.getBytes(), strings.getBounds(), ordinals);
         }

@@ -13,6 +13,9 @@ public interface DocumentSink {
     interface BytesConsumer {
         /** The array has {@link #PADDING_BYTES} after the value, and is valid only during the call. */
         void accept(byte[] bytes, int offset, int length);
+
+        /** Reports that the field refuses a scalar of the current document. */
+        default void skipValue() {}
     }
 
     /** Appends values of one column to a field. */

@@ -39,13 +39,13 @@ final class IsoTimestampParser {
         if (position < end && (bytes[position] == '.' || bytes[position] == ',')) {
             int start = ++position;
             int fraction = 0;
-            while (position < end && position < start + 9 && Digits.isDigit(bytes[position])) {
+            while (position < end && position < start + 9 && DecimalDigits.isDigit(bytes[position])) {
                 fraction = fraction * 10 + (bytes[position++] - '0');
             }
             if (position == start) {
                 return false;
             }
-            nanosecond = (int) (fraction * Digits.getPowerOfTen(start + 9 - position));
+            nanosecond = (int) (fraction * DecimalDigits.getPowerOfTen(start + 9 - position));
         }
         return second < 60
                 && (position == end
@@ -89,7 +89,7 @@ final class IsoTimestampParser {
     }
 
     private static int parseTwoDigits(byte[] bytes, int offset) {
-        return Digits.isDigit(bytes[offset]) && Digits.isDigit(bytes[offset + 1])
+        return DecimalDigits.isDigit(bytes[offset]) && DecimalDigits.isDigit(bytes[offset + 1])
                 ? (bytes[offset] - '0') * 10 + (bytes[offset + 1] - '0')
                 : INVALID;
     }

@@ -8,7 +8,7 @@ import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.TableReader;
 import io.seqstore.common.batch.TableReader.SourceTable;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.ObjectMode;
 import java.util.function.LongConsumer;
@@ -76,9 +76,9 @@ public final class OperationParser {
         this.mappings = mappings;
         this.sink = sink;
         this.types = types;
-        seqNos = sink.getLongConsumer(FieldCatalog.SEQ_NO);
-        mappingVersions = sink.getLongConsumer(FieldCatalog.MAPPING_VERSION);
-        routings = new ValueEncoder(FieldCatalog.ROUTING, sink);
+        seqNos = sink.getLongConsumer(MappedFields.SEQ_NO);
+        mappingVersions = sink.getLongConsumer(MappedFields.MAPPING_VERSION);
+        routings = new ValueEncoder(MappedFields.ROUTING, sink);
     }
 
     /**

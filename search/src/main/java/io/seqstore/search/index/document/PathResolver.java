@@ -1,8 +1,8 @@
 package io.seqstore.search.index.document;
 
 import io.seqstore.search.index.document.PathNode.Role;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.ObjectMode;
 import java.util.ArrayList;
@@ -164,7 +164,7 @@ final class PathResolver {
             values.assignField(node, Objects.requireNonNull(mapping.getField(path)));
         } else if (node.role == Role.FLATTENED_KEY) {
             FieldMapping flattened = Objects.requireNonNull(mapping.findEnclosingField(path));
-            values.assignField(node, FieldCatalog.createKeyField(flattened, path));
+            values.assignField(node, MappedFields.createKeyField(flattened, path));
             node.copyTargets = new String[] {flattened.name()};
         }
     }
@@ -185,7 +185,7 @@ final class PathResolver {
         }
         boolean ignored = mode == ObjectMode.STRICT
                 || path.length() > MAX_PATH_LENGTH
-                || FieldCatalog.isMetadataName(path)
+                || MappedFields.isMetadataName(path)
                 || Mapping.exceedsMaxDepth(path)
                 || (mode != ObjectMode.FLATTENED && mapping.isDefined(path));
         return ignored ? Role.IGNORED : mode == ObjectMode.FLATTENED ? Role.FLATTENED_KEY : Role.DYNAMIC;

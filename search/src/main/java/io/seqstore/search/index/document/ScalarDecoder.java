@@ -3,7 +3,7 @@ package io.seqstore.search.index.document;
 import io.seqstore.common.column.ByteStrings;
 import io.seqstore.common.column.Column;
 import io.seqstore.common.column.TokenKind;
-import io.seqstore.common.column.ValueType;
+import io.seqstore.common.column.ValueEncoding;
 import io.seqstore.common.column.bytes.Timestamps;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
@@ -38,7 +38,7 @@ final class ScalarDecoder {
         return decodeEntry(
                 kind,
                 column.getStrings(),
-                column.getType() == ValueType.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex);
+                column.getType() == ValueEncoding.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex);
     }
 
     JsonScalar decodeEntry(TokenKind kind, ByteStrings strings, int entry) {
@@ -128,13 +128,13 @@ final class ScalarDecoder {
         int digitCount;
         do {
             long word = LittleEndian.getLong(bytes, end);
-            digitCount = Digits.countLeadingDigits(word);
-            value = Digits.appendDigits(value, word, digitCount);
+            digitCount = DecimalDigits.countLeadingDigits(word);
+            value = DecimalDigits.appendDigits(value, word, digitCount);
             end += digitCount;
-        } while (digitCount == Long.BYTES && Digits.isDigit(bytes[end]));
+        } while (digitCount == Long.BYTES && DecimalDigits.isDigit(bytes[end]));
         int integerEnd = end;
         if (bytes[end] == '.' || (bytes[end] | 0x20) == 'e') {
-            while (Digits.isNumberCharacter(bytes[end])) {
+            while (DecimalDigits.isNumberCharacter(bytes[end])) {
                 end++;
             }
         }

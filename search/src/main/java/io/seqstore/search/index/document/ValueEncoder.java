@@ -116,12 +116,13 @@ public final class ValueEncoder {
 
     /** Tells {@code sink} that this encoder and its multi-fields receive the scalars at {@code path}, or others if it is null. */
     void declareSourcePath(DocumentSink sink, @Nullable String path) {
-        // A text variant has only some scalars of its path, and unlike a keyword cannot tell which.
-        boolean hasStrings = kind == FieldKind.KEYWORD || (kind == FieldKind.TEXT && field.pathKind() == null);
+        // A variant has only some scalars of its path, and so do the multi-fields of a type that can have variants.
+        boolean hasStrings = (kind == FieldKind.KEYWORD || kind == FieldKind.TEXT) && field.pathKind() == null;
+        boolean hasAllScalars = hasStrings || (coercion == Coercion.EXPLICIT && field.pathKind() == null);
         boolean verbatim = hasStrings && !normalized && nullValue == null && constantValue == null;
         sink.declareSourcePath(field, verbatim ? path : null);
         for (ValueEncoder multiField : multiFields) {
-            multiField.declareSourcePath(sink, path);
+            multiField.declareSourcePath(sink, hasAllScalars ? path : null);
         }
     }
 
@@ -173,7 +174,7 @@ public final class ValueEncoder {
                 || !timestampParser.parseTimestamp(first)) {
             return null;
         }
-        long unitsPerSecond = Digits.getPowerOfTen(scale);
+        long unitsPerSecond = DecimalDigits.getPowerOfTen(scale);
         long zoneSeconds = timestampParser.epochSecond - localTimes[0] / unitsPerSecond;
         long[] instants = new long[localTimes.length];
         for (int index = 0; index < instants.length; index++) {
@@ -182,7 +183,8 @@ public final class ValueEncoder {
                 return null;
             }
             long fraction = localTimes[index] - second * unitsPerSecond;
-            instants[index] = convertInstant(second + zoneSeconds, (int) (fraction * Digits.getPowerOfTen(9 - scale)));
+            instants[index] =
+                    convertInstant(second + zoneSeconds, (int) (fraction * DecimalDigits.getPowerOfTen(9 - scale)));
         }
         return instants;
     }
@@ -220,7 +222,13 @@ public final class ValueEncoder {
                 }
                 yield true;
             }
-            case KEYWORD -> encodeKeyword(value);
+            case KEYWORD -> {
+                boolean isEncoded = encodeKeyword(value);
+                if (!isEncoded) {
+                    strings.skipValue();
+                }
+                yield isEncoded;
+            }
             case IP -> encodeAddress(value);
             case LONG -> value.type == ScalarType.INTEGER ? encodeInteger(value.longValue) : encodeNumber(value);
             case UNSIGNED_LONG ->
@@ -279,7 +287,7 @@ public final class ValueEncoder {
             // An empty string counts as null.
             return coercing && (nullValue == null || nullValue.length == 0 || encodeNumber(nullValue));
         }
-        double parsed = Digits.parseDouble(value);
+        double parsed = DecimalDigits.parseDouble(value);
         double number = field.roundValue(Double.isNaN(parsed) ? parseUnusualNumber(value) : parsed);
         if (!Double.isFinite(number) || (lossless && !isHeldExactly(value, number))) {
             return false;

@@ -5,10 +5,10 @@ import io.seqstore.search.index.document.PathNode.Role;
 import io.seqstore.search.index.document.ValueEncoder.Coercion;
 import io.seqstore.search.mapping.DynamicRules;
 import io.seqstore.search.mapping.DynamicRules.ValueType;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.NumericStrings;
 import java.util.List;
@@ -53,7 +53,7 @@ final class ValueIndexer {
         this.types = types;
         this.sink = sink;
         keyedSink = new KeyedSink(sink);
-        ignoredPaths = new ValueEncoder(FieldCatalog.IGNORED, sink);
+        ignoredPaths = new ValueEncoder(MappedFields.IGNORED, sink);
         flattenedPaths = new ValueEncoder(KeyedFields.FLATTENED_PATHS, sink);
         untypedPaths = new ValueEncoder(KeyedFields.UNTYPED_PATHS, sink);
         undecidedObjects = new ValueEncoder(KeyedFields.UNDECIDED_OBJECTS, sink);
@@ -264,7 +264,7 @@ final class ValueIndexer {
 
     private FieldMapping createField(PathNode node, ValueType valueType) {
         if (node.undecidedContainer != null && node.undecidedContainer.isFlattened()) {
-            return FieldCatalog.createKeyField(node.undecidedContainer, node.path);
+            return MappedFields.createKeyField(node.undecidedContainer, node.path);
         }
         FieldMapping field = rules.createField(node.path, valueType);
         return field.isContainer() && node.encoder == null && types.excludesContainer(node.path)

@@ -71,6 +71,7 @@ public final class ColumnReader {
 
     private byte[] packedValues = BytesRef.EMPTY_BYTES;
 
+    private boolean hasVerifiedHeaders;
     private int blockIndex = -1;
     private long minimum;
     private long mask;
@@ -98,9 +99,16 @@ public final class ColumnReader {
         this.segment = segment;
         headerStride = hasOneHeader(column) ? 0 : HEADER_BYTES;
         mapping = column.keyCount() == 0 ? null : new KeyMapping(segment, column);
-        if (valueCount > 0) {
-            segment.verifyRange(headersOffset, ((valueCount - 1) >>> BLOCK_SHIFT) * headerStride + HEADER_BYTES);
+    }
+
+    /** The first call verifies the headers. A search opens readers on many segments of which it needs only the bounds in the field's entry. */
+    private int getHeaderOffset(int block) {
+        if (!hasVerifiedHeaders) {
+            segment.verifyRange(
+                    headersOffset, (Math.max(0, valueCount - 1) >>> BLOCK_SHIFT) * headerStride + HEADER_BYTES);
+            hasVerifiedHeaders = true;
         }
+        return headersOffset + block * headerStride;
     }
 
     /** All blocks of a constant column have the same header. */
@@ -127,11 +135,11 @@ public final class ColumnReader {
     }
 
     private long getStoredMinimum(int block) {
-        return data.getLong(headersOffset + block * headerStride);
+        return data.getLong(getHeaderOffset(block));
     }
 
     private long getStoredMaximum(int block) {
-        return data.getLong(headersOffset + block * headerStride + Long.BYTES);
+        return data.getLong(getHeaderOffset(block) + Long.BYTES);
     }
 
     private long mapValue(long stored) {
@@ -163,6 +171,20 @@ public final class ColumnReader {
                         index++) {
                     target[index] = mapping.getOrdinal(target[index]);
                 }
+            }
+        }
+    }
+
+    /** Copies the values at {@code count} ascending {@code indices} into {@code target}. */
+    public void gatherValues(int[] indices, int indicesOffset, int count, long[] target, int targetOffset) {
+        int next = 0;
+        while (next < count) {
+            target[targetOffset + next] = getValue(indices[indicesOffset + next]);
+            next++;
+            // The loads of this loop are independent, so their cache misses overlap.
+            int blockEnd = encoding == PLAIN_ENCODING && mapping == null ? (blockIndex + 1) << BLOCK_SHIFT : 0;
+            for (; next < count && indices[indicesOffset + next] < blockEnd; next++) {
+                target[targetOffset + next] = getPackedValue(indices[indicesOffset + next] & (BLOCK_SIZE - 1));
             }
         }
     }
@@ -571,7 +593,7 @@ public final class ColumnReader {
     }
 
     private void loadBlock(int block) {
-        int headerOffset = headersOffset + block * headerStride;
+        int headerOffset = getHeaderOffset(block);
         minimum = data.getLong(headerOffset);
         dataOffset = data.getInt(headerOffset + 16);
         bitWidth = data.getByte(headerOffset + 20);

@@ -51,22 +51,7 @@ public final class FieldMerger {
                         : 0;
         FieldValues values = switch (first.layout()) {
             case NUMERIC -> copyNumbers(inputs);
-            case KEYWORD -> {
-                boolean hasTextParent = sourcePathLength > 0
-                        && inputs.stream().allMatch(input -> input.field().hasTextParent());
-                FieldValues hashed = sourcePathLength == 0 || valueCount > documentCount
-                        ? null
-                        : KeywordMerger.tryMergeHashes(inputs, writer, segmentDocumentCount, valueCount, hasTextParent);
-                yield hashed != null
-                        ? hashed
-                        : KeywordMerger.mergeValues(
-                                        restoreInputs(
-                                                inputs, input -> input.field().hashes() != null, restorer),
-                                        writer,
-                                        documentCount,
-                                        valueCount)
-                                .withTextParent(hasTextParent);
-            }
+            case KEYWORD -> mergeKeyword(inputs, sourcePathLength > 0, restorer);
             case TEXT ->
                 mergeText(
                         inputs,
@@ -76,7 +61,7 @@ public final class FieldMerger {
         FieldEntry.Column valueColumn = columnWriter.finishColumn();
         if (documentCount != segmentDocumentCount || valueCount != documentCount) {
             for (MergeInput input : inputs) {
-                input.forEachBlock((documents, _, count) -> {
+                input.forEachDocumentBlock((documents, count) -> {
                     for (int index = 0; index < count; index++) {
                         columnWriter.addValue(documents[index]);
                     }
@@ -90,6 +75,27 @@ public final class FieldMerger {
                 columnWriter.finishColumn(),
                 documentCount,
                 sourcePathLength));
+    }
+
+    /** An input with deletions and a list of hashes is restored, since its groups do not tell which hashes remain. */
+    private FieldValues mergeKeyword(
+            List<MergeInput> allInputs, boolean isVerbatim, IOFunction<MergeInput, @Nullable MergeInput> restorer)
+            throws IOException {
+        boolean hasTextParent =
+                isVerbatim && allInputs.stream().allMatch(input -> input.field().hasTextParent());
+        List<MergeInput> inputs = restoreInputs(
+                allInputs, input -> input.field().hashes() != null && !hasTextParent && input.hasDeletions(), restorer);
+        FieldValues hashed = !isVerbatim || valueCount > documentCount
+                ? null
+                : KeywordMerger.tryMergeHashes(inputs, writer, segmentDocumentCount, valueCount, hasTextParent);
+        return hashed != null
+                ? hashed
+                : KeywordMerger.mergeValues(
+                                restoreInputs(inputs, input -> input.field().hashes() != null, restorer),
+                                writer,
+                                documentCount,
+                                valueCount)
+                        .withTextParent(hasTextParent);
     }
 
     /** An input with deletions is restored, since the statistics of the scores must lose the tokens of those documents. */
@@ -138,7 +144,7 @@ public final class FieldMerger {
                 valueCount += input.field().values().valueCount();
                 continue;
             }
-            input.forEachBlock((documents, _, count) -> {
+            input.forEachDocumentBlock((documents, count) -> {
                 valueCount += count;
                 for (int index = 0; index < count; index++) {
                     documentCount += documents[index] == lastDocument ? 0 : 1;

@@ -4,7 +4,7 @@ import java.util.Arrays;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
-/** The ordinal of a field for each ordinal of the key column that determines it. See {@link KeyColumns}. Immutable. */
+/** The ordinal of a field for each ordinal of the key column that determines it. See {@link SegmentKeyColumns}. Immutable. */
 final class KeyMapping {
     /** A block with a wider range of keys has the bounds of the whole column. */
     private static final int MAX_BOUNDED_KEY_COUNT = 64;

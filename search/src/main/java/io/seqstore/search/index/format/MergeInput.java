@@ -21,13 +21,26 @@ public record MergeInput(
         void accept(int[] documents, long[] values, int count) throws IOException;
     }
 
+    /** Receives the document in the merged segment of each of the next {@code count} values. */
+    interface DocumentConsumer {
+        void accept(int[] documents, int count) throws IOException;
+    }
+
     boolean hasDeletions() {
         return documentMap.targets() != null;
     }
 
     /** Reads the values of the live documents. */
     void forEachBlock(BlockConsumer consumer) throws IOException {
-        ColumnReader valueColumn = new ColumnReader(segment, field.values(), omittedValues);
+        readBlocks(new ColumnReader(segment, field.values(), omittedValues), consumer);
+    }
+
+    /** As {@link #forEachBlock}, without reading the values, which can be in the sources. */
+    void forEachDocumentBlock(DocumentConsumer consumer) throws IOException {
+        readBlocks(null, (documents, _, count) -> consumer.accept(documents, count));
+    }
+
+    private void readBlocks(@Nullable ColumnReader valueColumn, BlockConsumer consumer) throws IOException {
         ColumnReader documentColumn = new ColumnReader(segment, field.documents());
         int valueCount = field.values().valueCount();
         long[] values = new long[Math.min(BLOCK_SIZE, valueCount)];
@@ -44,7 +57,9 @@ public record MergeInput(
                     documents[index] = documentMap.mapDocument((int) values[index]);
                 }
             }
-            valueColumn.readValues(start, count, values, 0);
+            if (valueColumn != null) {
+                valueColumn.readValues(start, count, values, 0);
+            }
             consumer.accept(documents, values, hasDeletions() ? removeDeleted(documents, values, count) : count);
         }
     }

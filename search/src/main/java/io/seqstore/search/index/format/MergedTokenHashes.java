@@ -35,15 +35,15 @@ final class MergedTokenHashes {
         }
     }
 
-    /** Offers a term that is in no template, in the first pass. */
-    void offerTerm(int termNumber, BytesRef term, long occurrenceCount) {
-        if (occurrenceCount <= TokenHashWriter.MAX_OCCURRENCE_COUNT
+    /** Offers a term that is in no template, in the first pass, and returns whether it is selected. */
+    boolean offerTerm(int termNumber, BytesRef term, long occurrenceCount) {
+        if (occurrenceCount <= TokenHashWriter.getMaxOccurrenceCount(segmentDocumentCount)
                 && selectedOccurrenceCount < MAX_ENTRY_COUNT
-                && TokenShapes.hasDigit(term.bytes, term.offset, term.length)
-                && writer.admitToken(term.bytes, term.offset, term.length)) {
+                && admitTerm(term) != TokenHashWriter.NOT_ADMITTED) {
             selectedTerms.set(termNumber);
             selectedOccurrenceCount += (int) occurrenceCount;
         }
+        return selectedTerms.get(termNumber);
     }
 
     /** Returns whether the field has hashed tokens. Call it after the first pass. */
@@ -57,15 +57,21 @@ final class MergedTokenHashes {
             return false;
         }
         entries = ArrayUtil.growNoCopy(entries, selectedOccurrenceCount);
-        int hash = TokenHashes.computeHash(term.bytes, term.offset, term.length);
+        int code = admitTerm(term);
         for (int index = 0; index < occurrences.length; index++) {
             entries[entryCount++] = writer.addOccurrence(
-                    term.bytes, term.offset, term.length, hash, Occurrences.getDocument(occurrences.longs[index]));
+                    term.bytes, term.offset, term.length, code, Occurrences.getDocument(occurrences.longs[index]));
         }
         return true;
     }
 
     FieldEntry.HashedTokens writeHashes(SegmentWriter segmentWriter) throws IOException {
-        return writer.writeHashes(segmentWriter, entries, entryCount, new long[entryCount]);
+        return writer.writeHashes(
+                segmentWriter, entries, entryCount, new long[entryCount], /* isInDocumentOrder= */ false);
+    }
+
+    private int admitTerm(BytesRef term) {
+        return writer.admitToken(
+                term.bytes, term.offset, term.length, TokenHashes.computeHash(term.bytes, term.offset, term.length));
     }
 }

@@ -1,12 +1,15 @@
 package io.seqstore.search.index.format;
 
 import org.apache.lucene.index.PostingsEnum;
+import org.apache.lucene.search.DocAndFloatFeatureBuffer;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates the postings of one term. */
 public final class OccurrencePostings extends PostingsEnum {
+    private static final int BATCH_SIZE = 128;
+
     /** A target is usually near, so this many occurrences are searched before the rest. */
     private static final int NEAR_OCCURRENCE_COUNT = 16;
 
@@ -64,6 +67,17 @@ public final class OccurrencePostings extends PostingsEnum {
             }
             nextDoc();
         }
+    }
+
+    @Override
+    public void nextPostings(int upTo, DocAndFloatFeatureBuffer buffer) {
+        buffer.growNoCopy(BATCH_SIZE);
+        int count = 0;
+        for (; count < BATCH_SIZE && document < upTo; nextDoc()) {
+            buffer.docs[count] = document;
+            buffer.features[count++] = end - start;
+        }
+        buffer.size = count;
     }
 
     @Override

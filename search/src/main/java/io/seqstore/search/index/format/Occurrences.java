@@ -12,7 +12,7 @@ public final class Occurrences {
         return (int) (occurrence >>> Integer.SIZE);
     }
 
-    static int getPosition(long occurrence) {
+    public static int getPosition(long occurrence) {
         return (int) occurrence;
     }
 }

@@ -48,6 +48,12 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
     private int group = -1;
     private long matches;
 
+    // The matches in consecutive groups, up to the end of a group of the index. Matching them together takes a third of
+    // the time.
+    private final long[] windowMatches = new long[1 << (FieldEntry.GroupIndex.SCANNED_GROUP_SHIFT - GROUP_SHIFT)];
+    private int windowStart;
+    private int windowEnd;
+
     /** {@code cost} is about the number of matches. */
     public OrdinalMatches(SegmentData segment, FieldEntry field, OrdinalSet ordinals, long cost) {
         this.segment = segment;
@@ -74,6 +80,7 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         }
         long matchCount = cost * stored.size() / initialOrdinalCount;
         ordinals = stored;
+        windowEnd = 0;
         candidatesReference.clear();
         remainingScanCount = estimateScanCount(matchCount);
     }
@@ -113,7 +120,7 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         }
         int start = documents == null ? target : documents.findCeilingIndex(valueIndex + 1, target);
         if (start >>> GROUP_SHIFT != group) {
-            loadGroup(start >>> GROUP_SHIFT);
+            loadGroup(start >>> GROUP_SHIFT, /* isTarget= */ true);
         }
         matches &= start >>> GROUP_SHIFT == group ? -1L << start : -1L;
         return moveToMatch();
@@ -169,7 +176,7 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
 
     private int moveToMatch() {
         while (matches == 0 && group < groupCount) {
-            loadGroup(group + 1);
+            loadGroup(group + 1, /* isTarget= */ false);
         }
         if (matches == 0) {
             doc = NO_MORE_DOCS;
@@ -180,8 +187,12 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         return doc;
     }
 
-    /** Moves to the first group from {@code firstGroup} that may have a match. */
-    private void loadGroup(int firstGroup) {
+    /**
+     * Moves to the first group from {@code firstGroup} that may have a match.
+     *
+     * @param isTarget whether a caller skips to {@code firstGroup}, and so may not need the next ones
+     */
+    private void loadGroup(int firstGroup, boolean isTarget) {
         group = firstGroup;
         if (group < groupCount && remainingScanCount-- <= 0) {
             setCandidates(readCandidates());
@@ -189,12 +200,23 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         FixedBitSet candidates = candidatesReference.get();
         boolean exact = index.groupShift() == 0;
         if (group < groupCount && candidates != null) {
-            group = exact ? candidates.nextSetBit(group << GROUP_SHIFT) >>> GROUP_SHIFT : candidates.nextSetBit(group);
+            long firstCandidate =
+                    (long) candidates.nextSetBit(group << GROUP_SHIFT >>> index.groupShift()) << index.groupShift();
+            group = Math.clamp(firstCandidate >>> GROUP_SHIFT, group, groupCount);
         }
         if (group >= groupCount) {
             matches = 0;
+        } else if (exact && candidates != null) {
+            matches = candidates.getBits()[group];
+        } else if (group < windowEnd) {
+            matches = windowMatches[group - windowStart];
+        } else if (isTarget && group == firstGroup) {
+            matches = values.matchGroup(group, ordinals);
         } else {
-            matches = exact && candidates != null ? candidates.getBits()[group] : values.matchGroup(group, ordinals);
+            windowStart = group;
+            windowEnd = Math.min(groupCount, (group | (windowMatches.length - 1)) + 1);
+            values.matchGroups(windowStart, windowEnd, ordinals, windowMatches);
+            matches = windowMatches[0];
         }
     }
 

@@ -5,7 +5,7 @@ import java.util.Arrays;
 /** Stable sorts of signed longs by their high bits. {@code scratch} has at least {@code end - start} elements. */
 public final class RadixSort {
     private static final int MIN_DIGIT_BITS = 4;
-    private static final int MAX_DIGIT_BITS = 11;
+    private static final int MAX_DIGIT_BITS = 12;
 
     private RadixSort() {}
 

@@ -21,10 +21,10 @@ public final class SegmentWriter {
     private final ColumnWriter columnWriter;
     private final List<FieldEntry> fields = new ArrayList<>();
 
-    private final KeyColumns keyColumns = new KeyColumns();
+    private final SegmentKeyColumns keyColumns = new SegmentKeyColumns();
 
     /** The current field's ordinals, if they may determine those of later fields. */
-    private KeyColumns.@Nullable Ordinals possibleKey;
+    private SegmentKeyColumns.@Nullable Ordinals possibleKey;
 
     private final @Nullable NumberSources numberSources;
     private @Nullable IntToLongFunction documentSeqNos;
@@ -65,8 +65,9 @@ public final class SegmentWriter {
     public FieldEntry.GroupIndex writeOrdinals(
             OrdinalSource source, int[] valueCounts, int ordinalCount, int valueCount, int groupShift)
             throws IOException {
-        KeyColumns.Ordinals ordinals = KeyColumns.copyOrdinals(source, ordinalCount, valueCount);
-        KeyColumns.DerivedColumn derived = ordinals == null ? null : keyColumns.tryWriteMapping(ordinals, output);
+        SegmentKeyColumns.Ordinals ordinals = SegmentKeyColumns.copyOrdinals(source, ordinalCount, valueCount);
+        SegmentKeyColumns.DerivedColumn derived =
+                ordinals == null ? null : keyColumns.tryWriteMapping(ordinals, output);
         if (derived != null) {
             columnWriter.addDerivedColumn(derived.column());
             return derived.groupIndex();

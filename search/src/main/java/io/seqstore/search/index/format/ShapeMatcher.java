@@ -6,17 +6,17 @@ import static io.seqstore.search.index.format.TokenShapes.HEX_RUN;
 
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.RunAutomaton;
 import org.jspecify.annotations.Nullable;
 
-/** Decides from their {@link TokenShapes} which hashed tokens a pattern can match. It serves many segments. Not thread-safe. */
+/** Decides from their {@link TokenShapes} which hashed tokens a pattern can match. It serves many segments. Thread-safe. */
 public final class ShapeMatcher {
     /** A pattern that needs more grams, or a longer search for them, scans the sources. */
     private static final int MAX_GRAM_COUNT = 16;
@@ -24,7 +24,7 @@ public final class ShapeMatcher {
     private static final int MAX_PREFIX_COUNT = 20_000;
 
     private final RunAutomaton automaton;
-    private final Map<BytesRef, Optional<Set<String>>> gramsByShape = new HashMap<>();
+    private final Map<BytesRef, Optional<Set<String>>> gramsByShape = new ConcurrentHashMap<>();
 
     /** A position in a shape. {@code letters} are those that end the current hexadecimal run, up to one less than a gram. */
     private record Position(int shapeIndex, int state, String letters) {}

@@ -6,23 +6,32 @@ import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** Writes strictly ascending, non-negative longs in Elias-Fano blocks: about 3 bits each, plus the logarithm of the mean gap. */
+/** Writes strictly ascending, non-negative longs in blocks of Rice-coded gaps: about 2 bits each, plus the logarithm of the mean gap. */
 final class SortedListWriter {
     private final SegmentOutput output;
     private final WireWriter headers = new WireWriter();
     private final long[] block = new long[BLOCK_SIZE];
 
-    /** A high part is below twice the block size, and each value adds its index. */
+    /** The high parts total less than twice the block size, and each ends with one bit. */
     private final long[] highWords = new long[3 * BLOCK_SIZE / Long.SIZE];
 
     private int blockLength;
     private int valueCount;
+    private long lastValue = -1;
 
     SortedListWriter(SegmentOutput output) {
         this.output = output;
     }
 
+    /** As {@link #addValue}, but it drops a repetition of the last value. */
+    void addDistinctValue(long value) throws IOException {
+        if (value != lastValue) {
+            addValue(value);
+        }
+    }
+
     void addValue(long value) throws IOException {
+        lastValue = value;
         block[blockLength++] = value;
         if (blockLength == BLOCK_SIZE) {
             writeBlock();
@@ -44,16 +53,21 @@ final class SortedListWriter {
         int lowBits = SegmentInput.getBitWidth(range / (2L * blockLength));
         headers.writeLong(first).writeInt(output.getOffset()).writeByte(lowBits);
         Arrays.fill(highWords, 0);
-        int bit = 0;
+        int bit = -1;
+        long previous = first - 1;
         for (int index = 0; index < blockLength; index++) {
-            block[index] -= first + index;
-            bit = (int) (block[index] >>> lowBits) + index;
+            long gap = block[index] - previous - 1;
+            previous = block[index];
+            block[index] = gap;
+            bit += (int) (gap >>> lowBits) + 1;
             highWords[bit >>> 6] |= 1L << bit;
         }
         output.writePacked(block, 0, blockLength, lowBits);
-        for (int index = 0; index <= bit >>> 3; index++) {
-            output.buffer.writeByte((byte) (highWords[index >>> 3] >>> (index * Byte.SIZE)));
+        int end = output.buffer.getLength() + (bit >>> 3) + 1;
+        for (int index = 0; index <= bit >>> 6; index++) {
+            output.buffer.writeLong(highWords[index]);
         }
+        output.buffer.truncate(end);
         output.flushIfFull();
         valueCount = Math.addExact(valueCount, blockLength);
         blockLength = 0;

@@ -27,8 +27,8 @@ public final class TemplateAssigner {
     public static final int NUMBER_CLASS = 2;
     public static final int RARE_CLASS = 3;
 
-    /** With fewer values, a template would take about as much space as their postings. */
-    private static final int MIN_VALUE_COUNT = 8;
+    /** With fewer values, a template takes more space than the postings that it saves (journal/810-index-bytes.md). */
+    private static final int MIN_VALUE_COUNT = 4;
 
     /** Direct postings are searched and merged faster, so new constants must cover this fraction of the text. */
     private static final int MIN_COVERAGE_DIVISOR = 16;

@@ -160,9 +160,15 @@ final class TemplatePhraseCursor extends PhraseIterator {
             valueIndex =
                     rarest.field.isDense() ? checkedDocument : documents.findCeilingIndex(valueIndex, checkedDocument);
             int template = (int) templates.getValue(valueIndex);
+            // Most candidates lack a term, so no position is decoded before all terms are found.
             for (TermPositions term : terms) {
-                if (!term.loadConstantPositions(template) && !term.loadDirectPositions(checkedDocument)) {
+                if (!term.isInTemplate(template) && !term.advanceDirectPostings(checkedDocument)) {
                     return false;
+                }
+            }
+            for (TermPositions term : terms) {
+                if (!term.loadConstantPositions(template)) {
+                    term.loadDirectPositions();
                 }
             }
             TermPositions lead = terms[0];
@@ -203,6 +209,10 @@ final class TemplatePhraseCursor extends PhraseIterator {
             direct = term.entry.direct.documentCount == 0 ? null : new PostingsCursor(term).reset();
         }
 
+        boolean isInTemplate(int template) {
+            return inTemplates != null && inTemplates.templates.get(template);
+        }
+
         boolean loadConstantPositions(int template) {
             if (inTemplates == null || !inTemplates.templates.get(template)) {
                 return false;
@@ -214,13 +224,16 @@ final class TemplatePhraseCursor extends PhraseIterator {
             return true;
         }
 
-        /** The documents of consecutive calls must ascend. */
-        boolean loadDirectPositions(int document) {
-            if (direct == null || (direct.docID() < document ? direct.advance(document) : direct.docID()) != document) {
-                return false;
-            }
+        /** Returns whether they have {@code document}. The documents of consecutive calls must ascend. */
+        boolean advanceDirectPostings(int document) {
+            return direct != null
+                    && (direct.docID() < document ? direct.advance(document) : direct.docID()) == document;
+        }
+
+        /** Call after {@link #advanceDirectPostings} returned true. */
+        void loadDirectPositions() {
             index = 0;
-            end = direct.freq();
+            end = Objects.requireNonNull(direct).freq();
             if (end > directPositions.length) {
                 allocationListener.accept(
                         (long) Long.BYTES * (ArrayUtil.oversize(end, Long.BYTES) - directPositions.length));
@@ -230,7 +243,6 @@ final class TemplatePhraseCursor extends PhraseIterator {
             for (int next = 0; next < end; next++) {
                 occurrences[next] = direct.nextPosition();
             }
-            return true;
         }
 
         /** Returns whether the term is where a phrase at {@code start} needs it. The starts of consecutive calls must ascend. */

@@ -1,10 +1,10 @@
 package io.seqstore.search.index.format;
 
 import java.io.IOException;
-import org.apache.lucene.index.NumericDocValues;
+import java.util.function.Function;
+import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.search.DocIdSetIterator;
 import org.apache.lucene.search.Scorer;
-import org.apache.lucene.search.TermScorer;
 import org.apache.lucene.search.similarities.Similarity.SimScorer;
 import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 public final class TemplateTermScorer extends Scorer {
     private final TemplateOccurrences.Decoded inTemplates;
     private final OrdinalMatches templateMatches;
-    private final @Nullable TermScorer direct;
+    private final @Nullable Scorer direct;
     private final DocIdSetIterator iterator;
 
     /** By the rank of the template. */
@@ -27,13 +27,14 @@ public final class TemplateTermScorer extends Scorer {
     /** The lowest score of a template that is still visited. */
     private float minScore = Float.POSITIVE_INFINITY;
 
-    /** {@code term} must be on a term with {@link TermCursor#hasTemplates}. */
-    public TemplateTermScorer(TermCursor term, SimScorer similarity, NumericDocValues norms, boolean topLevel) {
+    /**
+     * @param term is on a term with {@link TermCursor#hasTemplates}
+     * @param scorerFactory creates the scorer of the direct postings
+     */
+    public TemplateTermScorer(TermCursor term, SimScorer similarity, Function<ImpactsEnum, Scorer> scorerFactory) {
         inTemplates = term.getTemplateOccurrences().decode();
         templateMatches = term.createTemplateMatches();
-        direct = term.entry.direct.documentCount == 0
-                ? null
-                : new TermScorer(new PostingsCursor(term).reset(), similarity, norms, topLevel);
+        direct = term.entry.direct.documentCount == 0 ? null : scorerFactory.apply(new PostingsCursor(term).reset());
         iterator = direct == null ? templateMatches : new UnionIterator(templateMatches, direct.iterator());
         scores = new float[inTemplates.ordinals.size()];
         TemplateNorms templateNorms = new TemplateNorms(term.segment, term.field);
@@ -77,7 +78,7 @@ public final class TemplateTermScorer extends Scorer {
     }
 
     @Override
-    public void setMinCompetitiveScore(float minimumScore) {
+    public void setMinCompetitiveScore(float minimumScore) throws IOException {
         if (direct != null) {
             direct.setMinCompetitiveScore(minimumScore);
         }

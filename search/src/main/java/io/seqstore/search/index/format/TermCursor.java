@@ -12,6 +12,7 @@ import static io.seqstore.search.index.format.TermBlockEncoder.PREFIX_ESCAPE;
 import static io.seqstore.search.index.format.TermBlockEncoder.REFERENCES_CODE;
 import static io.seqstore.search.index.format.TermBlockEncoder.SUFFIX_ESCAPE;
 
+import com.carrotsearch.hppc.procedures.IntIntProcedure;
 import io.seqstore.common.wire.LittleEndian;
 import java.util.Arrays;
 import org.apache.lucene.index.BaseTermsEnum;
@@ -20,10 +21,14 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.TermState;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** Iterates and seeks the terms of one field, by bytes or by ordinal. */
 public final class TermCursor extends BaseTermsEnum {
+    /** Well below the length at which the analyzer splits a token. */
+    public static final int MAX_UNSPLIT_TERM_BYTES = 192;
+
     private static final int LETTERS_OFFSET = 16;
     private static final int COPY_BYTES = 2 * Long.BYTES;
 
@@ -49,6 +54,10 @@ public final class TermCursor extends BaseTermsEnum {
     private int dictionaryOffset;
 
     private int requiredLetters;
+    private @Nullable FixedBitSet requiredBlocks;
+
+    /** False while only the entries of terms are read. */
+    private boolean spellsTerms = true;
 
     public TermCursor(SegmentData segment, FieldEntry field) {
         this.segment = segment;
@@ -72,17 +81,41 @@ public final class TermCursor extends BaseTermsEnum {
     public static int collectLetters(byte[] bytes, int offset, int length) {
         int letters = 0;
         for (int index = offset; index < offset + length; index++) {
-            letters |= bytes[index] >= 'a' && bytes[index] <= 'z' ? 1 << (bytes[index] - 'a') : 0;
+            // Without a branch, which identifiers would make unpredictable.
+            int letter = bytes[index] - 'a';
+            letters |= (~(letter | ('z' - 'a' - letter)) >>> 31) << letter;
         }
         return letters;
     }
 
     /**
      * Lets {@link #next} and {@link #seekCeil} skip the blocks of a text field that lack one of {@code letters}, as those of numbers do. A
-     * block with a term above {@link TokenHashWriter#MAX_TOKEN_BYTES} is never skipped.
+     * block with a term above {@link #MAX_UNSPLIT_TERM_BYTES} is never skipped.
      */
     public void requireLetters(int letters) {
         requiredLetters = letters;
+    }
+
+    /** Lets {@link #next} and {@link #seekCeil} skip all other term blocks, unless {@code blocks} is null. */
+    public TermCursor requireBlocks(@Nullable FixedBitSet blocks) {
+        requiredBlocks = blocks;
+        return this;
+    }
+
+    /** Passes the ordinal and document count of each term in order, without decoding the term. Afterwards the cursor is before its first term. */
+    void forEachDocumentCount(IntIntProcedure consumer) {
+        moveBeforeBlock(0);
+        spellsTerms = false;
+        for (int ordinal = 0; ordinal < termCount; ordinal++) {
+            readNextTerm();
+            consumer.apply(ordinal, entry.documentCount);
+        }
+        spellsTerms = true;
+        rewind();
+    }
+
+    void rewind() {
+        moveBeforeBlock(0);
     }
 
     /** Returns the term with {@code ordinal}, which is valid until the cursor moves. */
@@ -102,7 +135,7 @@ public final class TermCursor extends BaseTermsEnum {
 
     @Override
     public @Nullable BytesRef next() {
-        while (requiredLetters != 0 && isBeforeSkippedBlock()) {
+        while (isBeforeSkippedBlock()) {
             moveBeforeBlock(((entry.ordinal + 1) >> blockShift) + 1);
         }
         if (entry.ordinal + 1 >= termCount) {
@@ -243,9 +276,13 @@ public final class TermCursor extends BaseTermsEnum {
 
     private boolean isBeforeSkippedBlock() {
         int next = entry.ordinal + 1;
-        return (next & ((1 << blockShift) - 1)) == 0
-                && next < termCount
-                && (requiredLetters & ~data.getInt(getIndexEntryOffset(next >> blockShift) + LETTERS_OFFSET)) != 0;
+        if ((next & ((1 << blockShift) - 1)) != 0 || next >= termCount) {
+            return false;
+        }
+        int block = next >> blockShift;
+        return (requiredBlocks != null && !requiredBlocks.get(block))
+                || (requiredLetters != 0
+                        && (requiredLetters & ~data.getInt(getIndexEntryOffset(block) + LETTERS_OFFSET)) != 0);
     }
 
     private void moveBeforeBlock(int block) {
@@ -279,8 +316,12 @@ public final class TermCursor extends BaseTermsEnum {
         int suffixCode = (lengths & SUFFIX_ESCAPE) == SUFFIX_ESCAPE ? input.readVarInt() : lengths & SUFFIX_ESCAPE;
         boolean hex = (lengths & HEX_FLAG) != 0;
         int suffixLength = hex ? suffixCode + MIN_HEX_LENGTH : suffixCode;
-        reserveBytes(suffixLength);
-        appendLiteral(suffixLength, hex);
+        if (spellsTerms) {
+            reserveBytes(suffixLength);
+            appendLiteral(suffixLength, hex);
+        } else {
+            input.offset += hex ? (suffixLength + 1) >>> 1 : suffixLength;
+        }
         if (prefixCode == REFERENCES_CODE) {
             appendReferences();
         }

@@ -44,7 +44,7 @@ public final class TermsWriter {
         termBytes += length;
         if (isText) {
             blockLetters |=
-                    length > TokenHashWriter.MAX_TOKEN_BYTES ? -1 : TermCursor.collectLetters(bytes, offset, length);
+                    length > TermCursor.MAX_UNSPLIT_TERM_BYTES ? -1 : TermCursor.collectLetters(bytes, offset, length);
         }
         block.writeTerm(bytes, offset, length);
     }

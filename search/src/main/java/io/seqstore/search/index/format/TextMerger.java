@@ -151,10 +151,11 @@ final class TextMerger {
                 hasTemplates |= entries[input].hasTemplates;
                 termOrder.append((byte) input);
             } while (tournament.advanceToEqualTerm(term));
-            if (hashes != null && !hasTemplates) {
-                hashes.offerTerm(start, term, occurrenceCount);
-            }
-            int termClass = prose ? RARE_CLASS : assigner.classifyTerm(occurrenceCount, term.bytes, 0, term.length);
+            // A term that may be hashed must not become a constant.
+            boolean isSelected = hashes != null && !hasTemplates && hashes.offerTerm(start, term, occurrenceCount);
+            int termClass = prose || isSelected
+                    ? RARE_CLASS
+                    : assigner.classifyTerm(occurrenceCount, term.bytes, 0, term.length);
             long wordMask = termClass == WORD_CLASS ? -1 : 0;
             for (int index = start; index < termOrder.length(); index++) {
                 int input = termOrder.byteAt(index);

@@ -1,9 +1,12 @@
 package io.seqstore.search.index.format;
 
-import static io.seqstore.search.index.format.TokenHashes.GROUP_SHIFT;
+import static io.seqstore.search.index.format.HashGroups.GROUP_SHIFT;
 import static io.seqstore.search.index.format.TokenHashes.HASH_BITS;
 
 import com.carrotsearch.hppc.LongArrayList;
+import io.seqstore.common.column.bytes.ByteTable;
+import io.seqstore.common.column.bytes.Words;
+import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -15,22 +18,23 @@ import java.util.PrimitiveIterator;
 import java.util.PriorityQueue;
 import java.util.function.LongUnaryOperator;
 import org.apache.lucene.util.BytesRef;
-import org.apache.lucene.util.BytesRefHash;
-import org.apache.lucene.util.StringHelper;
 
 /**
  * Writes the rare tokens of a text field as {@link TokenHashes}. They are numbers and identifiers, whose terms would repeat the
  * sources, and take most of the field's space and of the time to write it (journal/700-hashed-tokens.md).
  */
 public final class TokenHashWriter {
-    /** A lookup reads a page of the sources per occurrence, and a more frequent term has postings that are no larger. */
-    public static final int MAX_OCCURRENCE_COUNT = 7;
+    /** What {@link #admitToken} returns for a token that keeps its term. */
+    public static final int NOT_ADMITTED = -1;
+
+    /** A more frequent term has postings that are no larger. */
+    private static final int MAX_OCCURRENCE_COUNT = 7;
+
+    /** A lookup reads a page of the sources per occurrence, so a hashed token occurs at most once in this many documents. */
+    private static final int MIN_DOCUMENTS_PER_OCCURRENCE = 8192;
 
     /** In a smaller segment, which is likely to be merged, too many tokens look rare. */
-    public static final int MIN_DOCUMENT_COUNT = 65_536;
-
-    /** Well below the length at which the analyzer splits a token. */
-    public static final int MAX_TOKEN_BYTES = 192;
+    public static final int MIN_DOCUMENT_COUNT = 2 * MIN_DOCUMENTS_PER_OCCURRENCE;
 
     /** Hashing makes some patterns scan the sources, so it needs one occurrence in this many documents. */
     private static final int MIN_OCCURRENCE_DIVISOR = 16;
@@ -48,8 +52,11 @@ public final class TokenHashWriter {
 
     private final int segmentDocumentCount;
     private final int groupCount;
-    private final BytesRefHash shapes = new BytesRefHash();
-    private final BytesRef shape = new BytesRef(new byte[MAX_TOKEN_BYTES]);
+    private final ByteTable shapes = new ByteTable();
+    private final TokenShapes scanner = new TokenShapes();
+
+    /** A direct-mapped cache of the short ones of {@link #shapes}. */
+    private final long[] listedWords = new long[1 << Byte.SIZE];
 
     // A direct-mapped table of the shapes that are not listed yet. Another shape lowers the count of a slot, and takes
     // it at 0.
@@ -58,57 +65,93 @@ public final class TokenHashWriter {
 
     private final List<Input> inputs = new ArrayList<>();
     private final LongArrayList gramEntries = new LongArrayList();
-    private int groupLength = 1 << GROUP_SHIFT;
+    private int groupLength = HashGroups.INITIAL_LENGTH;
     private long occurrenceCount;
 
     public TokenHashWriter(int segmentDocumentCount) {
         this.segmentDocumentCount = segmentDocumentCount;
-        groupCount = TokenHashes.countGroups(segmentDocumentCount);
+        groupCount = HashGroups.countGroups(segmentDocumentCount);
     }
 
     public static boolean supportsSegment(int segmentDocumentCount) {
         return segmentDocumentCount >= MIN_DOCUMENT_COUNT && segmentDocumentCount >>> GROUP_SHIFT <= GROUP_MASK;
     }
 
-    /** Returns the entry of an occurrence of an admitted token, and keeps those of its grams. */
-    public long addOccurrence(byte[] bytes, int offset, int length, int hash, int document) {
-        TokenShapes.forEachGram(bytes, offset, length, gram -> gramEntries.add(createEntry(gram, document)));
-        return createEntry(hash, document);
+    /** Returns the most occurrences with which a token is rare. */
+    public static int getMaxOccurrenceCount(int segmentDocumentCount) {
+        return Math.min(MAX_OCCURRENCE_COUNT, segmentDocumentCount / MIN_DOCUMENTS_PER_OCCURRENCE);
+    }
+
+    /** Returns the entry of an occurrence of a token for which {@link #admitToken} returned {@code code}, and keeps those of its grams. */
+    public long addOccurrence(byte[] bytes, int offset, int length, int code, int document) {
+        if ((code & 1) != 0) {
+            addGrams(bytes, offset, length, document);
+        }
+        return createEntry(code >>> 1, document);
+    }
+
+    private void addGrams(byte[] bytes, int offset, int length, int document) {
+        scanner.scanToken(bytes, offset, length);
+        for (long grams = scanner.findGrams(); grams != 0; grams &= grams - 1) {
+            int start = offset + Long.numberOfTrailingZeros(grams);
+            gramEntries.add(createEntry(TokenHashes.computeHash(bytes, start, TokenShapes.GRAM_LENGTH), document));
+        }
     }
 
     private static long createEntry(int hash, int document) {
         return (long) hash << HASH_SHIFT | (long) (document >>> GROUP_SHIFT) << ENTRY_GROUP_SHIFT;
     }
 
-    /** Returns whether a rare token with a digit may be hashed. The answer for one token can change from false to true. */
-    public boolean admitToken(byte[] bytes, int offset, int length) {
-        if (length > MAX_TOKEN_BYTES) {
-            return false;
+    /**
+     * Returns a code of at most 24 bits if the rare, padded token with {@code hash} may be hashed, and otherwise {@link #NOT_ADMITTED}. A
+     * token that was not admitted may be later.
+     */
+    public int admitToken(byte[] bytes, int offset, int length, int hash) {
+        if (length > TokenShapes.MAX_TOKEN_BYTES || !scanner.scanToken(bytes, offset, length)) {
+            return NOT_ADMITTED;
         }
-        shape.length = TokenShapes.computeShape(bytes, offset, length, shape.bytes);
-        if (shapes.find(shape) >= 0) {
+        int shapeLength = scanner.computeShape(bytes, offset, length);
+        return isShapeListed(shapeLength) || admitShape(shapeLength)
+                ? hash << 1 | (Long.signum(scanner.findGrams()) & 1)
+                : NOT_ADMITTED;
+    }
+
+    /** Most shapes are shorter than a word, which then identifies them: no shape has a zero byte. */
+    private boolean isShapeListed(int shapeLength) {
+        long word = LittleEndian.getLong(scanner.shape, 0);
+        int slot = (int) ((word * Words.HASH_MULTIPLIER) >>> (Long.SIZE - Byte.SIZE));
+        if (shapeLength < Long.BYTES && listedWords[slot] == word) {
             return true;
         }
-        if (shape.length > TokenShapes.MAX_SHAPE_BYTES || shapes.size() >= MAX_SHAPE_COUNT || isDottedName(shape)) {
+        boolean isListed = shapes.findEntry(0, scanner.shape, 0, shapeLength) >= 0;
+        if (isListed && shapeLength < Long.BYTES) {
+            listedWords[slot] = word;
+        }
+        return isListed;
+    }
+
+    /** Counts a token of the scanner's shape, which {@link #shapes} has just not found, and lists the shape once it has enough. */
+    private boolean admitShape(int shapeLength) {
+        if (shapes.getSize() >= MAX_SHAPE_COUNT || isDottedName(scanner.shape, shapeLength)) {
             return false;
         }
-        int hash = StringHelper.murmurhash3_x86_32(shape, 0);
-        int slot = hash >>> (Integer.SIZE - SLOT_BITS);
+        int hash = TokenHashes.computeHash(scanner.shape, 0, shapeLength);
+        int slot = hash >>> (HASH_BITS - SLOT_BITS);
         slotHashes[slot] = slotCounts[slot] == 0 ? hash : slotHashes[slot];
         slotCounts[slot] += (byte) (slotHashes[slot] == hash ? 1 : -1);
         if (slotCounts[slot] < MIN_SHAPE_TOKEN_COUNT) {
             return false;
         }
         slotCounts[slot] = 0;
-        shapes.add(shape);
+        shapes.insertEntry(scanner.shape, 0, shapeLength);
         return true;
     }
 
     /** Addresses, host names and versions keep their terms: users search them by prefix, which would scan the sources. */
-    private static boolean isDottedName(BytesRef shape) {
+    private static boolean isDottedName(byte[] shape, int length) {
         int dotCount = 0;
-        for (int index = 0; index < shape.length; index++) {
-            dotCount += shape.bytes[index] == '.' ? 1 : 0;
+        for (int index = 0; index < length; index++) {
+            dotCount += shape[index] == '.' ? 1 : 0;
         }
         return dotCount > 1;
     }
@@ -122,9 +165,12 @@ public final class TokenHashWriter {
     void addInput(MergeInput input) {
         FieldEntry.HashedTokens tokens = Objects.requireNonNull(input.field().hashedTokens());
         TokenHashes hashes = new TokenHashes(input.segment(), input.field());
-        hashes.readShapes().forEach(shapes::add);
+        for (BytesRef shape : hashes.readShapes()) {
+            System.arraycopy(shape.bytes, shape.offset, scanner.shape, 0, shape.length);
+            shapes.internEntry(0, scanner.shape, 0, shape.length);
+        }
         int base = input.documentMap().base();
-        groupLength = Math.max(groupLength, tokens.groupLength() + (base & ((1 << GROUP_SHIFT) - 1)));
+        groupLength = Math.max(groupLength, HashGroups.getShiftedLength(tokens.groupLength(), base));
         occurrenceCount += tokens.occurrenceCount();
         SortedListCursor cursor = hashes.openList();
         int inputGroupCount = hashes.getGroupCount();
@@ -137,33 +183,40 @@ public final class TokenHashWriter {
         }));
     }
 
-    /** Writes the inputs and {@code count} entries, one per occurrence. It overwrites both arrays. */
-    public FieldEntry.HashedTokens writeHashes(SegmentWriter writer, long[] entries, int count, long[] scratch)
+    /**
+     * Writes the inputs and {@code count} entries, one per occurrence. It overwrites both arrays.
+     *
+     * @param isInDocumentOrder whether the occurrences were added in that order, which halves the passes of the sort
+     */
+    public FieldEntry.HashedTokens writeHashes(
+            SegmentWriter writer, long[] entries, int count, long[] scratch, boolean isInDocumentOrder)
             throws IOException {
-        RadixSort.sortEntries(entries, 0, count, scratch);
-        RadixSort.sortEntries(gramEntries.buffer, 0, gramEntries.size(), new long[gramEntries.size()]);
+        int lowestBit = isInDocumentOrder ? HASH_SHIFT : ENTRY_GROUP_SHIFT;
+        RadixSort.sortEntries(entries, 0, count, scratch, lowestBit);
+        RadixSort.sortEntries(gramEntries.buffer, 0, gramEntries.size(), new long[gramEntries.size()], lowestBit);
         PrimitiveIterator.OfLong grams =
                 Arrays.stream(gramEntries.buffer, 0, gramEntries.size()).iterator();
         inputs.add(new Input(_ -> grams.hasNext() ? convertEntry(grams.nextLong()) : SortedListCursor.END));
         PriorityQueue<Input> queue = new PriorityQueue<>(Comparator.comparingLong(input -> input.value));
         queue.addAll(inputs);
         SortedListWriter list = new SortedListWriter(writer.output);
-        long previous = -1;
         for (int index = 0; index <= count; index++) {
             long value = index == count ? SortedListCursor.END : convertEntry(entries[index]);
             while (!queue.isEmpty() && queue.element().value < value) {
                 Input input = queue.remove();
-                previous = addDistinct(list, previous, input.value);
+                list.addDistinctValue(input.value);
                 input.value = input.successors.applyAsLong(input.value);
                 queue.add(input);
             }
-            previous = index == count ? previous : addDistinct(list, previous, value);
+            if (index < count) {
+                list.addDistinctValue(value);
+            }
         }
         FieldEntry.SortedList written = list.finishList();
         int shapesOffset = writer.output.getOffset();
-        WireWriter buffer = writer.output.buffer.writeVarInt(shapes.size());
-        for (int id = 0; id < shapes.size(); id++) {
-            buffer.writeByteArray(BytesRef.deepCopyOf(shapes.get(id, new BytesRef())).bytes);
+        WireWriter buffer = writer.output.buffer.writeVarInt(shapes.getSize());
+        for (int id = 0; id < shapes.getSize(); id++) {
+            buffer.writeByteArray(Arrays.copyOfRange(shapes.getBytes(), shapes.getStart(id), shapes.getEnd(id)));
         }
         return new FieldEntry.HashedTokens(
                 written,
@@ -176,13 +229,6 @@ public final class TokenHashWriter {
 
     private long convertEntry(long entry) {
         return (entry >>> HASH_SHIFT) * groupCount + ((entry >>> ENTRY_GROUP_SHIFT) & GROUP_MASK);
-    }
-
-    private static long addDistinct(SortedListWriter list, long previous, long value) throws IOException {
-        if (value != previous) {
-            list.addValue(value);
-        }
-        return value;
     }
 
     /** The ascending values of the grams or of a merge input, with the groups of the output. */

@@ -1,6 +1,5 @@
 package io.seqstore.search.index.format;
 
-import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -17,11 +16,8 @@ import org.jspecify.annotations.Nullable;
  * {@link TokenShapes}. The tokens are only in the sources. After a merge, a term can have both postings and hashed occurrences.
  */
 public final class TokenHashes {
-    /** With two hashed tokens per document, an absent token has one false group per 8 million documents. */
-    static final int HASH_BITS = 24;
-
-    /** A group takes about as long to verify as its page of the sources takes to decode. */
-    static final int GROUP_SHIFT = 7;
+    /** With two hashed tokens per document, an absent token has one false group per 4 million documents. */
+    static final int HASH_BITS = 23;
 
     private final SegmentData segment;
     private final FieldEntry.HashedTokens tokens;
@@ -35,10 +31,6 @@ public final class TokenHashes {
         return KeywordHashes.computeHash(bytes, offset, length) >>> (KeywordHashes.HASH_BITS - HASH_BITS);
     }
 
-    static int countGroups(int segmentDocumentCount) {
-        return Math.ceilDiv(segmentDocumentCount, 1 << GROUP_SHIFT);
-    }
-
     /** Returns the ascending groups that may have hashed occurrences of {@code term}. */
     public int[] findGroups(BytesRef term) {
         return TokenShapes.hasDigit(term.bytes, term.offset, term.length) ? findHash(term) : IntsRef.EMPTY_INTS;
@@ -46,15 +38,7 @@ public final class TokenHashes {
 
     /** Returns the ascending documents of the ascending {@code groups}. */
     public int[] listDocuments(int[] groups) {
-        IntArrayList documents = new IntArrayList();
-        int document = 0;
-        for (int group : groups) {
-            int end = Math.min(tokens.segmentDocumentCount(), (group << GROUP_SHIFT) + tokens.groupLength());
-            for (document = Math.max(document, group << GROUP_SHIFT); document < end; document++) {
-                documents.add(document);
-            }
-        }
-        return documents.toArray();
+        return HashGroups.listDocuments(groups, tokens.groupLength(), tokens.segmentDocumentCount());
     }
 
     /** Returns the documents that may have a hashed token that {@code pattern} matches, or null if any may. */
@@ -79,7 +63,7 @@ public final class TokenHashes {
     }
 
     int getGroupCount() {
-        return countGroups(tokens.segmentDocumentCount());
+        return HashGroups.countGroups(tokens.segmentDocumentCount());
     }
 
     SortedListCursor openList() {

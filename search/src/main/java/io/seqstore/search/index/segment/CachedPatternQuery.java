@@ -53,7 +53,7 @@ public final class CachedPatternQuery extends Query {
         this.equivalent = equivalent;
     }
 
-    private static BytesRef computeDigest(Automaton automaton) {
+    public static BytesRef computeDigest(Automaton automaton) {
         WireWriter encoded = new WireWriter();
         Transition transition = new Transition();
         for (int state = 0; state < automaton.getNumStates(); state++) {

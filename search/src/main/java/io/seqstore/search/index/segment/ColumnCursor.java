@@ -115,9 +115,7 @@ final class ColumnCursor extends NumericDocValues {
             values.readValues(docs[docsOffset], size, target, targetOffset);
             return;
         }
-        for (int index = 0; index < size; index++) {
-            target[targetOffset + index] = values.getValue(docs[docsOffset + index]);
-        }
+        values.gatherValues(docs, docsOffset, size, target, targetOffset);
     }
 
     /** Matches a document by any of its values. */

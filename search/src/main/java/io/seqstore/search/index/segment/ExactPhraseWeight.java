@@ -1,6 +1,7 @@
 package io.seqstore.search.index.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.search.index.format.BatchedScorer;
 import io.seqstore.search.index.format.PhraseIterator;
 import io.seqstore.search.index.format.TermCursor;
 import java.io.IOException;
@@ -71,7 +72,7 @@ final class ExactPhraseWeight extends TextMatchWeight {
     @Override
     ScorerSupplier createSupplier(LeafReaderContext leaf, TermsEnum[] terms, SimScorer similarity) throws IOException {
         if (leaf.reader() instanceof PhraseSource source) {
-            return new DefaultScorerSupplier(new TermScorer(
+            return createSupplier(new TermScorer(
                     source.findPhrase(phrase), similarity, leaf.reader().getNormValues(field)));
         }
         if (!Arrays.stream(terms).allMatch(TermCursor.class::isInstance)) {
@@ -109,6 +110,26 @@ final class ExactPhraseWeight extends TextMatchWeight {
             @Override
             public long cost() {
                 return rarest.docFreq();
+            }
+        };
+    }
+
+    private ScorerSupplier createSupplier(Scorer scorer) {
+        return new ScorerSupplier() {
+            @Override
+            public Scorer get(long leadCost) {
+                return scorer;
+            }
+
+            @Override
+            public BulkScorer bulkScorer() throws IOException {
+                return new DefaultScorerSupplier(scoreMode == ScoreMode.TOP_SCORES ? new BatchedScorer(scorer) : scorer)
+                        .bulkScorer();
+            }
+
+            @Override
+            public long cost() {
+                return scorer.iterator().cost();
             }
         };
     }

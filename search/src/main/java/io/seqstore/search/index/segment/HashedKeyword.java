@@ -8,7 +8,6 @@ import io.seqstore.search.index.format.KeywordHashes;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.TermCursor;
 import io.seqstore.search.index.format.TermSetMatcher;
-import io.seqstore.search.index.format.TokenHashWriter;
 import io.seqstore.search.index.format.TokenHashes;
 import io.seqstore.search.index.format.TokenShapes;
 import io.seqstore.search.mapping.FieldMapping;
@@ -39,7 +38,7 @@ final class HashedKeyword {
     private static final int MAX_UNFILTERED_COUNT = 256;
 
     /** Adjacent letters and digits are in one token, unless the analyzer has split it at its limit. No such token is hashed. */
-    private static final int MIN_SPLIT_TOKEN_BYTES = TokenHashWriter.MAX_TOKEN_BYTES + 1;
+    private static final int MIN_SPLIT_TOKEN_BYTES = TermCursor.MAX_UNSPLIT_TERM_BYTES + 1;
 
     /** Long tokens with digits are the most selective. */
     private static final Comparator<BytesRef> TOKEN_ORDER = Comparator.<BytesRef, Boolean>comparing(

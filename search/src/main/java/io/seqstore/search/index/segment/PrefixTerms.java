@@ -33,7 +33,7 @@ public final class PrefixTerms {
         ByteRunAutomaton automaton = new ByteRunAutomaton(PrefixQuery.toAutomaton(prefix), true);
         FixedBitSet candidates = text.hashes.findCandidates(new ShapeMatcher(automaton));
         if (candidates == null || !candidates.scanIsEmpty()) {
-            ValuePattern pattern = new ValuePattern(automaton);
+            ValuePattern pattern = ValuePattern.of(automaton);
             for (int start = 0; start < leaf.maxDoc(); start += WINDOW_SIZE) {
                 text.column.readRange(
                         start,

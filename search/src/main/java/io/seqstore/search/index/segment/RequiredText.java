@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * ASCII text that every match of a pattern or term contains, in either case. Searching for it takes a fraction of the time of an
- * automaton or a tokenizer. Not thread-safe.
+ * automaton or a tokenizer. Thread-safe.
  */
 final class RequiredText {
     private static final int MAX_LENGTH = 24;
@@ -89,6 +89,11 @@ final class RequiredText {
         return longest.isEmpty() ? null : new RequiredText(longest);
     }
 
+    /** The caller must not modify the result. */
+    byte[] getFoldedBytes() {
+        return folded;
+    }
+
     /** Returns the letters of the text in lowercase, for {@link TermCursor#requireLetters}. */
     int getLetters() {
         return TermCursor.collectLetters(text.getBytes(ISO_8859_1), 0, text.length());
@@ -101,7 +106,7 @@ final class RequiredText {
     }
 
     /** Returns the matcher of the tokens that contain the text. */
-    ShapeMatcher getShapeMatcher() {
+    synchronized ShapeMatcher getShapeMatcher() {
         if (shapeMatcher == null) {
             Automaton any = Automata.makeAnyBinary();
             Automaton containers = Operations.concatenate(List.of(any, Automata.makeBinary(new BytesRef(text)), any));

@@ -10,8 +10,8 @@ import io.seqstore.search.index.format.MergeInput;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.index.format.TemplateNorms;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldMapping;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IOConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -40,13 +41,17 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
     private static final long BUFFER_BYTES = Math.clamp(
             Runtime.getRuntime().maxMemory() / 16 / Runtime.getRuntime().availableProcessors(), 4 << 20, 32 << 20);
 
-    /** Builds parts that fit the buffer, and merges them. */
-    static RestoredField restoreField(SourceColumn column) throws IOException {
+    /**
+     * Builds parts that fit the buffer, and merges them.
+     *
+     * @param documents those that get their values, or null for all
+     */
+    static RestoredField restoreField(SourceColumn column, @Nullable FixedBitSet documents) throws IOException {
         List<RestoredField> parts = new ArrayList<>();
         try {
             int start = 0;
             while (start < column.leaf.maxDoc()) {
-                parts.add(buildPart(column, start));
+                parts.add(buildPart(column, documents, start));
                 start += parts.getLast().documentCount;
                 if (parts.size() == FieldMerger.MAX_INPUT_COUNT
                         || (start == column.leaf.maxDoc() && parts.size() > 1)) {
@@ -67,14 +72,15 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
         releaser.run();
     }
 
-    private static RestoredField buildPart(SourceColumn column, int start) throws IOException {
+    private static RestoredField buildPart(SourceColumn column, @Nullable FixedBitSet documents, int start)
+            throws IOException {
         try (SegmentBuilder builder = new SegmentBuilder(BUFFER_BYTES)) {
             DocumentSink.BytesConsumer values = builder.getBytesConsumer(createMapping(column));
             int end = start;
             while (end < column.leaf.maxDoc() && builder.getMemoryRatio() < 1) {
                 int windowStart = end;
                 end = Math.min(column.leaf.maxDoc(), end + WINDOW_SIZE);
-                column.readRange(windowStart, end, null, list -> {
+                column.readRange(windowStart, end, documents, list -> {
                     for (int index = 0; index < list.count; index++) {
                         finishDocuments(builder, list.owners[index] - start);
                         BytesRef value = list.getValue(index);
@@ -90,12 +96,12 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
     /** A text whose norms are all 0 or 1 has the same ones without norms. */
     private static FieldMapping createMapping(SourceColumn column) {
         if (column.field.layout() == FieldLayout.KEYWORD) {
-            return FieldCatalog.createField("value", "keyword");
+            return MappedFields.createField("value", "keyword");
         }
         TemplateNorms norms = new TemplateNorms(column.leaf.segment.data, column.field);
         boolean hasNorms =
                 IntStream.range(0, column.field.templates().count()).anyMatch(template -> norms.getNorm(template) > 1);
-        return FieldCatalog.createTextField("value", hasNorms);
+        return MappedFields.createTextField("value", hasNorms);
     }
 
     private static void finishDocuments(SegmentBuilder builder, int documentCount) {

@@ -60,7 +60,8 @@ final class RestoredFields implements AutoCloseable {
                 // Other searches must not see values that were built from an unreadable page.
                 AtomicReference<RestoredField> result = new AtomicReference<>();
                 MappedReads.runGuarded(
-                        List.of(leaf), () -> result.set(RestoredField.restoreField(new SourceColumn(leaf, field))));
+                        List.of(leaf),
+                        () -> result.set(RestoredField.restoreField(new SourceColumn(leaf, field), null)));
                 fieldsByName.put(field.name(), Objects.requireNonNull(result.get()));
             }
             return Objects.requireNonNull(findField(field));

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import com.carrotsearch.hppc.BitMixer;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import java.io.IOException;
@@ -24,8 +25,11 @@ public final class SegmentCache {
 
     private static final int ENTRY_BYTES = 160;
 
-    /** Records that a key was requested once. */
-    private static final Accountable FIRST_REQUEST = () -> 0;
+    /**
+     * The hashes of requested keys, in buckets of two. Most keys are never repeated, and would displace values in {@link #ENTRIES}. A
+     * collision or a race only makes a value be cached sooner or later.
+     */
+    private static final int[] REQUESTED_HASHES = new int[Integer.highestOneBit((int) (CAPACITY_BYTES / 64))];
 
     /** Equal keys have equal values in one segment. */
     public interface Key<V extends Accountable> extends Accountable {
@@ -36,7 +40,7 @@ public final class SegmentCache {
 
     /** The entries of closed segments expire. */
     private static final Cache<EntryKey, Accountable> ENTRIES = Caffeine.newBuilder()
-            .maximumWeight(CAPACITY_BYTES)
+            .maximumWeight(CAPACITY_BYTES - (long) Integer.BYTES * REQUESTED_HASHES.length)
             .<EntryKey, Accountable>weigher(
                     (entry, value) -> Math.toIntExact(ENTRY_BYTES + entry.key.ramBytesUsed() + value.ramBytesUsed()))
             .expireAfterAccess(Duration.ofMinutes(10))
@@ -60,9 +64,17 @@ public final class SegmentCache {
         return recordRequest(leaf, key) ? loadValue(leaf, key, loader) : null;
     }
 
-    /** Returns whether {@code key} was requested before. */
+    /** Returns whether {@code key} was requested recently. */
     static boolean recordRequest(SegmentLeaf leaf, Key<?> key) {
-        return ENTRIES.asMap().putIfAbsent(new EntryKey(leaf.segment.cacheKey, key), FIRST_REQUEST) != null;
+        long mixed = BitMixer.mix64(((long) leaf.segment.cacheKey.hashCode() << Integer.SIZE) + key.hashCode());
+        int slot = (int) (mixed >>> Integer.SIZE) & (REQUESTED_HASHES.length - 2);
+        int hash = (int) mixed | 1;
+        if (REQUESTED_HASHES[slot] == hash || REQUESTED_HASHES[slot + 1] == hash) {
+            return true;
+        }
+        REQUESTED_HASHES[slot + 1] = REQUESTED_HASHES[slot];
+        REQUESTED_HASHES[slot] = hash;
+        return false;
     }
 
     /** The caller has made sure that {@code value} does not come from an unreadable page. */

@@ -5,7 +5,7 @@ import io.seqstore.search.index.format.ColumnReader;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A segment with one immutable set of deletions, as a Lucene reader. Thread-safe and reference-counted. */
 public final class SegmentLeaf extends IndexLeaf {
-    private static final String SEQ_NO_FIELD = FieldCatalog.SEQ_NO.getIndexedName();
+    private static final String SEQ_NO_FIELD = MappedFields.SEQ_NO.getIndexedName();
 
     final Segment segment;
     final @Nullable FixedBitSet liveDocuments;

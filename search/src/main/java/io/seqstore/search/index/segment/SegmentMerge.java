@@ -3,8 +3,8 @@ package io.seqstore.search.index.segment;
 import io.seqstore.search.index.format.DocumentMap;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldMerger;
-import io.seqstore.search.index.format.KeyColumns;
 import io.seqstore.search.index.format.MergeInput;
+import io.seqstore.search.index.format.SegmentKeyColumns;
 import io.seqstore.search.index.format.SegmentWriter;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -90,7 +90,7 @@ public final class SegmentMerge {
             termCount = Math.max(termCount, input.field().terms().termCount());
             valueCount += input.field().values().valueCount();
         }
-        return KeyColumns.getWritingOrder(fieldInputs.getFirst().field().layout(), termCount, valueCount);
+        return SegmentKeyColumns.getWritingOrder(fieldInputs.getFirst().field().layout(), termCount, valueCount);
     }
 
     /** It restores the field anew, since that of searches can lack documents that were live at the start of the merge. */
@@ -99,7 +99,7 @@ public final class SegmentMerge {
                 .filter(candidate -> candidate.segment.data.equals(input.segment()))
                 .findFirst()
                 .orElseThrow();
-        RestoredField field = RestoredField.restoreField(new SourceColumn(leaf, input.field()));
+        RestoredField field = RestoredField.restoreField(new SourceColumn(leaf, input.field()), leaf.liveDocuments);
         restored.add(field);
         return field.field() == null ? null : new MergeInput(field.data(), field.field(), input.documentMap());
     }

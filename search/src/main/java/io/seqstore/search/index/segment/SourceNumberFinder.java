@@ -7,7 +7,7 @@ import io.seqstore.common.column.ValueReader;
 import io.seqstore.search.index.format.ColumnReader;
 import io.seqstore.search.index.format.ColumnWriter;
 import io.seqstore.search.index.format.SegmentWriter;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.IntToLongFunction;
@@ -48,7 +48,7 @@ final class SourceNumberFinder implements SegmentWriter.NumberSources {
     @Override
     public ColumnWriter.@Nullable SourceValues openField(String indexedName, IntToLongFunction documentSeqNos) {
         NumberConversion conversion = NumberConversion.findConversion(indexedName);
-        if (conversion == null || indexedName.equals(FieldCatalog.SEQ_NO.getIndexedName())) {
+        if (conversion == null || indexedName.equals(MappedFields.SEQ_NO.getIndexedName())) {
             return null;
         }
         SourceNumberReader reader =

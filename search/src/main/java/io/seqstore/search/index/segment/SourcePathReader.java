@@ -8,8 +8,8 @@ import io.seqstore.common.column.Column;
 import io.seqstore.common.column.ColumnTable;
 import io.seqstore.common.column.DocumentSplitter;
 import io.seqstore.common.column.PageBuffers;
+import io.seqstore.common.column.ValueEncoding;
 import io.seqstore.common.column.ValueReader;
-import io.seqstore.common.column.ValueType;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.search.index.document.RawValueDecoder;
 import org.apache.lucene.util.BytesRef;
@@ -113,7 +113,7 @@ final class SourcePathReader {
             return new BytesRef(column.formatValue(valueIndex));
         }
         ByteStrings strings = column.getStrings();
-        int entry = column.getType() == ValueType.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex;
+        int entry = column.getType() == ValueEncoding.DICTIONARY ? column.getOrdinals()[valueIndex] : valueIndex;
         return decoder.unescapeText(strings.getBytes(), strings.getStart(entry), strings.getLength(entry));
     }
 

@@ -3,7 +3,7 @@ package io.seqstore.search.index.segment;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
-import io.seqstore.search.index.format.ShapeMatcher;
+import io.seqstore.search.index.format.TermCursor;
 import io.seqstore.search.index.format.TermSetMatcher;
 import java.io.IOException;
 import java.util.Collection;
@@ -65,9 +65,7 @@ public final class TermSetQuery extends Query {
                 .rewrite(searcher, query)
                 .createWeight(searcher, scoreMode, boost);
         return new ConstantScoreWeight(this, boost) {
-            private @Nullable ByteRunAutomaton automaton;
             private @Nullable ValuePattern pattern;
-            private @Nullable ShapeMatcher shapeMatcher;
 
             @Override
             public @Nullable ScorerSupplier scorerSupplier(LeafReaderContext context) throws IOException {
@@ -98,9 +96,9 @@ public final class TermSetQuery extends Query {
                     return createSupplier(
                             column.leaf, column.createIterator(keyword.findDocuments(Set.copyOf(listedTerms))));
                 }
-                return keyword.hashes.mayMatch(getAutomaton())
+                return keyword.hashes.mayMatch(getPattern().automaton)
                         ? createScanSupplier(column, () -> {
-                            RequiredText required = getPattern().requiredText;
+                            RequiredText required = getPattern().findRequiredText();
                             FixedBitSet candidates = required == null ? null : keyword.findContainers(required);
                             return new SourceScanIterator(
                                     column, getPattern(), new FixedBitSet(column.leaf.maxDoc()), candidates);
@@ -121,10 +119,7 @@ public final class TermSetQuery extends Query {
                             },
                             scoreMode);
                 }
-                if (shapeMatcher == null) {
-                    shapeMatcher = new ShapeMatcher(getAutomaton());
-                }
-                FixedBitSet candidates = text.hashes.findCandidates(shapeMatcher);
+                FixedBitSet candidates = text.hashes.findCandidates(getPattern().shapeMatcher);
                 if (candidates != null && candidates.scanIsEmpty()) {
                     return createPatternSupplier(leaf, leaf.segment.data, text.column.field);
                 }
@@ -152,16 +147,25 @@ public final class TermSetQuery extends Query {
                         scoreMode);
             }
 
-            private ByteRunAutomaton getAutomaton() {
-                if (automaton == null) {
-                    automaton = createAutomaton();
+            private DocIdSetIterator findMatches(SegmentLeaf leaf, SegmentData data, FieldEntry field)
+                    throws IOException {
+                FixedBitSet blocks =
+                        listedTerms == null ? TermBlockFilter.findBlocks(leaf, data, field, getPattern()) : null;
+                TermsEnum matchingTerms = query.getTermsEnum(
+                        new SegmentTerms(field, () -> new TermCursor(data, field).requireBlocks(blocks)));
+                if (matchingTerms.next() == null) {
+                    return DocIdSetIterator.empty();
                 }
-                return automaton;
+                TermSetMatcher matcher = new TermSetMatcher(data, field, leaf.maxDoc());
+                do {
+                    matcher.addTerm(matchingTerms);
+                } while (matchingTerms.next() != null);
+                return matcher.createIterator();
             }
 
             private ValuePattern getPattern() {
                 if (pattern == null) {
-                    pattern = new ValuePattern(getAutomaton());
+                    pattern = ValuePattern.of(createAutomaton());
                 }
                 return pattern;
             }
@@ -190,18 +194,6 @@ public final class TermSetQuery extends Query {
                 return false;
             }
         };
-    }
-
-    private DocIdSetIterator findMatches(SegmentLeaf leaf, SegmentData data, FieldEntry field) throws IOException {
-        TermsEnum matchingTerms = query.getTermsEnum(new SegmentTerms(data, field));
-        if (matchingTerms.next() == null) {
-            return DocIdSetIterator.empty();
-        }
-        TermSetMatcher matcher = new TermSetMatcher(data, field, leaf.maxDoc());
-        do {
-            matcher.addTerm(matchingTerms);
-        } while (matchingTerms.next() != null);
-        return matcher.createIterator();
     }
 
     /** Lucene exposes the automaton of a query only to a visitor, which is not called if it accepts nothing. */

@@ -1,15 +1,20 @@
 package io.seqstore.search.index.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
+import io.seqstore.search.index.format.BatchedScorer;
 import io.seqstore.search.index.format.TemplateTermScorer;
 import io.seqstore.search.index.format.TermCursor;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.apache.lucene.index.ImpactsEnum;
 import org.apache.lucene.index.LeafReaderContext;
 import org.apache.lucene.index.NumericDocValues;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.index.Term;
 import org.apache.lucene.index.TermsEnum;
+import org.apache.lucene.search.BulkScorer;
 import org.apache.lucene.search.Explanation;
 import org.apache.lucene.search.FilterWeight;
 import org.apache.lucene.search.IndexSearcher;
@@ -69,6 +74,16 @@ public final class TextTermQuery extends TermQuery {
 
                 @Override
                 public Scorer get(long leadCost) throws IOException {
+                    return createScorer(UnaryOperator.identity());
+                }
+
+                @Override
+                public BulkScorer bulkScorer() throws IOException {
+                    return new DefaultScorerSupplier(createScorer(BatchedScorer::new)).bulkScorer();
+                }
+
+                // The wrapper receives the scorer of postings.
+                private Scorer createScorer(UnaryOperator<Scorer> wrapper) throws IOException {
                     if (documentCount <= MAX_CACHED_DOCUMENT_COUNT && term instanceof TermCursor) {
                         PostingsEnum postings = term.postings(null, PostingsEnum.FREQS);
                         TextMatches matches = loadMatches(leaf, postings, postings::freq);
@@ -77,9 +92,15 @@ public final class TextTermQuery extends TermQuery {
                         }
                     }
                     NumericDocValues norms = leaf.reader().getNormValues(field);
-                    return term instanceof TermCursor cursor && cursor.hasTemplates()
-                            ? new TemplateTermScorer(cursor, similarity, norms, topLevel)
-                            : new TermScorer(term.impacts(PostingsEnum.FREQS), similarity, norms, topLevel);
+                    if (!(term instanceof TermCursor cursor)) {
+                        return wrapper.apply(
+                                new TermScorer(term.postings(null, PostingsEnum.FREQS), similarity, norms));
+                    }
+                    Function<ImpactsEnum, Scorer> scorerFactory =
+                            postings -> wrapper.apply(new TermScorer(postings, similarity, norms, topLevel));
+                    return cursor.hasTemplates()
+                            ? new TemplateTermScorer(cursor, similarity, scorerFactory)
+                            : scorerFactory.apply(term.impacts(PostingsEnum.FREQS));
                 }
 
                 @Override

@@ -27,6 +27,7 @@ final class SearchedField {
 
     private final Map<BytesRef, TermScan> termScans = new HashMap<>();
     private final Map<PhraseQuery, PhraseScan> phraseScans = new HashMap<>();
+    private TermFingerprints fingerprints = new TermFingerprints();
     private @Nullable InvertedField inverted;
     private Lengths lengths = new Lengths(new long[0], new int[0], new int[0]);
     private int measuredValueCount;
@@ -39,7 +40,7 @@ final class SearchedField {
         }
         if (scan == null) {
             BytesRef copy = BytesRef.deepCopyOf(term);
-            scan = new TermScan(copy);
+            scan = new TermScan(copy, fingerprints);
             termScans.put(copy, scan);
         }
         return scan.findPostings(version);
@@ -104,6 +105,7 @@ final class SearchedField {
         if (inverted == null) {
             inverted = new InvertedField(version);
             termScans.clear();
+            fingerprints = new TermFingerprints();
         }
         inverted.extendTo(version);
         return inverted;

@@ -4,6 +4,7 @@ import io.seqstore.search.index.build.CollectedField;
 import java.util.Arrays;
 import org.apache.lucene.index.DocValuesSkipper;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.FixedBitSet;
 import org.jspecify.annotations.Nullable;
 
 /** The numbers, ordinals or norms of one field in one version of a tail. Each document's values ascend. Thread-safe. */
@@ -105,13 +106,35 @@ final class TailColumn {
         return low;
     }
 
+    /** Sets bit {@code document - offset} for each value from the index {@code start} to before {@code end} in the inclusive range. */
+    void matchRange(int start, int end, long lower, long upper, FixedBitSet matches, int offset) {
+        BlockBounds blocks = getBounds();
+        for (int blockStart = start, blockEnd; blockStart < end; blockStart = blockEnd) {
+            int block = blockStart / blockSize;
+            blockEnd = Math.min(end, getBlockEnd(block));
+            if (isContiguous() && lower <= blocks.minimums[block] && blocks.maximums[block] <= upper) {
+                matches.set(blockStart - offset, blockEnd - offset);
+            } else if (lower <= blocks.maximums[block] && blocks.minimums[block] <= upper) {
+                for (int index = blockStart; index < blockEnd; index++) {
+                    if (values[index] >= lower && values[index] <= upper) {
+                        matches.set(getDocument(index) - offset);
+                    }
+                }
+            }
+        }
+    }
+
     DocValuesSkipper createSkipper() {
+        return new Skipper(getBounds());
+    }
+
+    private BlockBounds getBounds() {
         BlockBounds current = bounds;
         if (current == null) {
             current = computeBounds();
             bounds = current;
         }
-        return new Skipper(current);
+        return current;
     }
 
     private BlockBounds computeBounds() {

@@ -165,11 +165,6 @@ final class TailColumnCursor extends NumericDocValues {
     @Override
     public void rangeIntoBitSet(int fromDoc, int toDoc, long lower, long upper, FixedBitSet matches, int offset) {
         int first = column.findCeilingIndex(0, fromDoc);
-        int limit = column.findCeilingIndex(first, toDoc);
-        for (int index = first; index < limit; index++) {
-            if (column.values[index] >= lower && column.values[index] <= upper) {
-                matches.set(column.getDocument(index) - offset);
-            }
-        }
+        column.matchRange(first, column.findCeilingIndex(first, toDoc), lower, upper, matches, offset);
     }
 }

@@ -5,7 +5,7 @@ import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.PhraseSource;
 import io.seqstore.search.index.segment.SegmentInfo;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One immutable version of a tail. Thread-safe and reference-counted. */
 public final class TailLeaf extends IndexLeaf implements PhraseSource {
-    private static final String SEQ_NO_FIELD = FieldCatalog.SEQ_NO.getIndexedName();
+    private static final String SEQ_NO_FIELD = MappedFields.SEQ_NO.getIndexedName();
 
     private final SegmentInfo info;
     private final Map<String, CollectedField> fields;

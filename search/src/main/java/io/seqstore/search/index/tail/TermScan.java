@@ -1,6 +1,8 @@
 package io.seqstore.search.index.tail;
 
 import com.carrotsearch.hppc.IntArrayList;
+import com.carrotsearch.hppc.LongArrayList;
+import com.carrotsearch.hppc.cursors.IntCursor;
 import io.seqstore.search.index.format.OccurrenceList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -8,32 +10,35 @@ import org.apache.lucene.util.BytesRef;
 
 /** The postings of one term, found by reading the field's terms and tokens in order, each once. Not thread-safe. */
 final class TermScan {
-    private static final int FILTER_WORD_COUNT = 64;
-
     private final BytesRef term;
+    private final byte fingerprint;
+    private final TermFingerprints fingerprints;
 
     /** Ascending. A frequent term gets another id whenever the builder's cache has evicted it. */
     private final IntArrayList ids = new IntArrayList(1);
 
-    /** Has a bit for the low bits of each of {@link #ids}, so that few other tokens reach the binary search. */
-    private final long[] idFilter = new long[FILTER_WORD_COUNT];
-
     private final OccurrenceList occurrences = new OccurrenceList();
     private final BitSet matchingTexts = new BitSet(0);
+
+    /** The id of the last token that was found. The next one mostly has it too. */
+    private int recentId = Integer.MAX_VALUE;
+
     private int scannedIdCount;
     private int scannedTextCount;
     private int scannedValueCount;
 
-    TermScan(BytesRef term) {
+    /** @param fingerprints shared by the scans of one field */
+    TermScan(BytesRef term, TermFingerprints fingerprints) {
         this.term = term;
+        this.fingerprints = fingerprints;
+        fingerprint = TermFingerprints.computeFingerprint(term.bytes, term.offset, term.length);
     }
 
     OccurrenceList.Prefix findPostings(FieldTokens field) {
         if (field.getValueCount() > scannedValueCount) {
             scanTerms(field);
             if (!ids.isEmpty()) {
-                scanTexts(field);
-                scanValues(field);
+                scanValues(field, scanTexts(field));
             }
             scannedTextCount = field.getTextCount();
             scannedValueCount = field.getValueCount();
@@ -42,77 +47,80 @@ final class TermScan {
     }
 
     private void scanTerms(FieldTokens field) {
-        int[] offsets = field.terms().offsets();
-        byte[] bytes = field.terms().bytes();
-        int idCount = field.terms().idCount();
-        for (int id = scannedIdCount; id < idCount; id++) {
-            if (offsets[id + 1] - offsets[id] == term.length
-                    && Arrays.equals(
-                            bytes, offsets[id], offsets[id + 1], term.bytes, term.offset, term.offset + term.length)) {
-                ids.add(id);
-                idFilter[getFilterWordIndex(id)] |= 1L << id;
+        BytesRef candidateTerm = new BytesRef();
+        for (IntCursor candidate : fingerprints.findIds(field.terms(), scannedIdCount, fingerprint)) {
+            if (field.readTerm(candidate.value, candidateTerm).bytesEquals(term)) {
+                ids.add(candidate.value);
             }
         }
-        scannedIdCount = idCount;
+        scannedIdCount = field.terms().idCount();
     }
 
-    private void scanTexts(FieldTokens field) {
-        int text = scannedTextCount;
-        int end = field.getTextStart(field.getTextCount());
-        for (int index = findToken(field.tokens(), field.getTextStart(text), end);
-                index < end;
-                index = findToken(field.tokens(), field.getTextStart(++text), end)) {
-            while (field.getTextStart(text + 1) <= index) {
-                text++;
-            }
-            matchingTexts.set(text);
-        }
-    }
-
-    /** Positions are counted only within the values that have the term. */
-    private void scanValues(FieldTokens field) {
+    /**
+     * Marks the new texts that have the term, and returns its ascending occurrences with texts in place of documents. It returns none
+     * if a text skips positions, since an offset then is no position.
+     */
+    private LongArrayList scanTexts(FieldTokens field) {
         int[] tokens = field.tokens();
+        int text = scannedTextCount;
+        IntArrayList candidates = fingerprints.findTokens(
+                tokens, field.getTextStart(text), field.getTextStart(field.getTextCount()), fingerprint);
+        LongArrayList found = new LongArrayList(candidates.size());
+        for (int candidate = 0; candidate < candidates.size(); candidate++) {
+            int index = candidates.buffer[candidate];
+            if (isTerm(tokens[index])) {
+                while (field.getTextStart(text + 1) <= index) {
+                    text++;
+                }
+                matchingTexts.set(text);
+                found.add(OccurrenceList.encode(text, index - field.getTextStart(text)));
+            }
+        }
+        if (fingerprints.hasGaps()) {
+            found.clear();
+        }
+        return found;
+    }
+
+    private boolean isTerm(int token) {
+        if (token != recentId && Arrays.binarySearch(ids.buffer, 0, ids.size(), token) < 0) {
+            return false;
+        }
+        recentId = token;
+        return true;
+    }
+
+    /** Most values have the next new text, whose occurrences are the next of {@code found}. Any other text is read again. */
+    private void scanValues(FieldTokens field, LongArrayList found) {
+        int next = 0;
         for (int valueIndex = scannedValueCount; valueIndex < field.getValueCount(); valueIndex++) {
             int text = field.getTextIndex(valueIndex);
             if (!matchingTexts.get(text)) {
                 continue;
             }
             int document = field.documents().getDocument(valueIndex);
-            int end = field.getTextStart(text + 1);
-            int countedIndex = field.getTextStart(text);
-            int position = 0;
-            for (int index = findToken(tokens, countedIndex, end);
-                    index < end;
-                    index = findToken(tokens, index + 1, end)) {
-                while (countedIndex < index) {
-                    position = FieldTokens.advancePosition(position, tokens[countedIndex++]);
-                }
+            while (next < found.size() && OccurrenceList.getDocument(found.buffer[next]) < text) {
+                next++;
+            }
+            int first = next;
+            for (; next < found.size() && OccurrenceList.getDocument(found.buffer[next]) == text; next++) {
+                occurrences.addOccurrence(OccurrenceList.encode(document, (int) found.buffer[next]));
+            }
+            if (next == first) {
+                scanText(field, text, document);
+            }
+        }
+    }
+
+    private void scanText(FieldTokens field, int text, int document) {
+        int[] tokens = field.tokens();
+        int end = field.getTextStart(text + 1);
+        int position = 0;
+        for (int index = field.getTextStart(text); index < end; index++) {
+            if (fingerprints.getFingerprint(index) == fingerprint && isTerm(tokens[index])) {
                 occurrences.addOccurrence(OccurrenceList.encode(document, position));
             }
+            position = FieldTokens.advancePosition(position, tokens[index]);
         }
-    }
-
-    /** Returns the next index of the term, or {@code end}. */
-    private int findToken(int[] tokens, int start, int end) {
-        int index = findCandidate(tokens, start, end);
-        while (index < end && Arrays.binarySearch(ids.buffer, 0, ids.size(), tokens[index]) < 0) {
-            index = findCandidate(tokens, index + 1, end);
-        }
-        return index;
-    }
-
-    /** Returns the next index of a token that passes {@link #idFilter}, or {@code end}. */
-    private int findCandidate(int[] tokens, int start, int end) {
-        for (int index = start; index < end; index++) {
-            int token = tokens[index];
-            if ((idFilter[getFilterWordIndex(token)] & (1L << token)) != 0) {
-                return index;
-            }
-        }
-        return end;
-    }
-
-    private static int getFilterWordIndex(int id) {
-        return (id >>> 6) & (FILTER_WORD_COUNT - 1);
     }
 }

@@ -2,10 +2,10 @@ package io.seqstore.search.query.sort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.fetch.StoredDocument;
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.QueryContext;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.List;
 import java.util.function.Function;

@@ -1,7 +1,7 @@
 package io.seqstore.search.query.sort;
 
 import io.seqstore.search.query.SegmentMatches;
-import io.seqstore.search.query.ValueBlock;
+import io.seqstore.search.value.ValueBlock;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
@@ -38,6 +38,19 @@ public final class FieldHitCollector {
         return segments.stream()
                 .sorted(Comparator.comparingLong(segment -> priorities[segment.ord]))
                 .toList();
+    }
+
+    /** Returns false if neither the hits nor the count need {@code segment}, which saves looking up the query's terms in it. */
+    public boolean needsSegment(LeafReaderContext segment) throws IOException {
+        // The rank of a keyword needs a lookup itself.
+        if (column.isBinary() || !counter.isLimitExceeded()) {
+            return true;
+        }
+        column.openSegment(segment);
+        topHits.updateRankLimits();
+        ValueBlock values =
+                ValueBlock.ofSegment(column.getSkipper(), segment.reader().maxDoc());
+        return values.hasMissingValues() || topHits.isCompetitive(values.minimum(), values.maximum());
     }
 
     /** Also counts the matches, unless their number is already known. */

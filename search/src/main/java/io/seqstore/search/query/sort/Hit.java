@@ -2,7 +2,7 @@ package io.seqstore.search.query.sort;
 
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
-import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.value.TypedValue;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,7 +1,7 @@
 package io.seqstore.search.query.sort;
 
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.TypedValue;
 import java.io.IOException;
 
 /** Compares the documents of a batch with one hit by their ranks, so that losers need no {@link Hit}. Not thread-safe. */

@@ -1,6 +1,6 @@
 package io.seqstore.search.query.sort;
 
-import io.seqstore.search.query.TypedValue;
+import io.seqstore.search.value.TypedValue;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;

@@ -4,7 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
-import io.seqstore.search.query.JsonFields;
+import io.seqstore.search.json.JsonFields;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -18,18 +18,19 @@ import org.jspecify.annotations.Nullable;
  */
 public record HitOrder(List<SortKey> keys, boolean collapses) implements Comparator<Hit> {
     private static final int MAX_KEY_COUNT = 16;
+    private static final HitOrder BY_RELEVANCE = parse(TextNode.valueOf(SortKey.SCORE));
 
     public static HitOrder parse(@Nullable JsonNode definition) {
         List<SortKey> keys = new ArrayList<>();
         visitKeys(definition, (name, options) -> keys.add(SortKey.parse(name, options)));
         if (keys.isEmpty()) {
-            return parse(TextNode.valueOf(SortKey.SCORE));
+            return BY_RELEVANCE;
         }
         if (keys.size() > MAX_KEY_COUNT) {
             throw JsonFields.createError(
                     "[sort] has [" + keys.size() + "] keys, which exceeds the limit of [" + MAX_KEY_COUNT + "]");
         }
-        return new HitOrder(keys, false);
+        return new HitOrder(List.copyOf(keys), false);
     }
 
     public HitOrder withCollapseField(String field) {

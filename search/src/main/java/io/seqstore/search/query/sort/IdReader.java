@@ -1,11 +1,11 @@
 package io.seqstore.search.query.sort;
 
 import io.seqstore.search.fetch.StoredDocument;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.QueryContext;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,7 +21,7 @@ final class IdReader {
     private static final int MAX_WINDOW_SIZE = 256;
 
     private final QueryContext context;
-    private final Column seqNos;
+    private final ValueColumn seqNos;
     private final Function<long[], List<StoredDocument>> documentLoader;
     private List<BytesRef> window = List.of();
     private int windowStart;
@@ -30,7 +30,7 @@ final class IdReader {
 
     IdReader(QueryContext context, Function<long[], List<StoredDocument>> documentLoader) {
         this.context = context;
-        this.seqNos = new Column(ValueSource.resolve(context, "_seq_no", ValueType.LONG));
+        this.seqNos = new ValueColumn(ValueSource.resolve(context, "_seq_no", ValueType.LONG));
         this.documentLoader = documentLoader;
     }
 

@@ -2,8 +2,8 @@ package io.seqstore.search.query.sort;
 
 import static java.util.Objects.requireNonNull;
 
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.SegmentMatches;
+import io.seqstore.search.value.DocumentBatch;
 import java.io.IOException;
 import org.apache.lucene.search.LeafCollector;
 import org.apache.lucene.search.Scorable;

@@ -3,13 +3,13 @@ package io.seqstore.search.query.sort;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.fetch.StoredDocument;
-import io.seqstore.search.query.Column;
-import io.seqstore.search.query.DocumentBatch;
 import io.seqstore.search.query.QueryContext;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueFormat;
-import io.seqstore.search.query.ValueSource;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.DocumentBatch;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueColumn;
+import io.seqstore.search.value.ValueFormat;
+import io.seqstore.search.value.ValueSource;
+import io.seqstore.search.value.ValueType;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -34,7 +34,7 @@ final class SortColumn {
     private final boolean[] hasValue = new boolean[DocumentBatch.CAPACITY];
     private final ValueType type;
 
-    private final Column column;
+    private final ValueColumn column;
 
     /** If the column has rounded values, the one that each document's rank stands for; null for a sum or mean. */
     private final @Nullable TypedValue[] exactValues;
@@ -74,7 +74,8 @@ final class SortColumn {
                 assumeSortType();
             }
         });
-        this.column = key.numericType() == null ? Column.ofExactValues(checkedSource) : new Column(checkedSource);
+        this.column =
+                key.numericType() == null ? ValueColumn.ofExactValues(checkedSource) : new ValueColumn(checkedSource);
         this.exactValues = new TypedValue[column.hasRoundedValues() ? DocumentBatch.CAPACITY : 0];
         this.hasStoredValues = !key.isScore() && !field.equals("_index") && ids == null;
         this.missingValue =

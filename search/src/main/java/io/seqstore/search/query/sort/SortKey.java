@@ -2,12 +2,12 @@ package io.seqstore.search.query.sort;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.search.index.SearchField;
-import io.seqstore.search.mapping.FieldCatalog;
-import io.seqstore.search.query.FieldFormat;
-import io.seqstore.search.query.FieldTypes;
-import io.seqstore.search.query.JsonFields;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.json.JsonFields;
+import io.seqstore.search.mapping.MappedFields;
+import io.seqstore.search.value.FieldFormat;
+import io.seqstore.search.value.FieldTypes;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueType;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -61,7 +61,7 @@ public record SortKey(
     }
 
     private static ValueType parseType(String typeName) {
-        return FieldFormat.ofField(new SearchField(FieldCatalog.createField("sort", typeName)))
+        return FieldFormat.ofField(new SearchField(MappedFields.createField("sort", typeName)))
                 .type();
     }
 

@@ -3,9 +3,8 @@ package io.seqstore.search.query.sort;
 import static java.util.Objects.requireNonNull;
 
 import com.carrotsearch.hppc.IntArrayList;
-import com.carrotsearch.hppc.sorting.IndirectSort;
-import io.seqstore.search.query.DocumentBatch;
-import io.seqstore.search.query.SearchTask;
+import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.DocumentBatch;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -18,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 public final class TopHits {
     /** Pending hits are merged once they are this fraction of the capacity, which bounds the comparisons per hit. */
     private static final int MERGE_DIVISOR = 8;
+
+    private static final int POSITION_BITS = Integer.numberOfTrailingZeros(DocumentBatch.CAPACITY);
 
     final BatchHits batchHits;
     final SortColumn[] columns;
@@ -60,6 +61,11 @@ public final class TopHits {
 
     void openSegment(LeafReaderContext segment) throws IOException {
         batchHits.openSegment(segment);
+        updateRankLimits();
+    }
+
+    /** Call after the first key has opened a segment. */
+    void updateRankLimits() throws IOException {
         limitRanks(after, columns[0].key.descending());
         limitRanks(bottom, !columns[0].key.descending());
     }
@@ -133,13 +139,31 @@ public final class TopHits {
     /** Ranks sort far faster than hits. The best documents then exclude the others, and their hits are nearly in order. */
     private void offerCandidates(DocumentBatch batch, float @Nullable [] scores) throws IOException {
         long[] ranks = columns[0].ranks;
-        int sign = columns[0].key.descending() ? -1 : 1;
-        for (int position : IndirectSort.mergesort(
-                candidatePositions.toArray(), (left, right) -> sign * Long.compare(ranks[left], ranks[right]))) {
+        for (long candidate : sortCandidates(ranks)) {
+            int position = (int) candidate & (DocumentBatch.CAPACITY - 1);
             if (isCompetitive(ranks[position], ranks[position]) && isWithinBounds(batch, position)) {
                 offerDocument(batch, position, scores);
             }
         }
+    }
+
+    /** Returns the positions in the low bits, best first. Ranks that span over 53 bits lose their lowest ones, which costs only time. */
+    private long[] sortCandidates(long[] ranks) {
+        long[] keys = new long[candidatePositions.size()];
+        long inversionMask = columns[0].key.descending() ? -1 : 0;
+        long minimum = Long.MAX_VALUE;
+        long maximum = Long.MIN_VALUE;
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = ranks[candidatePositions.buffer[index]] ^ inversionMask;
+            minimum = Math.min(minimum, keys[index]);
+            maximum = Math.max(maximum, keys[index]);
+        }
+        int shift = Math.max(0, POSITION_BITS + 1 - Long.numberOfLeadingZeros(maximum - minimum));
+        for (int index = 0; index < keys.length; index++) {
+            keys[index] = (((keys[index] - minimum) >>> shift) << POSITION_BITS) | candidatePositions.buffer[index];
+        }
+        Arrays.sort(keys);
+        return keys;
     }
 
     private boolean isWithinBounds(DocumentBatch batch, int position) throws IOException {

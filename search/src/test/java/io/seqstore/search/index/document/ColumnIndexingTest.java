@@ -16,7 +16,7 @@ import io.seqstore.search.index.build.CollectedField;
 import io.seqstore.search.index.build.SegmentBuilder;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
-import io.seqstore.search.mapping.FieldCatalog;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,7 +72,7 @@ final class ColumnIndexingTest {
     private static Map<String, NavigableSet<String>> compareFields(
             String mappingJson, List<String> sources, Random random) {
         Mapping mapping = Mapping.parse(mappingJson);
-        FieldCatalog catalog = new FieldCatalog(mapping, DynamicFields.EMPTY, random.nextInt(4) == 0 ? 3 : 1000);
+        MappedFields catalog = new MappedFields(mapping, DynamicFields.EMPTY, random.nextInt(4) == 0 ? 3 : 1000);
         boolean proposing = random.nextInt(8) > 0;
         int skippedPercent = random.nextInt(4) == 0 ? 5 : 0;
         TypeSelector expectedTypes = new TypeSelector(new DynamicFieldsBuilder(catalog), proposing);
@@ -81,7 +81,7 @@ final class ColumnIndexingTest {
                 SegmentBuilder actual = SegmentBuilder.createReadable(1L << 30)) {
             PathResolver resolver = new PathResolver(mapping, expectedTypes, expected);
             DocumentParser reference = new DocumentParser(resolver);
-            LongConsumer seqNos = expected.getLongConsumer(FieldCatalog.SEQ_NO);
+            LongConsumer seqNos = expected.getLongConsumer(MappedFields.SEQ_NO);
             OperationParser parser = new OperationParser(_ -> mapping, actualTypes, actual, _ -> {});
             for (Batch batch : createBatches(sources, random)) {
                 for (int index = 0; index < batch.getOperationCount(); index++) {

@@ -12,11 +12,11 @@ import io.seqstore.search.index.MemoryOperationSource;
 import io.seqstore.search.index.OperationCursor;
 import io.seqstore.search.mapping.DateFormat;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
-import io.seqstore.search.mapping.FieldCatalog;
 import io.seqstore.search.mapping.FieldKind;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.IpAddresses;
 import io.seqstore.search.mapping.KeyedFields;
+import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.time.Instant;
@@ -37,7 +37,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 class OperationParserTest {
     private static final List<FieldMapping> KEYED_FIELDS =
-            List.of(FieldCatalog.createField("a.b.c", "keyword"), FieldCatalog.createField("f99999", "long"));
+            List.of(MappedFields.createField("a.b.c", "keyword"), MappedFields.createField("f99999", "long"));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
@@ -152,7 +152,7 @@ class OperationParserTest {
         for (int remaining = 100_000; remaining > 0; remaining--) {
             String text = (random.nextLong() >> random.nextInt(20, 64)) + "."
                     + (random.nextLong() >>> random.nextInt(20, 64));
-            assertThat(Digits.parseDouble(JsonScalar.ofString(text))).isEqualTo(Double.parseDouble(text));
+            assertThat(DecimalDigits.parseDouble(JsonScalar.ofString(text))).isEqualTo(Double.parseDouble(text));
         }
     }
 

@@ -10,7 +10,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Random mappings, and runs of documents with one shape, whose paths collide and whose values sometimes change their type. */
-final class RandomShapes {
+public final class RandomShapes {
     private static final List<String> NAMES = List.of(
             "a", "b", "c", "d", "e", "f", "g", "h", "a.b", "a.keyword", "b.c", "\\u0061", "", "_id", "@timestamp");
 
@@ -25,6 +25,7 @@ final class RandomShapes {
             "{'type':'text','analyzer':'english','fields':{'n':{'type':'long'},'k':{'type':'keyword'}}}",
             "{'type':'text','copy_to':'g','position_increment_gap':3}",
             "{'type':'long'}",
+            "{'type':'long','fields':{'k':{'type':'keyword','ignore_above':6},'t':{'type':'text'}}}",
             "{'type':'long','coerce':false,'null_value':5}",
             "{'type':'byte'}",
             "{'type':'unsigned_long'}",
@@ -47,6 +48,7 @@ final class RandomShapes {
             "",
             "{'t':{'match_mapping_type':'string','mapping':{'type':'keyword','ignore_above':30}}}",
             "{'t':{'match':'c','mapping':{'type':'flattened'}}}",
+            "{'t':{'match_mapping_type':'long','mapping':{'type':'long','fields':{'k':{'type':'keyword'},'t':{'type':'text'}}}}}",
             "{'t':{'match':'d','match_mapping_type':'object','mapping':{'enabled':false}}}",
             "{'t':{'match':'b','mapping':{'type':'keyword','null_value':'none'}}}",
             "{'t':{'match':'e','mapping':{'type':'text','copy_to':'f'}}}");
@@ -78,7 +80,7 @@ final class RandomShapes {
     private final int meanRunLength;
     private Supplier<String> shape;
 
-    RandomShapes(Random random) {
+    public RandomShapes(Random random) {
         this.random = random;
         oddValuePercent = choose(List.of(0, 0, 1, 10));
         meanRunLength = choose(List.of(1, 8, 200));
@@ -86,7 +88,7 @@ final class RandomShapes {
         shape = shapes.getFirst();
     }
 
-    String createMapping() {
+    public String createMapping() {
         String properties = NAMES.stream()
                 .filter(name -> name.length() == 1 && random.nextBoolean())
                 .map(name -> "'" + name + "':" + (name.compareTo("g") >= 0 ? "{'type':'text'}" : choose(DEFINITIONS)))
@@ -96,7 +98,7 @@ final class RandomShapes {
                 .replace('\'', '"');
     }
 
-    String createDocument() {
+    public String createDocument() {
         shape = random.nextInt(meanRunLength) == 0 ? choose(shapes) : shape;
         return random.nextInt(100) < oddValuePercent ? createObject(0).get() : shape.get();
     }

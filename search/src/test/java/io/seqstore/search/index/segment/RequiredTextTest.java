@@ -2,7 +2,7 @@ package io.seqstore.search.index.segment;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.seqstore.search.query.TermPatterns;
+import io.seqstore.search.query.field.TermPatterns;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;

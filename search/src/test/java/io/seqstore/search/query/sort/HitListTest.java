@@ -3,8 +3,8 @@ package io.seqstore.search.query.sort;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.Json;
-import io.seqstore.search.query.TypedValue;
-import io.seqstore.search.query.ValueType;
+import io.seqstore.search.value.TypedValue;
+import io.seqstore.search.value.ValueType;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;

@@ -1,0 +1,2 @@
+/** The names of indices, aliases and data streams, and the resolution of index expressions. */
+package io.seqstore.node.catalog.name;

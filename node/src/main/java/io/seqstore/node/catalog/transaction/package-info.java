@@ -1,0 +1,2 @@
+/** Reads current metadata, and commits serializable changes to it. */
+package io.seqstore.node.catalog.transaction;

@@ -1,0 +1,2 @@
+/** Thread pools and future combinators that the other packages share. */
+package io.seqstore.node.concurrent;

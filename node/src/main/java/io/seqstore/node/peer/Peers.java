@@ -1,0 +1,163 @@
+package io.seqstore.node.peer;
+
+import io.seqstore.common.NodeAddress;
+import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.wire.WireReader;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.peer.RequestRelay.Header;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
+import io.seqstore.transport.Transport;
+import io.seqstore.transport.TransportException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The current metadata, and messaging by node name, through a relay if {@link SilenceMonitor} has set one. Thread-safe. */
+public final class Peers {
+    private final String localNodeName;
+    private final Transport transport;
+    private final Supplier<ClusterMetadata> metadataSupplier;
+    private final Set<String> silentNodes = ConcurrentHashMap.newKeySet();
+    private final Map<String, String> relaysByNode = new ConcurrentHashMap<>();
+
+    public Peers(String localNodeName, Transport transport, Supplier<ClusterMetadata> metadataSupplier) {
+        this.localNodeName = localNodeName;
+        this.transport = transport;
+        this.metadataSupplier = metadataSupplier;
+        transport.setMetadataSupplier(metadataSupplier);
+    }
+
+    public String getLocalNodeName() {
+        return localNodeName;
+    }
+
+    public ClusterMetadata getMetadata() {
+        return metadataSupplier.get();
+    }
+
+    public Transport getTransport() {
+        return transport;
+    }
+
+    public boolean isReachable(String nodeName) {
+        NodeMetadata node = getMetadata().findNode(nodeName);
+        return node != null && node.isReachable();
+    }
+
+    /** Returns whether the node has stopped answering this one, although the controllers reach it. */
+    public boolean isSilent(String nodeName) {
+        return silentNodes.contains(nodeName);
+    }
+
+    /** Registers a handler that answers each request with the outcome of a future. */
+    public void registerHandler(int messageType, Function<WireReader, CompletableFuture<WireWriter>> handler) {
+        transport.registerHandler(
+                messageType, message -> message.respondWhenComplete(handler.apply(message.getPayload())));
+    }
+
+    /** The messages of the DATA lane are those of replication, which needs the direct link. */
+    public void sendMessage(String nodeName, Lane lane, int messageType, WireWriter payload) {
+        String relayNode = lane == Lane.SEARCH ? findRelay(nodeName, lane) : null;
+        NodeMetadata node = getMetadata().findNode(relayNode == null ? nodeName : relayNode);
+        if (node != null && relayNode == null) {
+            transport.send(node.getAddress(), lane, messageType, payload);
+        } else if (node != null) {
+            transport.send(
+                    node.getAddress(),
+                    lane,
+                    MessageTypes.RELAY,
+                    Header.ofMessage(nodeName, lane, messageType).wrapPayload(payload));
+        }
+    }
+
+    /** See {@link Transport#sendReply}. It is never relayed. */
+    public void sendReply(String nodeName, Lane lane, int messageType, WireWriter payload) {
+        NodeMetadata node = getMetadata().findNode(nodeName);
+        if (node != null) {
+            transport.sendReply(node.getAddress(), lane, messageType, payload);
+        }
+    }
+
+    public CompletableFuture<WireReader> sendRequest(
+            String nodeName, Lane lane, int messageType, WireWriter payload, Duration timeout) {
+        String relayNode = findRelay(nodeName, lane);
+        if (relayNode == null) {
+            return sendDirectRequest(nodeName, lane, messageType, payload, timeout);
+        }
+        WireWriter relayed =
+                Header.ofRequest(nodeName, lane, messageType, timeout).wrapPayload(payload);
+        return RequestRelay.unwrapResponse(sendDirectRequest(relayNode, lane, MessageTypes.RELAY, relayed, timeout));
+    }
+
+    /** See {@link Transport#requestWithLowPriority}. */
+    public CompletableFuture<WireReader> sendRequestWithLowPriority(
+            String nodeName,
+            Lane lane,
+            int messageType,
+            Supplier<WireWriter> encoder,
+            Duration maxQueueTime,
+            Duration timeout) {
+        String relayNode = findRelay(nodeName, lane);
+        if (relayNode == null) {
+            return callNode(
+                    nodeName,
+                    address -> transport.requestWithLowPriority(
+                            address, lane, messageType, encoder, maxQueueTime, timeout));
+        }
+        // Each of the two send queues gets half of the time.
+        Duration queueTime = maxQueueTime.dividedBy(2);
+        var header =
+                new Header(RequestRelay.Kind.LOW_PRIORITY_REQUEST, nodeName, lane, messageType, queueTime, timeout);
+        return RequestRelay.unwrapResponse(callNode(
+                relayNode,
+                address -> transport.requestWithLowPriority(
+                        address,
+                        lane,
+                        MessageTypes.RELAY,
+                        () -> header.wrapPayload(encoder.get()),
+                        queueTime,
+                        timeout)));
+    }
+
+    CompletableFuture<WireReader> sendDirectRequest(
+            String nodeName, Lane lane, int messageType, WireWriter payload, Duration timeout) {
+        return callNode(nodeName, address -> transport.request(address, lane, messageType, payload, timeout));
+    }
+
+    /** Returns the result of {@code request}, or a failure if the node has no address. */
+    CompletableFuture<WireReader> callNode(
+            String nodeName, Function<NodeAddress, CompletableFuture<WireReader>> request) {
+        NodeMetadata node = getMetadata().findNode(nodeName);
+        return node == null
+                ? CompletableFuture.failedFuture(TransportException.ofUndelivered(
+                        StoreException.ofUnavailableShard("node [" + nodeName + "] is not registered")))
+                : request.apply(node.getAddress());
+    }
+
+    void markSilent(String nodeName) {
+        silentNodes.add(nodeName);
+    }
+
+    /** Returns whether the relay has changed. */
+    boolean setRelay(String nodeName, String relayNode) {
+        return !relayNode.equals(relaysByNode.put(nodeName, relayNode));
+    }
+
+    void clearSilence(String nodeName) {
+        relaysByNode.remove(nodeName);
+        silentNodes.remove(nodeName);
+    }
+
+    private @Nullable String findRelay(String nodeName, Lane lane) {
+        String relayNode = relaysByNode.get(nodeName);
+        return relayNode != null && RequestRelay.LANES.contains(lane) ? relayNode : null;
+    }
+}

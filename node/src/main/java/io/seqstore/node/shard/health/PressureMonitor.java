@@ -1,0 +1,204 @@
+package io.seqstore.node.shard.health;
+
+import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.peer.Peers;
+import io.seqstore.node.shard.ShardLoop;
+import io.seqstore.replication.health.HealthPolicy;
+import io.seqstore.replication.health.NodeLoad;
+import io.seqstore.transport.Lane;
+import io.seqstore.transport.MessageTypes;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.DoubleSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link NodePressure} of this node and of its replication peers. Peers report theirs in every replication frame.
+ * Since pressure can stop that traffic, a peer under pressure is also polled. Thread-safe.
+ */
+public final class PressureMonitor {
+    private static final Duration POLL_TIMEOUT = Duration.ofMillis(HealthPolicy.PING_TIMEOUT_MILLIS);
+    private static final long POLL_INTERVAL_MILLIS = 250;
+
+    private final Peers peers;
+    private final AtomicBoolean pollScheduled = new AtomicBoolean();
+
+    private final Map<String, NodePressure> peerPressures = new ConcurrentHashMap<>();
+    private final Map<String, CompletableFuture<Long>> lastPollsByNode = new ConcurrentHashMap<>();
+    private volatile DoubleSupplier backlogRatio = () -> 0;
+    private volatile @Nullable String floodStageReason;
+    private volatile NodeLoad localLoad = NodeLoad.NONE;
+
+    public PressureMonitor(Peers peers) {
+        this.peers = peers;
+
+        peers.getTransport()
+                .registerHandler(
+                        MessageTypes.PRESSURE,
+                        message -> message.respond(getLocalPressure().writeTo(new WireWriter())));
+    }
+
+    /** Returns the highest pressure among this node and the nodes of the shard's in-sync copies. */
+    public NodePressure getShardPressure(ShardId shardId) {
+        NodePressure pressure = getLocalPressure();
+        ShardMetadata shard =
+                peerPressures.isEmpty() ? null : peers.getMetadata().findShard(shardId);
+        if (shard != null) {
+            for (InSyncCopy copy : shard.inSyncCopies()) {
+                pressure = pressure.combineWith(peerPressures.getOrDefault(copy.nodeName(), NodePressure.NONE));
+            }
+        }
+        return pressure;
+    }
+
+    /**
+     * Why a shard takes no write now.
+     *
+     * @param temporary the copies at the flood stage are about to leave the in-sync set, or the controller has not published their state yet, so that health is not red yet
+     */
+    public record FloodStageBlock(String reason, boolean temporary) {}
+
+    /** Returns null unless a disk at the flood stage is in the shard's in-sync set, or keeps that set below its minimum. */
+    public @Nullable FloodStageBlock findFloodStageBlock(ShardId shardId) {
+        ClusterMetadata metadata = peers.getMetadata();
+        ShardMetadata shard = metadata.findShard(shardId);
+        // Before its first term a shard has no in-sync set. A write that overtook that metadata is retried.
+        if (shard == null || shard.primaryTerm() == 0) {
+            return null;
+        }
+        String reason = null;
+        int remainingCount = 0;
+        boolean published = true;
+        for (InSyncCopy copy : shard.inSyncCopies()) {
+            String copyReason = findFloodStageReason(copy.nodeName());
+            reason = copyReason == null ? reason : copyReason;
+            remainingCount += copyReason == null ? 1 : 0;
+            published &= copyReason == null || metadata.getNode(copy.nodeName()).isAtFloodStage();
+        }
+        boolean minimumRemains = remainingCount
+                >= metadata.getIndex(shardId.indexId()).settings().getMinInSyncCopies();
+        if (reason == null && !minimumRemains) {
+            for (AssignedCopy copy : shard.assignedCopies()) {
+                NodeMetadata node = metadata.getNode(copy.nodeName());
+                if (node.isLive() && node.isAtFloodStage()) {
+                    reason = getLocalOrPolledReason(node.name());
+                }
+            }
+        }
+        return reason == null ? null : new FloodStageBlock(reason, minimumRemains || !published);
+    }
+
+    /** A peer without a session sends no frame, so it gets a provisional entry, which has it polled. */
+    private String getLocalOrPolledReason(String nodeName) {
+        String reason = findFloodStageReason(nodeName);
+        if (reason == null) {
+            reason = "the disk of node [" + nodeName + "] is at its flood-stage watermark";
+            if (!nodeName.equals(peers.getLocalNodeName())) {
+                recordPeerPressure(nodeName, new NodePressure(0, reason, NodeLoad.NONE));
+            }
+        }
+        return reason;
+    }
+
+    private @Nullable String findFloodStageReason(String nodeName) {
+        return nodeName.equals(peers.getLocalNodeName())
+                ? floodStageReason
+                : peerPressures.getOrDefault(nodeName, NodePressure.NONE).floodStageReason();
+    }
+
+    /** Returns whether the link to one of the shard's in-sync copies is saturated. */
+    public boolean hasSaturatedLink(ShardId shardId) {
+        ClusterMetadata metadata = peers.getMetadata();
+        ShardMetadata shard = metadata.findShard(shardId);
+        if (shard != null) {
+            for (InSyncCopy copy : shard.inSyncCopies()) {
+                if (peers.getTransport()
+                        .isSaturated(metadata.getNode(copy.nodeName()).getAddress(), Lane.DATA)) {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    public boolean isAtFloodStage() {
+        return floodStageReason != null;
+    }
+
+    public NodePressure getLocalPressure() {
+        return new NodePressure((int) (100 * backlogRatio.getAsDouble()), floodStageReason, localLoad);
+    }
+
+    /** See {@link io.seqstore.node.shard.DerivedIndices#getBacklogRatio}. */
+    public void setBacklogSource(DoubleSupplier source) {
+        backlogRatio = source;
+    }
+
+    void setFloodStageReason(@Nullable String reason) {
+        floodStageReason = reason;
+    }
+
+    void setLocalLoad(NodeLoad load) {
+        localLoad = load;
+    }
+
+    public void recordPeerPressure(String nodeName, NodePressure pressure) {
+        if (pressure.isElevated()) {
+            peerPressures.put(nodeName, pressure);
+            schedulePoll();
+        } else if (!peerPressures.isEmpty()) {
+            peerPressures.remove(nodeName);
+        }
+    }
+
+    /** Polls repeat only while some peer is under pressure. */
+    private void schedulePoll() {
+        if (!peerPressures.isEmpty() && pollScheduled.compareAndSet(false, true)) {
+            CompletableFuture.delayedExecutor(POLL_INTERVAL_MILLIS, TimeUnit.MILLISECONDS, Runnable::run)
+                    .execute(this::pollPeers);
+        }
+    }
+
+    private void pollPeers() {
+        pollScheduled.set(false);
+        schedulePoll();
+        peerPressures.keySet().forEach(this::pollPeer);
+    }
+
+    /**
+     * Completes with the round trip in milliseconds. Callers share a pending poll, because a link that delivers in bursts would answer
+     * a second one together with the first, and so appear fast.
+     */
+    CompletableFuture<Long> pollPeer(String nodeName) {
+        return lastPollsByNode.compute(
+                nodeName, (_, poll) -> poll == null || poll.isDone() ? sendPoll(nodeName) : poll);
+    }
+
+    /** Uses the CONTROL lane, which has its own connection and thread, so the round trip includes no queueing of writes. */
+    private CompletableFuture<Long> sendPoll(String nodeName) {
+        long sendMillis = ShardLoop.getMonotonicMillis();
+        return peers.sendRequest(nodeName, Lane.CONTROL, MessageTypes.PRESSURE, new WireWriter(0), POLL_TIMEOUT)
+                .thenApply(NodePressure::readFrom)
+                .whenComplete((pressure, failure) ->
+                        recordPeerPressure(nodeName, failure == null ? pressure : NodePressure.NONE))
+                .thenApply(_ -> ShardLoop.getMonotonicMillis() - sendMillis);
+    }
+
+    /** Returns the load of each peer under pressure. */
+    Map<String, NodeLoad> getPeerLoads() {
+        Map<String, NodeLoad> loads = new HashMap<>();
+        peerPressures.forEach((nodeName, pressure) -> loads.put(nodeName, pressure.load()));
+        return loads;
+    }
+}

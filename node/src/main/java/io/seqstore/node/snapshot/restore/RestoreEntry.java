@@ -1,0 +1,45 @@
+package io.seqstore.node.snapshot.restore;
+
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeMetadata;
+import io.seqstore.node.catalog.transaction.EntryType;
+import io.seqstore.node.snapshot.RepositoryNodes;
+import java.util.List;
+
+/**
+ * The metadata entry of an unfinished restore, and the decisions about resuming it, without I/O.
+ *
+ * @param isCreating true until all indices exist. After that, an absent index is one that a user has deleted.
+ */
+record RestoreEntry(RestoreRequest request, String coordinatorName, boolean isCreating) {
+    /** By a random id. It needs no feature level: release 0.3.0 stores it, and leaves the repetition to the user. */
+    static final EntryType<RestoreEntry> ENTRIES = new EntryType<>("restore_request", RestoreEntry.class);
+
+    /** The live data node with the lowest name replaces a coordinator that is absent or has been rolled back. */
+    boolean isAssignedTo(ClusterMetadata metadata, String nodeName) {
+        NodeMetadata coordinator = metadata.findNode(coordinatorName);
+        if (coordinator != null
+                && coordinator.isReachable()
+                && RepositoryNodes.isSupportedByRelease(metadata, coordinator)) {
+            return coordinatorName.equals(nodeName);
+        }
+        return RepositoryNodes.isLowestDataNode(metadata, nodeName);
+    }
+
+    /** Makes {@code nodeName} the coordinator, or removes the entry if its snapshot has no incomplete index. */
+    static List<MetadataChange> planAdoption(ClusterMetadata metadata, String id, String nodeName) {
+        RestoreEntry entry = ENTRIES.findValue(metadata, id);
+        if (entry == null) {
+            return List.of();
+        }
+        RestoreEntry adopted = RestorePlan.listRestoredUuids(metadata).contains(entry.request.snapshotUuid())
+                ? new RestoreEntry(entry.request, nodeName, entry.isCreating)
+                : null;
+        return entry.equals(adopted) ? List.of() : List.of(ENTRIES.createChange(metadata, id, adopted));
+    }
+
+    static List<MetadataChange> planRemoval(ClusterMetadata metadata, String id) {
+        return ENTRIES.findValue(metadata, id) == null ? List.of() : List.of(ENTRIES.createChange(metadata, id, null));
+    }
+}

@@ -1,0 +1,194 @@
+package io.seqstore.node.snapshot.restore;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.seqstore.common.Endpoint;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeDescriptor;
+import io.seqstore.controller.state.Command;
+import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
+import io.seqstore.node.catalog.lifecycle.ModelCatalog;
+import io.seqstore.node.catalog.name.AliasOptions;
+import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.node.snapshot.Snapshot;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** The decisions of a restore, on the controller's state machine. */
+class RestorePlanTest {
+    private static final String STREAM = "logs-a-default";
+    private static final String RESTORE_ID = "id";
+
+    private final ModelCatalog source = new ModelCatalog();
+    private final ModelCatalog target = new ModelCatalog();
+
+    @Test
+    void createsLargeRestoresInSeveralTransactions() {
+        RestorePlan plan = createPlan(describeIndices("a", "b", "c"), IndexRenaming.NONE);
+
+        assertThat(Stream.generate(() -> commitStep(plan, 1)).limit(3).toList()).containsExactly(false, false, true);
+
+        assertThat(target.getMetadata().getIndices()).hasSize(3).allMatch(plan::isIncomplete);
+        assertThat(listMembers("alias")).containsExactly("a", "b", "c");
+    }
+
+    @Test
+    void repetitionAcceptsItsCompleteIndicesUntilTheLastCompletes() {
+        RestorePlan plan = createPlan(describeIndices("a", "b"), IndexRenaming.NONE);
+        commitStep(plan, Long.MAX_VALUE);
+        completeIndex(plan, "a");
+
+        assertThat(commitStep(plan, Long.MAX_VALUE)).isTrue();
+        assertThat(plan.isIncomplete(target.getMetadata().getIndex("a"))).isFalse();
+
+        completeIndex(plan, "b");
+        assertThat(RestorePlan.listRestoredUuids(target.getMetadata())).isEmpty();
+        assertThatThrownBy(() -> commitStep(plan, Long.MAX_VALUE)).hasMessageContaining("[a] already exists");
+    }
+
+    @Test
+    void refusesTheNameOfAnotherIndex() {
+        target.commitPlan(null, planner -> planner.createIndex("b", IndexDefinition.EMPTY, _ -> true));
+        RestorePlan plan = createPlan(describeIndices("a", "b"), IndexRenaming.NONE);
+
+        assertThatThrownBy(() -> commitStep(plan, Long.MAX_VALUE)).hasMessageContaining("[b] already exists");
+        assertThat(target.getMetadata().findIndex("a")).isNull();
+    }
+
+    @Test
+    void renamedIndexJoinsNoAlias() {
+        commitStep(createPlan(describeIndices("a", "b"), new IndexRenaming("a", "copy")), Long.MAX_VALUE);
+
+        assertThat(target.getMetadata().findIndex("copy")).isNotNull();
+        assertThat(listMembers("alias")).containsExactly("b");
+    }
+
+    @Test
+    void liveDataStreamKeepsItsWriteIndex() {
+        target.commitPlan(null, planner -> planner.createDataStream(STREAM));
+        String writeIndexName = listMembers(STREAM).getFirst();
+        String restoredName = writeIndexName.replace("-000001", "-000002");
+        Snapshot snapshot = createSnapshot(
+                List.of(describeIndex(restoredName, target.getMetadata().getIndex(writeIndexName))),
+                Map.of(STREAM, new IndexGroup(true, List.of(new IndexGroup.Member(restoredName, null, null)))));
+
+        commitStep(createPlan(snapshot, IndexRenaming.NONE), Long.MAX_VALUE);
+
+        assertThat(listMembers(STREAM)).containsExactly(restoredName, writeIndexName);
+        assertThat(target.getMetadata().getIndex(restoredName).settings().get(LifecyclePolicy.ROLLOVER_DATE))
+                .isPositive();
+    }
+
+    @Test
+    void anotherNodeAdoptsTheRestoreOfAnAbsentCoordinatorUntilItsIndicesAreComplete() {
+        Snapshot snapshot = describeIndices("a");
+        RestorePlan plan = createPlan(snapshot, IndexRenaming.NONE);
+        commitStep(plan, Long.MAX_VALUE);
+        RestoreEntry entry = new RestoreEntry(createRequest(snapshot, IndexRenaming.NONE), "absent", false);
+        commitChanges(List.of(RestoreEntry.ENTRIES.createChange(target.getMetadata(), RESTORE_ID, entry)));
+        assertThat(entry.isAssignedTo(target.getMetadata(), "n")).isTrue();
+        assertThat(entry.isAssignedTo(target.getMetadata(), "absent")).isFalse();
+
+        commitChanges(RestoreEntry.planAdoption(target.getMetadata(), RESTORE_ID, "n"));
+        assertThat(RestoreEntry.ENTRIES.findValue(target.getMetadata(), RESTORE_ID))
+                .isEqualTo(new RestoreEntry(entry.request(), "n", false));
+        assertThat(RestoreEntry.planAdoption(target.getMetadata(), RESTORE_ID, "n"))
+                .isEmpty();
+
+        completeIndex(plan, "a");
+        commitChanges(RestoreEntry.planAdoption(target.getMetadata(), RESTORE_ID, "n"));
+        assertThat(RestoreEntry.ENTRIES.getValues(target.getMetadata())).isEmpty();
+    }
+
+    @Test
+    void reachableCoordinatorKeepsItsRestore() {
+        var endpoint = new Endpoint("z", 9300);
+        target.applyCommands(List.of(new Command.RegisterNode(
+                new NodeDescriptor("z", "r", "z", endpoint, endpoint, false, true), 0, 1, "disk-z", 0, 0)));
+        RestoreEntry entry = new RestoreEntry(createRequest(describeIndices("a"), IndexRenaming.NONE), "z", false);
+
+        assertThat(entry.isAssignedTo(target.getMetadata(), "z")).isTrue();
+        assertThat(entry.isAssignedTo(target.getMetadata(), "n")).isFalse();
+    }
+
+    /** Adds {@code indexNames}, which share an alias, to the source cluster. Returns a successful snapshot of all its indices. */
+    private Snapshot describeIndices(String... indexNames) {
+        for (String name : indexNames) {
+            source.commitPlan(null, planner -> {
+                planner.createIndex(name, IndexDefinition.EMPTY, _ -> true);
+                planner.addAlias("alias", name, new AliasOptions(null, null));
+            });
+        }
+        return createSnapshot(
+                source.getMetadata().getIndices().stream()
+                        .map(index -> describeIndex(index.name(), index))
+                        .toList(),
+                IndexGroup.ENTRIES.getValues(source.getMetadata()));
+    }
+
+    private static Snapshot.Index describeIndex(String name, IndexMetadata index) {
+        return new Snapshot.Index(
+                name, index.indexId(), index.settings().getValues(), index.getMappingJson(), List.of(), List.of());
+    }
+
+    private static Snapshot createSnapshot(List<Snapshot.Index> indices, Map<String, IndexGroup> groups) {
+        return new Snapshot(
+                "snapshot",
+                "uuid",
+                "cluster",
+                0,
+                new Snapshot.Outcome(Snapshot.State.SUCCESS, 0, 0, null),
+                indices,
+                groups,
+                Map.of(),
+                /* hasMappingHistory= */ true,
+                null);
+    }
+
+    private static RestoreRequest createRequest(Snapshot snapshot, IndexRenaming renaming) {
+        List<Integer> indexNumbers =
+                IntStream.range(0, snapshot.indices().size()).boxed().toList();
+        return new RestoreRequest(
+                "repository",
+                snapshot.name(),
+                snapshot.uuid(),
+                indexNumbers,
+                renaming,
+                /* includeAliases= */ true,
+                null,
+                null);
+    }
+
+    private static RestorePlan createPlan(Snapshot snapshot, IndexRenaming renaming) {
+        return createRequest(snapshot, renaming).createPlan(snapshot, /* includeGlobalState= */ false);
+    }
+
+    /** Returns whether all indices exist afterwards. */
+    private boolean commitStep(RestorePlan plan, long maxBytes) {
+        AtomicBoolean isComplete = new AtomicBoolean();
+        target.commitPlan(null, planner -> isComplete.set(plan.addChanges(planner, maxBytes)));
+        return isComplete.get();
+    }
+
+    private void completeIndex(RestorePlan plan, String name) {
+        commitChanges(plan.planCompletion(
+                target.getMetadata(),
+                plan.selectIndices().get(name),
+                target.getMetadata().getIndex(name)));
+    }
+
+    private void commitChanges(List<MetadataChange> changes) {
+        target.commitPlan(null, planner -> changes.forEach(planner::addChange));
+    }
+
+    private List<String> listMembers(String groupName) {
+        return IndexGroup.ENTRIES.findValue(target.getMetadata(), groupName).listIndexNames();
+    }
+}

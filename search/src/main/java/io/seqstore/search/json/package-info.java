@@ -1,0 +1,2 @@
+/** Strict reading of the JSON objects of a request. */
+package io.seqstore.search.json;

@@ -1,6 +1,0 @@
-package io.seqstore.search.query;
-
-/** A thread that runs one search at a time, and that its scheduler can pause in {@link SearchTask#checkActive}. */
-public interface PreemptibleThread {
-    void pauseIfPreempted(long nowNanos);
-}

@@ -4,7 +4,7 @@
   <parent>
     <groupId>io.seqstore</groupId>
     <artifactId>seqstore-parent</artifactId>
-    <version>0.4.0</version>
+    <version>0.5.0</version>
   </parent>
   <artifactId>seqstore-cli</artifactId>
   <description>The seqstore command and its distribution</description>

@@ -14,7 +14,10 @@ public record Release(String version, int minFeatureLevel, int maxFeatureLevel) 
     /** The feature level of every message, setting and disk format that release 0.3.0 cannot handle. */
     public static final int FEATURE_LEVEL_0_4_0 = 3;
 
-    public static final Release CURRENT = new Release("0.4.0", FEATURE_LEVEL_0_3_0, FEATURE_LEVEL_0_4_0);
+    /** The feature level of every message, setting and disk format that release 0.4.0 cannot handle. */
+    public static final int FEATURE_LEVEL_0_5_0 = 4;
+
+    public static final Release CURRENT = new Release("0.5.0", FEATURE_LEVEL_0_3_0, FEATURE_LEVEL_0_5_0);
 
     /** It predates feature levels, and runs with no other release. */
     public static final Release V0_1_0 = new Release("0.1.0", 0, 0);

@@ -47,14 +47,14 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
         history.prefetchValues(seqNos);
     }
 
-    /** Returns whether every operation of {@code range} is readable. A replica's checkpoint trails the primary's briefly. */
+    /** Returns whether every operation of {@code range} is stable. A replica's checkpoint trails the primary's briefly. */
     boolean waitForOperations(RangeRequest range) {
         for (int millis = 0;
                 millis < MAX_CHECKPOINT_DELAY_MILLIS && history.getStableCheckpoint() < range.lastSeqNo();
                 millis++) {
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1));
         }
-        return history.getStableCheckpoint() >= range.lastSeqNo() && history.getCompactedSeqNo() < range.firstSeqNo();
+        return history.getStableCheckpoint() >= range.lastSeqNo();
     }
 
     @Override
@@ -92,6 +92,11 @@ record HistorySource(History history, long indexId, Supplier<ClusterMetadata> me
                 consumer.accept(batch.getPreviousSeqNo(index));
             }
         }
+    }
+
+    @Override
+    public long getCompactedSeqNo() {
+        return history.getCompactedSeqNo();
     }
 
     @Override

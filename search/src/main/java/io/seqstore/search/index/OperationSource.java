@@ -25,6 +25,9 @@ public interface OperationSource extends SourceStore {
     /** Returns the sequence numbers of the versions of {@code ids} that are live at {@code maxSeqNo}, and possibly of deletes. */
     long[] findSeqNos(Collection<String> ids, long maxSeqNo);
 
+    /** Returns the sequence number above which every operation remains. Up to it, other copies may have kept other operations. */
+    long getCompactedSeqNo();
+
     /** Keeps the versions that are live at {@code seqNo} readable, until the result is closed. */
     Closeable retainHistory(long seqNo);
 

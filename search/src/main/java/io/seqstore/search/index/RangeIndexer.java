@@ -210,14 +210,23 @@ final class RangeIndexer {
         return parts;
     }
 
-    /** Assigns the parts round-robin, to this copy last, because it also merges. */
+    /**
+     * Returns whether all copies build the same segments for {@code part}. Below the end of a compaction, one that has compacted less
+     * would index versions whose deletes this copy has dropped.
+     */
+    boolean isShareable(RangeRequest part) {
+        return part.firstSeqNo() > source.getCompactedSeqNo();
+    }
+
+    /** Assigns the shareable parts round-robin, to this copy last, because it also merges. */
     private Result[] indexParts(List<RangeRequest> parts, List<RemoteBuilder> remotes, SegmentReferences references)
             throws IOException {
         Result[] results = new Result[parts.size()];
         int copyCount = remotes.size() + 1;
+        IntPredicate isRemote = index -> index % copyCount < remotes.size() && isShareable(parts.get(index));
         try (ExecutorService requests = Executors.newVirtualThreadPerTaskExecutor()) {
             IntStream.range(0, parts.size())
-                    .filter(index -> index % copyCount < remotes.size())
+                    .filter(isRemote)
                     .forEach(index -> requests.execute(() -> {
                         RemoteBuilder remote = remotes.get(index % copyCount);
                         try {
@@ -226,8 +235,7 @@ final class RangeIndexer {
                             // The part is indexed here instead, which reports any local failure.
                         }
                     }));
-            indexLocally(
-                    parts, index -> index % copyCount == remotes.size(), results, part -> indexPart(part, references));
+            indexLocally(parts, isRemote.negate(), results, part -> indexPart(part, references));
         }
         indexLocally(parts, index -> results[index] == null, results, part -> indexPart(part, references));
         return results;

@@ -1,5 +1,6 @@
 package io.seqstore.search.index;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.index.segment.IndexDirectory;
@@ -80,8 +81,15 @@ public final class SegmentSharing {
                         .toList());
     }
 
-    /** Builds segments for another copy, from history that is not compacted in the range. This index does not change. */
+    /**
+     * Builds segments for another copy. This index does not change. The caller holds a lease on the range. Throws a status 503 error if
+     * history is compacted in it.
+     */
     public IndexedRange buildRange(RangeRequest request) throws IOException {
+        if (!rangeIndexer.isShareable(request)) {
+            throw StoreException.ofUnavailableShard("firstSeqNo=" + request.firstSeqNo()
+                    + " is not above compactedSeqNo=" + source.getCompactedSeqNo());
+        }
         try (SegmentReferences references = new SegmentReferences()) {
             RangeIndexer.Result result =
                     rangeIndexer.buildSegments(references, () -> rangeIndexer.indexPart(request, references));
@@ -110,7 +118,7 @@ public final class SegmentSharing {
 
     /**
      * Fetches the useful files of a listing that was made for this index, and publishes them together. History must be
-     * stable, and not compacted, at the end of the listing. If {@code files} fails, the index is unchanged, and the next
+     * stable at the end of the listing. If {@code files} fails, the index is unchanged, and the next
      * import reuses what was fetched. The index is also unchanged if it has moved past the listing.
      */
     public ImportPlan importSegments(SegmentListing listing, SegmentBytesSource files) throws IOException {
@@ -118,6 +126,10 @@ public final class SegmentSharing {
         ShardIndexState planned = store.peekState().sealed();
         if (listing.maxSeqNo() < planned.maxSeqNo) {
             return new ImportPlan(List.of(), -1, -1);
+        }
+        // History lacks the deletes that the listed segments would need next.
+        if (listing.maxSeqNo() < source.getCompactedSeqNo()) {
+            return new ImportPlan(List.of(), source.getCompactedSeqNo(), -1);
         }
         // The file of a segment that was merged away stays mapped and retained until the next commit.
         Set<String> existingFileNames = new HashSet<>(directory.listFiles());

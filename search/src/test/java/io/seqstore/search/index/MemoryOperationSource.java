@@ -39,6 +39,7 @@ public final class MemoryOperationSource implements OperationSource {
     private MappedFields catalog = new MappedFields(Mapping.EMPTY, DynamicFields.EMPTY, FIELD_LIMIT);
     private int fieldLimit = FIELD_LIMIT;
     private int fieldReadCount;
+    private long compactedSeqNo = -1;
     private Batch lastBatch;
     private int maxBatchOperationCount = 500;
     private boolean hasQuorum = true;
@@ -98,6 +99,7 @@ public final class MemoryOperationSource implements OperationSource {
     /** Drops every superseded version and tombstone. */
     public void compactHistory() {
         lastBatch = null;
+        compactedSeqNo = getMaxSeqNo();
         entries.forEach(entry -> droppedSeqNos.add(entry.operation.seqNo()));
         liveSeqNos.values().forEach(droppedSeqNos::remove);
     }
@@ -188,6 +190,11 @@ public final class MemoryOperationSource implements OperationSource {
             seqNo--;
         }
         return seqNo;
+    }
+
+    @Override
+    public long getCompactedSeqNo() {
+        return compactedSeqNo;
     }
 
     @Override

@@ -17,6 +17,7 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.IOUtils;
 import org.junit.jupiter.api.Test;
@@ -179,22 +180,8 @@ class SegmentSharingTest {
         AtomicInteger requestCount = new AtomicInteger();
         try (ShardIndex primary = openIndex("primary");
                 ShardIndex replica = openIndex("replica")) {
-            RemoteBuilder unreliableReplica = new RemoteBuilder() {
-                @Override
-                public IndexedRange buildRange(RangeRequest request) {
-                    if (requestCount.incrementAndGet() % 2 == 0) {
-                        throw StoreException.ofUnavailableShard("busy");
-                    }
-                    IndexedRange part =
-                            assertDoesNotThrow(() -> replica.getSharing().buildRange(request));
-                    return IndexedRange.readFrom(part.writeTo(new WireWriter()).toReader());
-                }
-
-                @Override
-                public void copyFile(SegmentFile file, OutputStream target) throws IOException {
-                    createFileSource(replica).copyFile(file, target);
-                }
-            };
+            RemoteBuilder unreliableReplica =
+                    createRemoteBuilder(replica, () -> requestCount.incrementAndGet() % 2 == 0);
             primary.indexOperations(appendOperations(5_000), 2, List.of(unreliableReplica));
             primary.indexOperations(appendOperations(20_000), 2, List.of(unreliableReplica));
             assertLiveDocuments(primary);
@@ -207,6 +194,77 @@ class SegmentSharingTest {
                     .containsExactlyInAnyOrderElementsOf(primary.getSharing().getFileNames());
             assertLiveDocuments(replica);
         }
+    }
+
+    /** The replica's part would have versions whose deletes the primary has dropped. */
+    @Test
+    void aPrimaryDelegatesOnlyThePartsAboveItsCompaction() throws IOException {
+        MemoryOperationSource compacted = createCompactedCopy(5_000);
+        appendOperations(5_000);
+        copyOperations(compacted);
+        try (ShardIndex primary = new ShardIndex(directory.resolve("primary"), compacted, createResources());
+                ShardIndex replica = openIndex("replica")) {
+            primary.indexOperations(history.getMaxSeqNo(), 1, List.of(createRemoteBuilder(replica, () -> false)));
+            assertLiveDocuments(primary);
+            assertThat(fetchedFileNames).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aReplicaBuildsNoPartOfItsCompactedHistory() throws IOException {
+        try (ShardIndex replica =
+                new ShardIndex(directory.resolve("replica"), createCompactedCopy(5_000), createResources())) {
+            assertThatThrownBy(() -> replica.getSharing().buildRange(new RangeRequest(4_000, 4_999)))
+                    .hasMessageContaining("compactedSeqNo=4999");
+        }
+    }
+
+    /** The replica could not apply the deletes between the end of the listing and the end of its compaction. */
+    @Test
+    void aReplicaImportsNoListingThatEndsInItsCompactedHistory() throws IOException {
+        MemoryOperationSource compacted = createCompactedCopy(5_000);
+        try (ShardIndex primary = openIndex("primary");
+                ShardIndex replica = new ShardIndex(directory.resolve("replica"), compacted, createResources())) {
+            primary.indexOperations(3_000);
+            importSegments(primary, replica);
+            replica.indexOperations(history.getMaxSeqNo());
+            assertLiveDocuments(replica);
+        }
+    }
+
+    /** Appends operations to {@link #history}, and returns a copy of it that has compacted them. */
+    private MemoryOperationSource createCompactedCopy(int operationCount) {
+        MemoryOperationSource copy = new MemoryOperationSource("{}");
+        appendOperations(operationCount);
+        copyOperations(copy);
+        copy.compactHistory();
+        return copy;
+    }
+
+    private void copyOperations(MemoryOperationSource target) {
+        for (long seqNo = target.getMaxSeqNo() + 1; seqNo <= history.getMaxSeqNo(); seqNo++) {
+            String source = history.getSource(seqNo);
+            target.appendOperation(history.getId(seqNo), source.isEmpty() ? null : source);
+        }
+    }
+
+    private RemoteBuilder createRemoteBuilder(ShardIndex replica, BooleanSupplier isBusy) {
+        return new RemoteBuilder() {
+            @Override
+            public IndexedRange buildRange(RangeRequest request) {
+                if (isBusy.getAsBoolean()) {
+                    throw StoreException.ofUnavailableShard("busy");
+                }
+                IndexedRange part =
+                        assertDoesNotThrow(() -> replica.getSharing().buildRange(request));
+                return IndexedRange.readFrom(part.writeTo(new WireWriter()).toReader());
+            }
+
+            @Override
+            public void copyFile(SegmentFile file, OutputStream target) throws IOException {
+                createFileSource(replica).copyFile(file, target);
+            }
+        };
     }
 
     private ShardIndex openIndex(String name) throws IOException {

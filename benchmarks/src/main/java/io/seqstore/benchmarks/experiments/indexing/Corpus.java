@@ -74,6 +74,11 @@ final class Corpus implements OperationSource {
     }
 
     @Override
+    public long getCompactedSeqNo() {
+        return -1;
+    }
+
+    @Override
     public Closeable retainHistory(long seqNo) {
         return () -> {};
     }

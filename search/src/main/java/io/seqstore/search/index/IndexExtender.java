@@ -58,7 +58,7 @@ final class IndexExtender {
                 sealTail(filled);
             }
         }
-        // The tail has reached its memory limit.
+        // The tail has reached its memory limit, or a large document.
         if (toSeqNo > getVisibleSeqNo()) {
             sealOperations(toSeqNo, 1, List.of());
         }

@@ -80,7 +80,7 @@ final class OpenTail implements Closeable {
 
     /**
      * Appends the operations up to {@code toSeqNo}, and has their new fields decided. Past {@code requiredSeqNo}, it stops at
-     * the memory limit. Returns false if the tail assumes a field that the index does not have.
+     * the memory limit, and before a document that may exceed it: a tail outlives the lock under which a builder takes those. Returns false if the tail assumes a field that the index does not have.
      */
     boolean appendOperations(long requiredSeqNo, long toSeqNo) throws IOException {
         // Read in this order, so that a catalog without a decision means that no more are requested.
@@ -138,12 +138,17 @@ final class OpenTail implements Closeable {
     private long parseOperations(TypeSelector types, long requiredSeqNo, long toSeqNo) {
         OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add);
         OperationCursor cursor = new OperationCursor(source, version.lastSeqNo + 1, toSeqNo);
-        while (cursor.hasOperation() && (cursor.getNextSeqNo() <= requiredSeqNo || builder.getMemoryRatio() < 1)) {
-            cursor.parseNextOperation(parser);
+        while (cursor.hasOperation()) {
+            if (cursor.peekSeqNo() <= requiredSeqNo) {
+                cursor.parseNextOperation(parser);
+            } else if (builder.getMemoryRatio() >= 1
+                    || !cursor.tryParseNextOperation(parser, builder.getMaxFittingSourceBytes())) {
+                break;
+            }
             operationCount++;
         }
         parser.flushDocuments();
-        return cursor.hasOperation() ? cursor.getNextSeqNo() - 1 : toSeqNo;
+        return cursor.hasOperation() ? cursor.peekSeqNo() - 1 : toSeqNo;
     }
 
     private void captureVersion(long lastSeqNo) throws IOException {

@@ -59,12 +59,23 @@ public final class OperationCursor {
 
     /** Requires {@link #hasOperation}. The caller must finally flush the parser. */
     void parseNextOperation(OperationParser parser) {
-        Batch batch = batches.getFirst();
-        nextSeqNo = batch.getSeqNo(index) + 1;
-        if (filter.test(nextSeqNo - 1)) {
-            parser.parseOperation(batch, index, selectedCount);
+        var _ = tryParseNextOperation(parser, Long.MAX_VALUE);
+    }
+
+    /** As {@link #parseNextOperation}, but returns false and stays at an operation whose source is a row of more than {@code maxRowBytes}. */
+    boolean tryParseNextOperation(OperationParser parser, long maxRowBytes) {
+        long seqNo = peekSeqNo();
+        if (filter.test(seqNo) && !parser.tryParseOperation(batches.getFirst(), index, selectedCount, maxRowBytes)) {
+            return false;
         }
+        nextSeqNo = seqNo + 1;
         index++;
+        return true;
+    }
+
+    /** Returns the sequence number of the next operation. Requires {@link #hasOperation}. */
+    long peekSeqNo() {
+        return batches.getFirst().getSeqNo(index);
     }
 
     /** Returns the sequence number after the last parsed operation; initially the start of the range. */

@@ -44,6 +44,34 @@ class OpenTailTest {
         }
     }
 
+    /** Only a builder that parses and writes under the lock for large documents bounds their heap on a node. */
+    @Test
+    void leavesALargeDocumentToASegment(@TempDir Path directory) throws IOException {
+        String largeSource = "{\"message\":\"" + "word ".repeat(120_000) + "\"}";
+        try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(16 << 20, Runnable::run))) {
+            index.appendOperations(history.appendOperation("id0", largeSource));
+            assertThat(index.getSealedSeqNo()).isZero();
+
+            index.appendOperations(appendDocuments(10));
+            assertThat(index.getSealedSeqNo()).isZero();
+            appendDocuments(10);
+            long largeSeqNo = history.appendOperation("id5", largeSource);
+            index.sealTail(appendDocuments(10));
+            assertThat(index.getSealedSeqNo()).isEqualTo(largeSeqNo - 1);
+            assertThat(countDocuments(index)).isEqualTo(21);
+
+            index.appendOperations(history.getMaxSeqNo());
+            assertThat(index.getSealedSeqNo()).isEqualTo(history.getMaxSeqNo());
+            assertThat(countDocuments(index)).isEqualTo(31);
+        }
+    }
+
+    private static int countDocuments(ShardIndex index) {
+        try (SearchView view = index.acquireView()) {
+            return view.getReader().numDocs();
+        }
+    }
+
     /** Each name sorts before the earlier ones, so every version has other ordinals. */
     private long appendDocuments(int count) {
         for (int remaining = count; remaining > 0; remaining--) {

@@ -107,9 +107,14 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     @Override
     public void startSource(int sourceBytes) {
         totalSourceBytes += sourceBytes;
-        if (sourceBytes > memoryLimitBytes / MAX_EXPANSION_FACTOR && !LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
+        if (sourceBytes > getMaxFittingSourceBytes() && !LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.lock();
         }
+    }
+
+    /** Returns the length above which one source may exceed the memory limit. */
+    public long getMaxFittingSourceBytes() {
+        return memoryLimitBytes / MAX_EXPANSION_FACTOR;
     }
 
     @Override

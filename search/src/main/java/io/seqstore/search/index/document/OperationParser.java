@@ -87,13 +87,22 @@ public final class OperationParser {
      * @param selectedCount about how many operations of {@code batch} the caller will pass
      */
     public void parseOperation(Batch batch, int index, int selectedCount) {
+        var _ = tryParseOperation(batch, index, selectedCount, Long.MAX_VALUE);
+    }
+
+    /** As {@link #parseOperation}, but returns false and passes nothing on if the source is a row of more than {@code maxRowBytes}. */
+    public boolean tryParseOperation(Batch batch, int index, int selectedCount, long maxRowBytes) {
+        if (batch.getType(index) != OperationType.DELETE && !parseDocument(batch, index, selectedCount, maxRowBytes)) {
+            return false;
+        }
         long previousSeqNo = batch.getPreviousSeqNo(index);
         if (previousSeqNo != Operation.NO_SEQ_NO) {
             queuedDeletions.add(previousSeqNo);
         }
-        if (batch.getType(index) == OperationType.DELETE) {
-            return;
-        }
+        return true;
+    }
+
+    private boolean parseDocument(Batch batch, int index, int selectedCount, long maxRowBytes) {
         if (mappingVersion != batch.getMappingVersion()) {
             flushDocuments();
             applyMapping(batch.getMappingVersion());
@@ -102,13 +111,15 @@ public final class OperationParser {
         if (!isQueued) {
             types.startOperation(batch.getRequestId(index).getTimestampMillis());
             if (documentParser != null) {
-                sourceReader.seek(batch, index);
+                if (sourceReader.seek(batch, index).getLength() > maxRowBytes) {
+                    return false;
+                }
                 sink.startSource(sourceReader.getLength());
                 documentParser.parseSource(
                         sourceReader.getBuffer(), sourceReader.getOffset(), sourceReader.getLength());
             }
             finishDocument(batch.getSeqNo(index), batch.getRouting(index));
-            return;
+            return true;
         }
         queuedSeqNos[queuedCount] = batch.getSeqNo(index);
         queuedMillis[queuedCount] = batch.getRequestId(index).getTimestampMillis();
@@ -116,6 +127,7 @@ public final class OperationParser {
         if (++queuedCount == MAX_QUEUED_COUNT || queuedBytes >= MAX_QUEUED_BYTES) {
             flushDocuments();
         }
+        return true;
     }
 
     /** Passes the queued documents to the sink. */

@@ -1,5 +1,6 @@
 package io.seqstore.search.index;
 
+import io.seqstore.common.FaultPoints;
 import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentLeaf;
@@ -82,6 +83,7 @@ final class IndexExtender {
         try (frozen;
                 SegmentReferences references = new SegmentReferences()) {
             RangeIndexer.Result added = frozen.writeSegment(directory, rangeIndexer, references);
+            FaultPoints.hit("index.frozen_tail_written");
             long maxSeqNo = frozen.getVersion().lastSeqNo();
             store.replaceFrozenTail(
                     current -> listExtendedSegments(current, added, references),

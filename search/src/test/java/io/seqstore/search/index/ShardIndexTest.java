@@ -13,6 +13,7 @@ import io.seqstore.search.mapping.Mapping;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -25,6 +26,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.apache.lucene.index.LeafReader;
@@ -69,8 +71,67 @@ class ShardIndexTest {
         }
     }
 
+    /** Each round appends, merges and reads while the writer of a frozen tail is held at a fault point. */
     @Test
     void viewsAreExactWhileAFrozenTailIsWrittenAndSegmentsAreMerged() throws Exception {
+        try (ShardIndex index = openIndex("copy")) {
+            for (int round = 0; round < 60; round++) {
+                String frozenId = "frozen" + round;
+                String nextId = "next" + round;
+                appendOperations(30);
+                index.appendOperations(appendDocument(frozenId));
+                List<Future<?>> overwrites = new ArrayList<>();
+                ScopedFaultInjector.runWithAction(
+                        "index.frozen_tail_written",
+                        () -> {
+                            index.appendOperations(appendDocument(nextId));
+                            assertLiveDocuments(index);
+                            index.getMerger().mergeSegments(Long.MAX_VALUE);
+                            assertLiveDocuments(index);
+                            List<Long> expected =
+                                    liveSeqNos.values().stream().sorted().toList();
+
+                            appendOperations(30);
+                            overwrites.add(startWaitingAppend(index, appendDocument(frozenId)));
+                            try (SearchView view = index.acquireView()) {
+                                assertThat(view.getReader().leaves())
+                                        .filteredOn(leaf -> leaf.reader() instanceof TailLeaf)
+                                        .hasSize(2);
+                                assertThat(readLiveSeqNos(view)).isEqualTo(expected);
+                            }
+                            return null;
+                        },
+                        () -> index.sealTail(-1));
+                assertThat(overwrites).hasSize(1);
+                overwrites.getFirst().get();
+                assertLiveDocuments(index);
+            }
+        }
+    }
+
+    /** Returns once the append, which supersedes a document of the frozen tail, waits for that tail's segment. */
+    private static Future<?> startWaitingAppend(ShardIndex index, long toSeqNo) throws InterruptedException {
+        FutureTask<?> append = new FutureTask<>(() -> {
+            index.appendOperations(toSeqNo);
+            return null;
+        });
+        Thread thread = Thread.ofPlatform().daemon().start(append);
+        while (thread.getState() != Thread.State.WAITING) {
+            assertThat(thread.join(Duration.ofMillis(1)))
+                    .as("the append has ended")
+                    .isFalse();
+        }
+        return append;
+    }
+
+    private long appendDocument(String id) {
+        liveSeqNos.put(id, history.appendOperation(id, "{\"message\":\"common\"}"));
+        return history.getMaxSeqNo();
+    }
+
+    /** The threads interleave freely, and every order must give the same views. */
+    @Test
+    void viewsAreExactBesideThreadsThatSealAndMerge() throws Exception {
         Map<Long, List<Long>> expectedBySeqNo = new LinkedHashMap<>();
         for (int round = 0; round < 1_500; round++) {
             // A single operation usually supersedes nothing of the frozen tail, and thirty often do.
@@ -78,7 +139,6 @@ class ShardIndexTest {
             expectedBySeqNo.put(seqNo, liveSeqNos.values().stream().sorted().toList());
         }
         AtomicBoolean isAppending = new AtomicBoolean(true);
-        int twoTailViewCount = 0;
         try (ShardIndex index = openIndex("copy");
                 ExecutorService threads = Executors.newFixedThreadPool(2)) {
             List<Future<?>> tasks = new ArrayList<>();
@@ -97,10 +157,6 @@ class ShardIndexTest {
                     index.appendOperations(expected.getKey());
                     try (SearchView view = index.acquireView()) {
                         assertThat(readLiveSeqNos(view)).isEqualTo(expected.getValue());
-                        long tailCount = view.getReader().leaves().stream()
-                                .filter(leaf -> leaf.reader() instanceof TailLeaf)
-                                .count();
-                        twoTailViewCount += tailCount == 2 ? 1 : 0;
                     }
                 }
             } finally {
@@ -112,7 +168,6 @@ class ShardIndexTest {
             index.sealTail(-1);
             index.commit();
         }
-        assertThat(twoTailViewCount).isPositive();
         try (ShardIndex index = openIndex("copy")) {
             assertLiveDocuments(index);
         }

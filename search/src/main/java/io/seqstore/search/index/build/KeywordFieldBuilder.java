@@ -3,6 +3,7 @@ package io.seqstore.search.index.build;
 import io.seqstore.search.index.document.DocumentSink.RunAppender;
 import io.seqstore.search.index.document.DocumentSink.StringColumnConsumer;
 import io.seqstore.search.index.document.StringValues;
+import io.seqstore.search.index.format.ColumnReader;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.FieldValues;
@@ -137,7 +138,7 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
                             counts,
                             terms.termCount,
                             valueCount,
-                            FieldEntry.GroupIndex.SCANNED_GROUP_SHIFT));
+                            ColumnReader.GROUP_SHIFT));
             buffers.ints.releaseArray(counts);
             return written;
         }

@@ -90,7 +90,7 @@ final class RareTokens {
     /** A term can have several ids, so their counts are summed by hash. */
     private void excludeFrequentTerms(int[] counts, int maxCount) {
         int idCount = field.terms().idCount();
-        int mask = (int) Math.min(1 << 23, Long.highestOneBit(2L * COUNTERS_PER_TERM * idCount)) - 1;
+        int mask = (int) Math.min(1 << 24, Long.highestOneBit(2L * COUNTERS_PER_TERM * idCount)) - 1;
         byte[] counters = buffers.bytes.acquireArray(mask + 1);
         Arrays.fill(counters, 0, mask + 1, (byte) 0);
         for (int id = 0; id < idCount; id++) {

@@ -68,9 +68,6 @@ public record FieldEntry(
 
     /** Has {@code ordinal * groupCount + group} for each group of {@code 1 << groupShift} values that has the ordinal. */
     public record GroupIndex(SortedList list, int groupShift) {
-        /** A group of 512 values is scanned in under a microsecond, and takes 3 bits less than one of 64. */
-        public static final int SCANNED_GROUP_SHIFT = 9;
-
         public static final GroupIndex NONE = new GroupIndex(SortedList.EMPTY, 0);
     }
 
@@ -79,8 +76,8 @@ public record FieldEntry(
         static final Templates NONE = new Templates(0, 0, false, InlineFormat.NONE);
     }
 
-    /** See {@link KeywordHashes}, and {@link HashedTokens} for {@code groupLength}. */
-    public record Hashes(SortedList list, int byteSetsOffset, int segmentDocumentCount, int groupLength) {}
+    /** See {@link KeywordHashes}. */
+    public record Hashes(SortedList list, int byteSetsOffset, int segmentDocumentCount) {}
 
     /**
      * See {@link TokenHashes}.
@@ -162,11 +159,7 @@ public record FieldEntry(
                         new InlineFormat(reader.readVarInt(), reader.readVarInt())),
                 reader.readVarInt(),
                 reader.readBoolean()
-                        ? new Hashes(
-                                SortedList.readFrom(reader),
-                                reader.readVarInt(),
-                                reader.readVarInt(),
-                                reader.readVarInt())
+                        ? new Hashes(SortedList.readFrom(reader), reader.readVarInt(), reader.readVarInt())
                         : null,
                 reader.readBoolean() ? HashedTokens.readFrom(reader) : null,
                 reader.readBoolean());
@@ -189,9 +182,7 @@ public record FieldEntry(
         writer.writeVarInt(sourcePathLength).writeBoolean(hashes != null);
         if (hashes != null) {
             hashes.list.writeTo(writer);
-            writer.writeVarInt(hashes.byteSetsOffset)
-                    .writeVarInt(hashes.segmentDocumentCount)
-                    .writeVarInt(hashes.groupLength);
+            writer.writeVarInt(hashes.byteSetsOffset).writeVarInt(hashes.segmentDocumentCount);
         }
         writer.writeBoolean(hashedTokens != null);
         if (hashedTokens != null) {

@@ -77,14 +77,11 @@ public final class FieldMerger {
                 sourcePathLength));
     }
 
-    /** An input with deletions and a list of hashes is restored, since its groups do not tell which hashes remain. */
     private FieldValues mergeKeyword(
-            List<MergeInput> allInputs, boolean isVerbatim, IOFunction<MergeInput, @Nullable MergeInput> restorer)
+            List<MergeInput> inputs, boolean isVerbatim, IOFunction<MergeInput, @Nullable MergeInput> restorer)
             throws IOException {
         boolean hasTextParent =
-                isVerbatim && allInputs.stream().allMatch(input -> input.field().hasTextParent());
-        List<MergeInput> inputs = restoreInputs(
-                allInputs, input -> input.field().hashes() != null && !hasTextParent && input.hasDeletions(), restorer);
+                isVerbatim && inputs.stream().allMatch(input -> input.field().hasTextParent());
         FieldValues hashed = !isVerbatim || valueCount > documentCount
                 ? null
                 : KeywordMerger.tryMergeHashes(inputs, writer, segmentDocumentCount, valueCount, hasTextParent);

@@ -6,7 +6,7 @@ import org.apache.lucene.util.IntsRef;
 
 /**
  * Inverts a column of ordinals: it lists the groups of consecutive values in which each ordinal occurs. A search finds the
- * values by a scan of those groups. A common ordinal then takes almost no space, and a rare one 9 bits less than a posting.
+ * values by a scan of those groups. A common ordinal then takes almost no space, and a rare one 6 bits less than a posting.
  */
 final class GroupIndexWriter {
     /** A shorter column is scanned in about the time of a lookup. */

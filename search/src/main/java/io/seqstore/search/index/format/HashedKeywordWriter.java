@@ -27,7 +27,6 @@ public final class HashedKeywordWriter {
     private final boolean[] byteSets = new boolean[2 * BYTE_VALUE_COUNT];
     private final boolean hasTextParent;
     private int valueCount;
-    private int groupLength = HashGroups.INITIAL_LENGTH;
 
     /** With a {@linkplain FieldEntry#hasTextParent text parent}, the hashes only decide whether the values are distinct. */
     public HashedKeywordWriter(int valueCount, boolean hasTextParent) {
@@ -58,9 +57,7 @@ public final class HashedKeywordWriter {
         entries[valueCount++] = (long) hash << HASH_SHIFT | document;
     }
 
-    /** Adds the byte sets of a merge input, and makes the groups cover {@code minGroupLength} documents. */
-    void addInput(BitSet sets, int minGroupLength) {
-        groupLength = Math.max(groupLength, minGroupLength);
+    void addByteSets(BitSet sets) {
         sets.stream().forEach(bit -> byteSets[bit] = true);
     }
 
@@ -68,7 +65,7 @@ public final class HashedKeywordWriter {
     public @Nullable FieldValues tryWriteValues(SegmentWriter writer, int segmentDocumentCount, int meanLength)
             throws IOException {
         RadixSort.sortEntries(entries, 0, valueCount, new long[valueCount], HASH_SHIFT);
-        // The values that the lists of merge inputs omit have no entry, and count as distinct.
+        // The values of merge inputs without a list have no entry, and count as distinct.
         int totalCount = entries.length;
         int hashCount = totalCount - valueCount + Math.min(1, valueCount);
         int hashStart = 0;
@@ -84,13 +81,11 @@ public final class HashedKeywordWriter {
             return null;
         }
         SortedListWriter list = new SortedListWriter(writer.output);
-        int groupCount = HashGroups.countGroups(segmentDocumentCount);
         for (int index = 0; index < valueCount && !hasTextParent; index++) {
-            list.addDistinctValue(
-                    (entries[index] >>> HASH_SHIFT) * groupCount + ((int) entries[index] >>> HashGroups.GROUP_SHIFT));
+            list.addValue((entries[index] >>> HASH_SHIFT) * segmentDocumentCount + (int) entries[index]);
         }
         FieldEntry.Hashes hashes =
-                new FieldEntry.Hashes(list.finishList(), writer.output.getOffset(), segmentDocumentCount, groupLength);
+                new FieldEntry.Hashes(list.finishList(), writer.output.getOffset(), segmentDocumentCount);
         long[] bits = new long[byteSets.length];
         Arrays.setAll(bits, bit -> byteSets[bit] ? 1 : 0);
         writer.output.writePacked(bits, 0, bits.length, 1);

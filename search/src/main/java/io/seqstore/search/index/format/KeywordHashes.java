@@ -1,46 +1,42 @@
 package io.seqstore.search.index.format;
 
-import com.dynatrace.hash4j.hashing.Hasher64;
-import com.dynatrace.hash4j.hashing.Hashing;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Objects;
 import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.BytesRefBuilder;
+import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 
 /**
- * Reads a hashed keyword field. In place of terms, it has {@code hash * groupCount + group} for each of its {@link HashGroups}, and
+ * Reads a hashed keyword field. In place of terms, it has {@code hash * segmentDocumentCount + document} for each value, and
  * the sets of the bytes that its values start with and contain. The values are only in the sources. A field with a
  * {@linkplain FieldEntry#hasTextParent text parent} has no list: the tokens of a value find its documents.
  */
 public final class KeywordHashes {
-    /** An absent value has one false candidate per 16 million documents. */
-    static final int HASH_BITS = 24;
-
-    private static final Hasher64 HASHER = Hashing.wyhashFinal4();
+    /** A segment of a million documents has a false candidate for one in 270 lookups. */
+    static final int HASH_BITS = 28;
 
     static final int BYTE_VALUE_COUNT = 256;
 
     private final SegmentData segment;
     private final FieldEntry.Hashes hashes;
-    private final int groupCount;
+    private final int segmentDocumentCount;
 
     public KeywordHashes(SegmentData segment, FieldEntry field) {
         this.segment = segment;
         hashes = Objects.requireNonNull(field.hashes());
-        groupCount = HashGroups.countGroups(hashes.segmentDocumentCount());
+        segmentDocumentCount = hashes.segmentDocumentCount();
     }
 
     public static int computeHash(byte[] bytes, int offset, int length) {
-        return (int) (HASHER.hashBytesToLong(bytes, offset, length) >>> (Long.SIZE - HASH_BITS));
+        return StringHelper.murmurhash3_x86_32(bytes, offset, length, 0) >>> (Integer.SIZE - HASH_BITS);
     }
 
-    /** Returns the ascending documents of the groups that have the hash of {@code term}. The field must have no text parent. */
+    /** Returns the ascending documents whose value has the hash of {@code term}. The field must have no text parent. */
     public int[] findCandidates(BytesRef term) {
-        int[] groups = new SortedListCursor(segment, hashes.list())
-                .findMembers(computeHash(term.bytes, term.offset, term.length), HASH_BITS, groupCount);
-        return HashGroups.listDocuments(groups, hashes.groupLength(), hashes.segmentDocumentCount());
+        return new SortedListCursor(segment, hashes.list())
+                .findMembers(computeHash(term.bytes, term.offset, term.length), HASH_BITS, segmentDocumentCount);
     }
 
     /** Returns false if {@code automaton} accepts no string of the bytes that the values have. */
@@ -62,13 +58,16 @@ public final class KeywordHashes {
         return Arrays.copyOf(members.bytes(), members.length());
     }
 
-    /** Adds the hashes to {@code writer}, in whose segment the documents start at {@code base}. A list must have no deleted document. */
-    void copyHashes(int base, HashedKeywordWriter writer) {
-        writer.addInput(readByteSets(), HashGroups.getShiftedLength(hashes.groupLength(), base));
+    /** Adds the hashes of the live documents to {@code writer}. */
+    void copyHashes(DocumentMap documentMap, HashedKeywordWriter writer) {
+        writer.addByteSets(readByteSets());
         SortedListCursor cursor = new SortedListCursor(segment, hashes.list());
         for (long entry = cursor.advance(0); entry != SortedListCursor.END; entry = cursor.readNextValue()) {
-            long hash = entry / groupCount;
-            writer.addHash((int) hash, base + ((int) (entry - hash * groupCount) << HashGroups.GROUP_SHIFT));
+            long hash = entry / segmentDocumentCount;
+            int document = documentMap.mapDocument((int) (entry - hash * segmentDocumentCount));
+            if (document >= 0) {
+                writer.addHash((int) hash, document);
+            }
         }
     }
 

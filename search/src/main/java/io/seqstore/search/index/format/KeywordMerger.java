@@ -43,7 +43,7 @@ final class KeywordMerger {
                         valueCounts.buffer,
                         valueCounts.size(),
                         valueCount,
-                        FieldEntry.GroupIndex.SCANNED_GROUP_SHIFT));
+                        ColumnReader.GROUP_SHIFT));
     }
 
     /** Returns null, and writes nothing, unless the {@code valueCount} live values of a single-valued field are to be hashed. */
@@ -72,8 +72,7 @@ final class KeywordMerger {
         HashedKeywordWriter hashes = new HashedKeywordWriter(valueCount, hasTextParent);
         for (MergeInput input : inputs) {
             if (input.field().hashes() != null) {
-                new KeywordHashes(input.segment(), input.field())
-                        .copyHashes(input.documentMap().base(), hashes);
+                new KeywordHashes(input.segment(), input.field()).copyHashes(input.documentMap(), hashes);
             } else {
                 hashTerms(input, hashes);
             }

@@ -48,12 +48,6 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
     private int group = -1;
     private long matches;
 
-    // The matches in consecutive groups, up to the end of a group of the index. Matching them together takes a third of
-    // the time.
-    private final long[] windowMatches = new long[1 << (FieldEntry.GroupIndex.SCANNED_GROUP_SHIFT - GROUP_SHIFT)];
-    private int windowStart;
-    private int windowEnd;
-
     /** {@code cost} is about the number of matches. */
     public OrdinalMatches(SegmentData segment, FieldEntry field, OrdinalSet ordinals, long cost) {
         this.segment = segment;
@@ -80,7 +74,6 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         }
         long matchCount = cost * stored.size() / initialOrdinalCount;
         ordinals = stored;
-        windowEnd = 0;
         candidatesReference.clear();
         remainingScanCount = estimateScanCount(matchCount);
     }
@@ -120,7 +113,7 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         }
         int start = documents == null ? target : documents.findCeilingIndex(valueIndex + 1, target);
         if (start >>> GROUP_SHIFT != group) {
-            loadGroup(start >>> GROUP_SHIFT, /* isTarget= */ true);
+            loadGroup(start >>> GROUP_SHIFT);
         }
         matches &= start >>> GROUP_SHIFT == group ? -1L << start : -1L;
         return moveToMatch();
@@ -176,7 +169,7 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
 
     private int moveToMatch() {
         while (matches == 0 && group < groupCount) {
-            loadGroup(group + 1, /* isTarget= */ false);
+            loadGroup(group + 1);
         }
         if (matches == 0) {
             doc = NO_MORE_DOCS;
@@ -187,12 +180,8 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         return doc;
     }
 
-    /**
-     * Moves to the first group from {@code firstGroup} that may have a match.
-     *
-     * @param isTarget whether a caller skips to {@code firstGroup}, and so may not need the next ones
-     */
-    private void loadGroup(int firstGroup, boolean isTarget) {
+    /** Moves to the first group from {@code firstGroup} that may have a match. */
+    private void loadGroup(int firstGroup) {
         group = firstGroup;
         if (group < groupCount && remainingScanCount-- <= 0) {
             setCandidates(readCandidates());
@@ -200,23 +189,12 @@ public final class OrdinalMatches extends AbstractDocIdSetIterator {
         FixedBitSet candidates = candidatesReference.get();
         boolean exact = index.groupShift() == 0;
         if (group < groupCount && candidates != null) {
-            long firstCandidate =
-                    (long) candidates.nextSetBit(group << GROUP_SHIFT >>> index.groupShift()) << index.groupShift();
-            group = Math.clamp(firstCandidate >>> GROUP_SHIFT, group, groupCount);
+            group = exact ? candidates.nextSetBit(group << GROUP_SHIFT) >>> GROUP_SHIFT : candidates.nextSetBit(group);
         }
         if (group >= groupCount) {
             matches = 0;
-        } else if (exact && candidates != null) {
-            matches = candidates.getBits()[group];
-        } else if (group < windowEnd) {
-            matches = windowMatches[group - windowStart];
-        } else if (isTarget && group == firstGroup) {
-            matches = values.matchGroup(group, ordinals);
         } else {
-            windowStart = group;
-            windowEnd = Math.min(groupCount, (group | (windowMatches.length - 1)) + 1);
-            values.matchGroups(windowStart, windowEnd, ordinals, windowMatches);
-            matches = windowMatches[0];
+            matches = exact && candidates != null ? candidates.getBits()[group] : values.matchGroup(group, ordinals);
         }
     }
 

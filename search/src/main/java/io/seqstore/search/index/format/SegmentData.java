@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SegmentData {
     /** Archives keep segments, so every change to their bytes needs a new version. */
-    public static final int FORMAT_VERSION = 12;
+    public static final int FORMAT_VERSION = 11;
 
     static final int MAGIC = 0x47455351;
     static final int PAGE_SHIFT = 13;

@@ -6,7 +6,7 @@ import org.apache.lucene.util.FixedBitSet;
 
 /** Reads the output of a {@link SortedListWriter} in ascending order. Not thread-safe. */
 final class SortedListCursor {
-    static final int BLOCK_SIZE = 256;
+    static final int BLOCK_SIZE = 128;
     static final long END = Long.MAX_VALUE;
 
     private static final int HEADER_BYTES = 13;
@@ -142,14 +142,13 @@ final class SortedListCursor {
         int highsOffset = SegmentInput.getPackedBytes(length, lowBits);
         long mask = SegmentInput.getMask(lowBits);
         int count = 0;
-        long lowSum = first;
         for (int firstBit = 0; count < length; firstBit += Long.SIZE) {
             long word = LittleEndian.getLong(encoded, highsOffset + (firstBit >>> 3));
             for (int end = Math.min(length, count + Long.bitCount(word)); count < end; count++) {
                 long high = (long) firstBit + Long.numberOfTrailingZeros(word) - count;
                 word &= word - 1;
-                lowSum += SegmentInput.readPacked(encoded, count, lowBits) & mask;
-                values[count] = lowSum + count + (high << lowBits);
+                values[count] =
+                        first + count + ((high << lowBits) | (SegmentInput.readPacked(encoded, count, lowBits) & mask));
             }
         }
     }

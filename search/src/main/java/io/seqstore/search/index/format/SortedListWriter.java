@@ -6,13 +6,13 @@ import io.seqstore.common.wire.WireWriter;
 import java.io.IOException;
 import java.util.Arrays;
 
-/** Writes strictly ascending, non-negative longs in blocks of Rice-coded gaps: about 2 bits each, plus the logarithm of the mean gap. */
+/** Writes strictly ascending, non-negative longs in Elias-Fano blocks: about 3 bits each, plus the logarithm of the mean gap. */
 final class SortedListWriter {
     private final SegmentOutput output;
     private final WireWriter headers = new WireWriter();
     private final long[] block = new long[BLOCK_SIZE];
 
-    /** The high parts total less than twice the block size, and each ends with one bit. */
+    /** A high part is below twice the block size, and each value adds its index. */
     private final long[] highWords = new long[3 * BLOCK_SIZE / Long.SIZE];
 
     private int blockLength;
@@ -53,21 +53,16 @@ final class SortedListWriter {
         int lowBits = SegmentInput.getBitWidth(range / (2L * blockLength));
         headers.writeLong(first).writeInt(output.getOffset()).writeByte(lowBits);
         Arrays.fill(highWords, 0);
-        int bit = -1;
-        long previous = first - 1;
+        int bit = 0;
         for (int index = 0; index < blockLength; index++) {
-            long gap = block[index] - previous - 1;
-            previous = block[index];
-            block[index] = gap;
-            bit += (int) (gap >>> lowBits) + 1;
+            block[index] -= first + index;
+            bit = (int) (block[index] >>> lowBits) + index;
             highWords[bit >>> 6] |= 1L << bit;
         }
         output.writePacked(block, 0, blockLength, lowBits);
-        int end = output.buffer.getLength() + (bit >>> 3) + 1;
-        for (int index = 0; index <= bit >>> 6; index++) {
-            output.buffer.writeLong(highWords[index]);
+        for (int index = 0; index <= bit >>> 3; index++) {
+            output.buffer.writeByte((byte) (highWords[index >>> 3] >>> (index * Byte.SIZE)));
         }
-        output.buffer.truncate(end);
         output.flushIfFull();
         valueCount = Math.addExact(valueCount, blockLength);
         blockLength = 0;

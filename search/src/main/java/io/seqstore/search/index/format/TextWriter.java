@@ -105,7 +105,7 @@ public final class TextWriter {
                 indexedCounts,
                 indexedCounts.length,
                 valueCount,
-                isScanned ? FieldEntry.GroupIndex.SCANNED_GROUP_SHIFT : 0);
+                isScanned ? ColumnReader.GROUP_SHIFT : 0);
         return new FieldValues(writtenTerms, index, templates, null, hashedTokens, false);
     }
 

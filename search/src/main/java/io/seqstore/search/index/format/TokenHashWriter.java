@@ -103,7 +103,7 @@ public final class TokenHashWriter {
     }
 
     /**
-     * Returns a code of at most 24 bits if the rare, padded token with {@code hash} may be hashed, and otherwise {@link #NOT_ADMITTED}. A
+     * Returns a code of at most 25 bits if the rare, padded token with {@code hash} may be hashed, and otherwise {@link #NOT_ADMITTED}. A
      * token that was not admitted may be later.
      */
     public int admitToken(byte[] bytes, int offset, int length, int hash) {

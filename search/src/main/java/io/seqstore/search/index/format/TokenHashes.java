@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * {@link TokenShapes}. The tokens are only in the sources. After a merge, a term can have both postings and hashed occurrences.
  */
 public final class TokenHashes {
-    /** With two hashed tokens per document, an absent token has one false group per 4 million documents. */
-    static final int HASH_BITS = 23;
+    /** With two hashed tokens per document, an absent token has one false group per 8 million documents. */
+    static final int HASH_BITS = 24;
 
     private final SegmentData segment;
     private final FieldEntry.HashedTokens tokens;

@@ -9,7 +9,7 @@
  * </pre>
  *
  * <p>The values are numbers, term ordinals or, for text, template ordinals, ordered by document. The documents column names
- * the document of each value, and is omitted if every document has exactly one. The group index lists the groups of 512
+ * the document of each value, and is omitted if every document has exactly one. The group index lists the groups of 64
  * values, or single values, in which each ordinal occurs. A keyword therefore has no postings, and a term of text has them
  * only for its templates and for the documents in whose template it is not. A hashed keyword has
  * neither terms nor ordinals: its values are zeros, and readers get the strings from the sources. So they do the rare
@@ -29,11 +29,11 @@
  *
  * runGroup   = runStarts:i64 earlierRunStartCount:u16               one per 64 values
  *
- * hashes     = sortedList(hash * groupCount + group of 128 documents) firstBytes:256 allBytes:256      no values with a text parent
+ * hashes     = sortedList(hash * segmentDocumentCount + document) firstBytes:256 allBytes:256      no values with a text parent
  * tokenHashes = sortedList(hash * groupCount + group of 128 documents) shapeCount:varint (length:varint shape)*
  * groupIndex = sortedList(ordinal * groupCount + group)
  * sortedList = (packed(low bits) unary(high bits))* (first:i64 dataOffset:i32 lowBitCount:u8)*
- *              Rice codes of (gap - 1), in blocks of 256 values; the first of a block is 0
+ *              Elias-Fano blocks of 128 values, each less the first value and its index
  *
  * terms      = (postings* termBlock dictionary?)* (firstEightBytes:i64 termBlockOffset:i32 termBlockLength:i32 letters:i32?)*
  *              dictionaryOffset:i32*

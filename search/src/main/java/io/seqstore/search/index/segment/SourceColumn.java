@@ -3,11 +3,13 @@ package io.seqstore.search.index.segment;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.format.FieldEntry;
+import io.seqstore.search.index.format.KeywordHashes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.function.Consumer;
 import org.apache.lucene.search.DocIdSetIterator;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
@@ -87,17 +89,17 @@ final class SourceColumn {
         return Arrays.copyOf(documents, count);
     }
 
-    /** Replaces the owners, which are indices, by their documents. A field is hashed only if its documents have one scalar at its path. */
+    /** Leaves one value per document. */
     private void selectValues(ValueList values, int[] documents, int start, int end) {
         int keptCount = 0;
         int next = 0;
         for (int index = start; index < end; index++) {
-            if (next < values.count && values.owners[next] == index) {
-                if (next + 1 < values.count && values.owners[next + 1] == index) {
-                    throw new IllegalStateException("document=" + documents[index] + " of "
-                            + leaf.getInfo().fileName() + " has several scalars at path=" + field.getSourcePath());
-                }
-                values.moveValue(next++, keptCount);
+            int selected = next;
+            for (; next < values.count && values.owners[next] == index; next++) {
+                selected = next > selected && isIndexed(values.getValue(next), documents[index]) ? next : selected;
+            }
+            if (selected < next) {
+                values.moveValue(selected, keptCount);
                 values.owners[keptCount++] = documents[index];
             } else if (leaf.liveDocuments == null || leaf.liveDocuments.get(documents[index])) {
                 throw StoreException.ofUnavailableShard(
@@ -106,5 +108,14 @@ final class SourceColumn {
             }
         }
         values.count = keptCount;
+    }
+
+    /** The path of a keyword can have scalars besides the indexed one, such as a string past ignore_above. The hash selects it. */
+    private boolean isIndexed(BytesRef value, int document) {
+        if (field.hashes() == null || field.hasTextParent()) {
+            throw new IllegalStateException("document=" + document + " of "
+                    + leaf.getInfo().fileName() + " has several scalars at path=" + field.getSourcePath());
+        }
+        return Arrays.binarySearch(new KeywordHashes(leaf.segment.data, field).findCandidates(value), document) >= 0;
     }
 }

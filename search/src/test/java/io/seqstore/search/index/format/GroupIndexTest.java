@@ -24,7 +24,7 @@ class GroupIndexTest {
     private final SegmentWriter writer = new SegmentWriter(stream);
 
     @ParameterizedTest
-    @ValueSource(ints = {0, 1, 2, 255, 256, 257, 512, 20_000})
+    @ValueSource(ints = {0, 1, 2, 127, 128, 129, 256, 20_000})
     void iteratesAndSeeksSortedLists(int count) throws IOException {
         Random random = new Random(count);
         long[] values = new long[count];
@@ -58,15 +58,15 @@ class GroupIndexTest {
     /** The last case needs several passes of the index writer. */
     @ParameterizedTest
     @CsvSource({
-        "1000, 5, 1, 9, 0",
-        "30000, 999, 1, 9, 0",
-        "30000, 3, 1, 9, 0",
+        "1000, 5, 1, 6, 0",
+        "30000, 999, 1, 6, 0",
+        "30000, 3, 1, 6, 0",
         "30000, 900, 1, 0, 0",
-        "30000, 900, 12, 9, 0",
-        "30001, 900, 4, 9, 0",
-        "30001, 40, 9, 9, 0",
-        "30000, 900, 3000, 9, 3",
-        "30001, 20000, 1, 9, 2",
+        "30000, 900, 12, 6, 0",
+        "30001, 900, 4, 6, 0",
+        "30001, 40, 9, 6, 0",
+        "30000, 900, 3000, 6, 3",
+        "30001, 20000, 1, 6, 2",
         "30001, 200, 1, 0, 5",
         "1500000, 900000, 1, 0, 0"
     })
@@ -135,7 +135,7 @@ class GroupIndexTest {
                         counts,
                         ordinalCount,
                         ordinals.length,
-                        FieldEntry.GroupIndex.SCANNED_GROUP_SHIFT));
+                        ColumnReader.GROUP_SHIFT));
         FieldEntry.Column values = writer.getColumnWriter().finishColumn();
         FieldEntry field = written.createEntry(
                 "field", FieldLayout.KEYWORD, values, writer.getColumnWriter().finishColumn(), 0, 0);

@@ -92,11 +92,15 @@ public final class SealingBenchmark {
     private void runRound(Path directory, List<Batch> rows, List<Batch> columns, int stepBatchCount)
             throws IOException {
         Node unsealed = new Node(directory.resolve("unsealed"), Release.FEATURE_LEVEL_0_3_0);
-        Node encoder = new Node(directory.resolve("encoder"), Release.FEATURE_LEVEL_0_4_0);
-        Node adopter = new Node(directory.resolve("adopter"), Release.FEATURE_LEVEL_0_4_0);
+        Node encoder = new Node(directory.resolve("encoder"), Release.CURRENT.maxFeatureLevel());
+        Node adopter = new Node(directory.resolve("adopter"), Release.CURRENT.maxFeatureLevel());
         // The adopter's time includes both ends of the exchange, without the network.
         adopter.storage.setSealedBatchSource((shardId, request, _) -> Offer.readFrom(
-                encoder.storage.createOffer(shardId, request).encodeOffer().toReader()));
+                encoder.storage
+                        .createOffer(shardId, request)
+                        .encodeOffer(request)
+                        .toReader(),
+                request));
         for (int start = 0; start < rows.size(); start += stepBatchCount) {
             int end = Math.min(rows.size(), start + stepBatchCount);
             unsealed.appendBatches(rows.subList(start, end));
@@ -109,7 +113,7 @@ public final class SealingBenchmark {
         printFigures("level 2", unsealed);
         printFigures("encoder", encoder);
         printFigures("adopter", adopter);
-        unsealed.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
+        unsealed.storage.setFeatureLevel(() -> Release.CURRENT.maxFeatureLevel());
         unsealed.maintenanceNanos = 0;
         unsealed.runMaintenance(60_000);
         unsealed.runMaintenance(120_000);

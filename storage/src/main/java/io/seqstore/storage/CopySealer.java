@@ -321,7 +321,7 @@ final class CopySealer {
         private boolean writeGroup(Group current, Action action, HistorySegmentAppender appender) throws IOException {
             guard.checkNotCancelled();
             boolean isFinished = current.state() == SealingPolicy.State.FINISHED;
-            Offer offer = isFinished ? Offer.NONE : fetchOffer(current, action, /* mayShareInputs= */ true);
+            Offer offer = isFinished ? Offer.NONE : fetchOffer(current, action, context.canShareInputs());
             Adoption adoption = adoptOffer(offer, action, appender);
             if (adoption == Adoption.INCOMPLETE) {
                 offer = fetchOffer(current, action, /* mayShareInputs= */ false);
@@ -437,7 +437,9 @@ final class CopySealer {
         private List<Batch> encodeInputs(List<Batch> inputs) {
             try {
                 Batch sealed = BatchSealer.sealBatches(inputs);
-                context.sharedRanges.recordBatch(sealed, inputs);
+                if (context.canShareInputs()) {
+                    context.sharedRanges.recordBatch(sealed, inputs);
+                }
                 context.encodedOperationCount.add(sealed.getOperationCount());
                 return List.of(sealed);
             } catch (RuntimeException e) {

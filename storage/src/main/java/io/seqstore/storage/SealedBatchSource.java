@@ -17,7 +17,8 @@ public interface SealedBatchSource {
      * @param checkpoint the end of the requester's stable history
      * @param maxBytes the longest batch that the requester accepts
      * @param isMerge asks instead for the merged batch from {@code fromSeqNo} through {@code checkpoint}
-     * @param mayShareInputs whether the answer may omit the bytes that sealing copied from the requester's batches
+     * @param mayShareInputs whether the answer may omit the bytes that sealing copied from the requester's batches. It needs
+     *     feature level 4, and selects the encoding of the answer.
      */
     record Request(long fromSeqNo, long checkpoint, int maxBytes, boolean isMerge, boolean mayShareInputs) {
         public static Request readFrom(WireReader reader) {
@@ -26,7 +27,7 @@ public interface SealedBatchSource {
                     reader.readVarLong(),
                     reader.readVarInt(),
                     reader.readBoolean(),
-                    reader.readBoolean());
+                    reader.hasRemaining() && reader.readBoolean());
         }
 
         public void writeTo(WireWriter writer) {
@@ -53,15 +54,24 @@ public interface SealedBatchSource {
             return new Offer(batch.getLastSeqNo(), BatchDelta.of(batch, List.of()));
         }
 
-        public static Offer readFrom(WireReader reader) {
-            return new Offer(reader.readLong(), reader.hasRemaining() ? BatchDelta.readFrom(reader) : null);
+        /** Reads the answer to {@code request}. */
+        public static Offer readFrom(WireReader reader, Request request) {
+            long lastSeqNo = reader.readLong();
+            if (!reader.hasRemaining()) {
+                return new Offer(lastSeqNo, null);
+            }
+            return new Offer(
+                    lastSeqNo,
+                    request.mayShareInputs ? BatchDelta.readFrom(reader) : BatchDelta.readWholeBatch(reader));
         }
 
-        public WireWriter encodeOffer() {
+        public WireWriter encodeOffer(Request request) {
             WireWriter writer = new WireWriter(Long.BYTES + (delta == null ? 0 : delta.getMaxEncodedLength()));
             writer.writeLong(lastSeqNo);
-            if (delta != null) {
+            if (delta != null && request.mayShareInputs) {
                 delta.writeTo(writer);
+            } else if (delta != null) {
+                delta.writeWholeBatch(writer);
             }
             return writer;
         }

@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.port.DetachedCopy;
@@ -74,6 +75,11 @@ final class StorageContext {
 
     boolean canWriteColumnFormat() {
         return hasFeatureLevel(Batch.COLUMN_FORMAT_FEATURE_LEVEL);
+    }
+
+    /** Returns whether sealed batches may be sent as deltas. */
+    boolean canShareInputs() {
+        return hasFeatureLevel(Release.FEATURE_LEVEL_0_5_0);
     }
 
     boolean hasFeatureLevel(int level) {

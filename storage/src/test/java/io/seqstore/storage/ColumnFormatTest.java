@@ -60,9 +60,9 @@ class ColumnFormatTest {
             target.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_3_0);
             assertThatThrownBy(() -> target.copy.beginInstall(snapshot.getDescriptor()))
                     .isInstanceOf(IOException.class)
-                    .hasMessageContaining("featureLevel=3");
+                    .hasMessageContaining("featureLevel=4");
 
-            target.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
+            target.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_5_0);
             target.copy.beginInstall(snapshot.getDescriptor()).close();
         }
     }

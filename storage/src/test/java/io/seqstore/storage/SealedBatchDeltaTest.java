@@ -3,6 +3,7 @@ package io.seqstore.storage;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchBuilder;
 import io.seqstore.common.batch.RequestId;
@@ -10,6 +11,7 @@ import io.seqstore.common.batch.SourceAppender;
 import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
+import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.storage.SealedBatchSource.Offer;
 import io.seqstore.storage.history.SealingPolicy;
@@ -49,9 +51,9 @@ class SealedBatchDeltaTest {
 
     SealedBatchDeltaTest() throws IOException {
         replica.storage.setSealedBatchSource((shardId, request, _) -> {
-            WireWriter response = primary.storage.createOffer(shardId, request).encodeOffer();
+            WireWriter response = primary.storage.createOffer(shardId, request).encodeOffer(request);
             responseLengths.add(response.getLength());
-            return Offer.readFrom(response.toReader());
+            return Offer.readFrom(response.toReader(), request);
         });
     }
 
@@ -79,6 +81,29 @@ class SealedBatchDeltaTest {
         primary.restartProcess();
         int sealedBytes = adoptSealedBatch();
         assertThat(responseLengths).hasSize(1).allMatch(length -> length > sealedBytes);
+    }
+
+    @Test
+    void exchangesTheMessagesOfRelease040BelowLevel4() throws IOException {
+        replica.storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
+        replica.storage.setSealedBatchSource((shardId, request, _) -> {
+            WireWriter oldRequest = new WireWriter()
+                    .writeVarLong(request.fromSeqNo())
+                    .writeVarLong(request.checkpoint())
+                    .writeVarInt(request.maxBytes())
+                    .writeBoolean(request.isMerge());
+            var received = SealedBatchSource.Request.readFrom(oldRequest.toReader());
+            assertThat(received).isEqualTo(request);
+            WireWriter response = primary.storage.createOffer(shardId, received).encodeOffer(received);
+            WireReader oldReader = response.toReader();
+            assertThat(oldReader.readLong()).isEqualTo(Batch.readFrom(oldReader).getLastSeqNo());
+            responseLengths.add(response.getLength());
+            return Offer.readFrom(response.toReader(), request);
+        });
+        writeRequests(/* rowRequest= */ -1);
+        primary.storage.runSealing(() -> 0);
+        int sealedBytes = adoptSealedBatch();
+        assertThat(responseLengths).containsExactly(Long.BYTES + sealedBytes);
     }
 
     /** The replica stores the request with the index {@code rowRequest} as rows. */

@@ -44,7 +44,7 @@ final class TestStorage {
 
     private static NodeStorage openStorage(Disk disk, StorageConfig config) throws IOException {
         NodeStorage storage = NodeStorage.open(disk, ROOT, config);
-        storage.setFeatureLevel(() -> Release.FEATURE_LEVEL_0_4_0);
+        storage.setFeatureLevel(() -> Release.CURRENT.maxFeatureLevel());
         return storage;
     }
 

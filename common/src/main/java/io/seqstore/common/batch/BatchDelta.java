@@ -98,6 +98,19 @@ public final class BatchDelta {
         return new BatchDelta(ranges, literals);
     }
 
+    /** Takes the rest of {@code reader} for the bytes of {@link Batch#writeTo}, and shares its array. */
+    public static BatchDelta readWholeBatch(WireReader reader) {
+        return new BatchDelta(List.of(), List.of(readLiteral(reader, reader.getRemainingBytes())));
+    }
+
+    /** Writes the bytes of {@link Batch#writeTo}. The delta must have no shared range. */
+    public void writeWholeBatch(WireWriter writer) {
+        if (!sharedRanges.isEmpty()) {
+            throw new IllegalStateException("the delta omits " + sharedRanges.size() + " ranges of its batch");
+        }
+        writeLiteral(literals.getFirst(), writer);
+    }
+
     public void writeTo(WireWriter writer) {
         writer.writeCollection(
                 sharedRanges,

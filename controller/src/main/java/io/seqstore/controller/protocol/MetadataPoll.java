@@ -12,8 +12,8 @@ import java.util.List;
  * 0 is a full snapshot. An expired poll gets term 0 and the voters, since the leader may not be among the node's
  * {@code cluster.controllers}.
  *
- * @param readsCompressedDeltas whether the response may leave its list empty and append one of {@link CompressedDelta}s. Release 0.3.0
- *     neither sends nor reads this field.
+ * @param readsCompressedDeltas whether the response may leave its list empty and append one of {@link CompressedDelta}s. Releases
+ *     before 0.5.0 neither send nor read this field.
  */
 public record MetadataPoll(ClusterWitness witness, long version, long leaderTerm, boolean readsCompressedDeltas) {
     public static final long EXPIRY_MILLIS = 5_000;

@@ -6,6 +6,7 @@ import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -33,17 +34,13 @@ record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
             this(historyId, seqNo, NO_LIMIT);
         }
 
-        static Position readFrom(WireReader reader) {
-            long historyId = reader.readVarLong();
-            long seqNo = reader.readVarLong() - 1;
+        Position readLimit(WireReader reader) {
             long limitDistance = reader.readVarLong() - 1;
-            return new Position(historyId, seqNo, limitDistance < 0 ? NO_LIMIT : Math.addExact(seqNo, limitDistance));
+            return limitDistance < 0 ? this : new Position(historyId, seqNo, Math.addExact(seqNo, limitDistance));
         }
 
-        void writeTo(WireWriter writer) {
-            writer.writeVarLong(historyId)
-                    .writeVarLong(seqNo + 1)
-                    .writeVarLong(limitSeqNo == NO_LIMIT ? 0 : limitSeqNo - seqNo + 1);
+        void writeLimit(WireWriter writer) {
+            writer.writeVarLong(limitSeqNo == NO_LIMIT ? 0 : limitSeqNo - seqNo + 1);
         }
     }
 
@@ -58,9 +55,15 @@ record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
                 throw new IllegalArgumentException("version=" + version);
             }
             String clusterUuid = reader.readString();
-            Map<ShardId, Position> positions = new HashMap<>();
+            Map<ShardId, Position> positions = new LinkedHashMap<>();
             for (int count = reader.readVarInt(); count > 0; count--) {
-                positions.put(new ShardId(reader.readVarLong(), reader.readVarInt()), Position.readFrom(reader));
+                positions.put(
+                        new ShardId(reader.readVarLong(), reader.readVarInt()),
+                        new Position(reader.readVarLong(), reader.readVarLong() - 1));
+            }
+            // Release 0.4.0 neither writes nor reads the limits, which only order the pages.
+            if (reader.hasRemaining()) {
+                positions.replaceAll((_, position) -> position.readLimit(reader));
             }
             return new TailCursor(clusterUuid, positions);
         } catch (RuntimeException e) {
@@ -74,8 +77,12 @@ record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
                 .writeVarInt(FORMAT_VERSION)
                 .writeString(clusterUuid)
                 .writeVarInt(positions.size());
-        positions.forEach((shardId, position) ->
-                position.writeTo(writer.writeVarLong(shardId.indexId()).writeVarInt(shardId.shardNumber())));
+        List<Map.Entry<ShardId, Position>> entries = List.copyOf(positions.entrySet());
+        entries.forEach(entry -> writer.writeVarLong(entry.getKey().indexId())
+                .writeVarInt(entry.getKey().shardNumber())
+                .writeVarLong(entry.getValue().historyId)
+                .writeVarLong(entry.getValue().seqNo + 1));
+        entries.forEach(entry -> entry.getValue().writeLimit(writer));
         return Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
     }
 

@@ -23,7 +23,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Makes each primary the encoder of its shard's sealed batches, which the replicas fetch. A sealing thread has one request
- * outstanding, which bounds the memory of the responses. Requests are sent only at feature level 3. Thread-safe.
+ * outstanding, which bounds the memory of the responses. Requests are sent only from feature level 3 on. Thread-safe.
  */
 public final class SealedBatchExchange implements SealedBatchSource {
     private static final Logger LOG = LoggerFactory.getLogger(SealedBatchExchange.class);
@@ -45,7 +45,7 @@ public final class SealedBatchExchange implements SealedBatchSource {
             ShardId shardId = payload.readShardId();
             Request request = Request.readFrom(payload);
             return CompletableFuture.supplyAsync(
-                    () -> storage.createOffer(shardId, request).encodeOffer(), fileExecutor);
+                    () -> storage.createOffer(shardId, request).encodeOffer(request), fileExecutor);
         });
         storage.setSealedBatchSource(new SealedBatchExchange(peers));
     }
@@ -66,9 +66,12 @@ public final class SealedBatchExchange implements SealedBatchSource {
         WireWriter payload = new WireWriter().writeShardId(shardId);
         request.writeTo(payload);
         try {
-            return Offer.readFrom(waitForResponse(
-                    peers.sendRequest(primaryNode, Lane.RECOVERY, MessageTypes.SEALED_BATCH, payload, REQUEST_TIMEOUT),
-                    cancellationCheck));
+            return Offer.readFrom(
+                    waitForResponse(
+                            peers.sendRequest(
+                                    primaryNode, Lane.RECOVERY, MessageTypes.SEALED_BATCH, payload, REQUEST_TIMEOUT),
+                            cancellationCheck),
+                    request);
         } catch (ExecutionException | StoreException e) {
             LOG.debug("node [{}] sent no sealed batch of shard {}: {}", primaryNode, shardId, e.toString());
             long nowMillis = ShardLoop.getMonotonicMillis();

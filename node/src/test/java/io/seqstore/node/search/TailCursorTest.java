@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.search.TailCursor.Delivery;
 import io.seqstore.node.search.TailCursor.Position;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -89,9 +91,17 @@ class TailCursorTest {
                 .toList();
     }
 
+    /** The limits follow these bytes. A cursor without them loses no match. */
     @Test
-    void refusesEveryTruncatedCursor() {
-        String text = new TailCursor("cluster", Map.of(new ShardId(7, 1), new Position(1, 1L << 40))).encode();
+    void readsACursorOfRelease040AndRefusesEachTruncation() {
+        WireWriter writer =
+                new WireWriter().writeVarInt(1).writeString("cluster").writeVarInt(1);
+        writer.writeVarLong(7).writeVarInt(1).writeVarLong(1).writeVarLong((1L << 40) + 1);
+        String text = Base64.getUrlEncoder().withoutPadding().encodeToString(writer.toByteArray());
+        TailCursor expected = new TailCursor("cluster", Map.of(new ShardId(7, 1), new Position(1, 1L << 40)));
+
+        assertThat(TailCursor.parse(text)).isEqualTo(expected);
+        assertThat(Base64.getUrlDecoder().decode(expected.encode())).startsWith(writer.toByteArray());
         for (int length = 0; length < text.length(); length++) {
             String prefix = text.substring(0, length);
             assertThatThrownBy(() -> TailCursor.parse(prefix))

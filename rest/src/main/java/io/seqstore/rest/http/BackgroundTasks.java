@@ -4,6 +4,7 @@ import io.seqstore.common.FaultPoints;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
+import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.node.search.SharedQuota;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -59,6 +60,10 @@ public final class BackgroundTasks {
         /** Returns whether the credential and its roles are unchanged. A name can lose privileges, or pass to a new user. */
         public boolean wasAuthorizedBy(EntryConditions currentVersions) {
             return credentialVersions.equals(currentVersions);
+        }
+
+        public List<EntryKey> listCredentialKeys() {
+            return List.copyOf(credentialVersions.versions().keySet());
         }
 
         public long getExpirationMillis() {

@@ -197,11 +197,10 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
         String caller = reader.readString();
         long waitMillis = reader.readVarLong();
         long keepAliveMillis = reader.readVarLong();
-        EntryConditions credentialVersions = EntryConditions.readFrom(reader);
         if (entry == null
                 || entry.task.action() != TaskAction.SEARCH
                 || !entry.isOwnedBy(caller)
-                || (operation != Operation.DELETE && !entry.wasAuthorizedBy(credentialVersions))) {
+                || (operation != Operation.DELETE && !entry.wasAuthorizedBy(readCredentialVersions(reader, entry)))) {
             throw createMissingError();
         }
         if (operation == Operation.DELETE) {
@@ -221,6 +220,13 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
                                     });
                         },
                         Thread::startVirtualThread));
+    }
+
+    /** A node of release 0.4.0 sends no versions, so this node's metadata stands in for its own. */
+    private EntryConditions readCredentialVersions(WireReader reader, BackgroundTasks.Entry entry) {
+        return reader.hasRemaining()
+                ? EntryConditions.readFrom(reader)
+                : EntryConditions.ofVersions(node.getMetadata(), entry.listCredentialKeys());
     }
 
     private static StoreException createMissingError() {

@@ -3,9 +3,11 @@ package io.seqstore.rest.security;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.storage.io.Disk;
@@ -33,6 +35,7 @@ final class CredentialVersions {
     private static final Logger LOGGER = LoggerFactory.getLogger(CredentialVersions.class);
     private static final String API_KEY_NAME_KIND = "security_api_key_name";
     private static final String API_KEY_OWNER_KIND = "security_api_key_owner";
+    private static final String API_KEY_DELETION_KIND = "security_api_key_deletion";
 
     private final Disk disk;
     private final Path path;
@@ -66,7 +69,10 @@ final class CredentialVersions {
         return new EntryKey(API_KEY_NAME_KIND, name);
     }
 
-    /** Stands for a deletion of some API keys of {@code owner}, and is announced as {@link OwnedKeys}. */
+    /**
+     * Stands for a deletion of some API keys of {@code owner}, and is announced as {@link OwnedKeys}. Below feature level 4 it outdates
+     * the keys that are older than all remaining ones, and a second record outdates all of them on a node whose metadata precedes the deletion.
+     */
     static EntryKey getApiKeyOwnerKey(String owner) {
         return new EntryKey(API_KEY_OWNER_KIND, owner);
     }
@@ -76,7 +82,7 @@ final class CredentialVersions {
         Map<EntryKey, Long> versions = new HashMap<>();
         for (EntryKey key : keys) {
             if (key.kind().equals(API_KEY_OWNER_KIND)) {
-                versions.put(OwnedKeys.ofMetadata(metadata, key.name()).toRecordKey(), metadata.getVersion());
+                versions.putAll(describeOwnedKeys(metadata, key.name()));
                 continue;
             }
             versions.put(
@@ -102,6 +108,18 @@ final class CredentialVersions {
                 user == null ? metadata.getVersion() : user.getPasswordVersion(entryVersion),
                 new EntryKey("security_user_roles", key.name()),
                 user == null ? metadata.getVersion() : user.getRolesVersion(entryVersion));
+    }
+
+    private static Map<EntryKey, Long> describeOwnedKeys(ClusterMetadata metadata, String owner) {
+        OwnedKeys keys = OwnedKeys.ofMetadata(metadata, owner);
+        if (FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0)) {
+            return Map.of(keys.toRecordKey(), metadata.getVersion());
+        }
+        return Map.of(
+                getApiKeyOwnerKey(owner),
+                keys.keyVersions().stream().min(Long::compare).orElse(metadata.getVersion()),
+                new EntryKey(API_KEY_DELETION_KIND, owner),
+                metadata.getVersion());
     }
 
     private static Stream<MetadataEntry> listEntries(ClusterMetadata metadata, EntryKey key) {
@@ -140,9 +158,8 @@ final class CredentialVersions {
         MetadataEntry entry = metadata.findEntry(key.kind(), key.name());
         if (entry != null && key.kind().equals(SecurityEntries.API_KEYS.getKind())) {
             SecurityEntries.ApiKey apiKey = getApiKey(metadata, entry);
-            OwnedKeys ownedKeys = apiKey.owner() == null ? null : keysByOwner.get(apiKey.owner());
             if (entry.version() < minimumVersions.getOrDefault(getApiKeyNameKey(apiKey.name()), 0L)
-                    || (ownedKeys != null && ownedKeys.isDeleted(entry.version()))) {
+                    || (apiKey.owner() != null && isDeletedByOwner(metadata, apiKey.owner(), entry.version()))) {
                 return true;
             }
         }
@@ -166,6 +183,13 @@ final class CredentialVersions {
             minimumVersions.values().removeIf(version -> version <= droppedVersion);
             keysByOwner.values().removeIf(ownedKeys -> ownedKeys.metadataVersion() <= droppedVersion);
         }
+    }
+
+    private boolean isDeletedByOwner(ClusterMetadata metadata, String owner, long keyVersion) {
+        OwnedKeys ownedKeys = keysByOwner.get(owner);
+        return (ownedKeys != null && ownedKeys.isDeleted(keyVersion))
+                || keyVersion < minimumVersions.getOrDefault(getApiKeyOwnerKey(owner), 0L)
+                || metadata.getVersion() < minimumVersions.getOrDefault(new EntryKey(API_KEY_DELETION_KIND, owner), 0L);
     }
 
     private void addRecord(EntryKey key, long version) {

@@ -2,14 +2,17 @@ package io.seqstore.rest.security;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.storage.io.LocalDisk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -107,6 +110,24 @@ class CredentialVersionsTest {
     }
 
     @Test
+    void announcesAndObeysTheRecordsOfRelease040BelowLevel4() {
+        MetadataEntry older = createOwnedKey("older", 4, "tenant");
+        MetadataEntry kept = createOwnedKey("kept", 5, "tenant");
+        MetadataEntry newer = createOwnedKey("newer", 6, "tenant");
+        ClusterMetadata current = createMetadata(Release.FEATURE_LEVEL_0_4_0, "uuid", 13, kept);
+
+        announceOwnedKeys(current);
+
+        assertThat(versions.findVersionsAfter(10))
+                .containsOnlyKeys(new EntryKey("security_api_key_deletion", "tenant"));
+        assertThat(versions.isOutdated(createMetadata("uuid", 10, kept, newer), newer.key()))
+                .isTrue();
+        assertThat(versions.isOutdated(createMetadata("uuid", 10_000, older, kept), older.key()))
+                .isTrue();
+        assertThat(versions.isOutdated(current, kept.key())).isFalse();
+    }
+
+    @Test
     void keepsOneRecordWithEveryDeletionOfAnOwner() throws IOException {
         MetadataEntry kept = createOwnedKey("kept", 4, "tenant");
         MetadataEntry revived = createOwnedKey("revived", 5, "tenant");
@@ -160,7 +181,13 @@ class CredentialVersionsTest {
     }
 
     private static ClusterMetadata createMetadata(String uuid, long version, MetadataEntry... entries) {
+        return createMetadata(Release.CURRENT.maxFeatureLevel(), uuid, version, entries);
+    }
+
+    private static ClusterMetadata createMetadata(int level, String uuid, long version, MetadataEntry... entries) {
+        List<MetadataEntry> allEntries = new ArrayList<>(List.of(entries));
+        allEntries.add(FeatureLevels.createEntry(level, 1));
         return ClusterMetadata.EMPTY.applyDelta(new MetadataDelta(
-                0, version, uuid, List.of(), List.of(), List.of(), List.of(), List.of(), List.of(entries), List.of()));
+                0, version, uuid, List.of(), List.of(), List.of(), List.of(), List.of(), allEntries, List.of()));
     }
 }

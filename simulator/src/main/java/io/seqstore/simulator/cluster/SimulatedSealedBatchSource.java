@@ -47,7 +47,7 @@ record SimulatedSealedBatchSource(SimulatedCluster cluster, SimulatedNode node, 
             }
             cluster.getCoverage().countState(Coverage.State.SEALED_BATCH_FETCHED);
             if (random.nextInt(4) > 0) {
-                return Offer.readFrom(offer.encodeOffer().toReader());
+                return Offer.readFrom(offer.encodeOffer(request).toReader(), request);
             }
             Request wholeRequest = new Request(
                     request.fromSeqNo(),

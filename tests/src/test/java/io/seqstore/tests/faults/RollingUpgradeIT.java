@@ -37,6 +37,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The procedure of docs/upgrade.md on six nodes under recorded load: upgrade, roll back, upgrade again and finalize. */
 class RollingUpgradeIT {
@@ -67,20 +69,21 @@ class RollingUpgradeIT {
         });
     }
 
-    @Test
+    @ParameterizedTest
+    @CsvSource({"0.3.0,2", "0.4.0,3"})
     @Tag("external")
-    void upgradesFromTheRealPreviousReleaseUnderLoad() throws Throwable {
-        String previousBuild = ReleaseBuild.getClassPath(ReleaseBuild.PREVIOUS_VERSION);
+    void upgradesFromARealReleaseUnderLoad(String version, int featureLevel) throws Throwable {
+        String previousBuild = ReleaseBuild.getClassPath(version);
         runUnderLoad(previousBuild, () -> {
             restartRacks(RACKS, CURRENT_BUILD);
             cluster.getClient().post("/check-*/_flush").requireSuccess();
             restartRacks(RACKS.reversed(), previousBuild);
-            assertThat(getLevels().findValuesAsText("release")).containsExactly(ReleaseBuild.PREVIOUS_VERSION);
+            assertThat(getLevels().findValuesAsText("release")).containsExactly(version);
             restartRacks(RACKS, CURRENT_BUILD);
-            assertThat(getLevels().required("feature_level").asInt()).isEqualTo(2);
-            assertThat(runSeqstore("finalize-upgrade", "--level=3", getUrlOption())
+            assertThat(getLevels().required("feature_level").asInt()).isEqualTo(featureLevel);
+            assertThat(runSeqstore("finalize-upgrade", "--level=4", getUrlOption())
                             .requireStatus(0))
-                    .contains("the cluster is at feature level 3");
+                    .contains("the cluster is at feature level 4");
             restartRack(RACKS.getFirst(), CURRENT_BUILD);
         });
     }
@@ -185,14 +188,14 @@ class RollingUpgradeIT {
         String next = NextRelease.RELEASE.version();
         JsonNode nodes = cluster.getClient("node-2").get("/_nodes").requireSuccess();
         assertThat(nodes.at("/nodes/node-1/seqstore/release").asText()).isEqualTo(next);
-        assertThat(nodes.at("/nodes/node-1/seqstore/max_feature_level").asInt()).isEqualTo(4);
+        assertThat(nodes.at("/nodes/node-1/seqstore/max_feature_level").asInt()).isEqualTo(5);
         assertThat(nodes.at("/nodes/node-2/seqstore/release").asText()).isEqualTo(current);
         assertThat(runSeqstore("status", getUrlOption()).output())
                 .contains(
-                        "feature level 3\n",
-                        "4 nodes on release " + current + ", feature levels 2 to 3",
-                        "2 nodes on release " + next + ", feature levels 3 to 4");
-        assertThat(runSeqstore("finalize-upgrade", "--level=4", getUrlOption()).requireStatus(1))
+                        "feature level 4\n",
+                        "4 nodes on release " + current + ", feature levels 2 to 4",
+                        "2 nodes on release " + next + ", feature levels 4 to 5");
+        assertThat(runSeqstore("finalize-upgrade", "--level=5", getUrlOption()).requireStatus(1))
                 .contains("not supported by 4 of the nodes", "[node-2] on release " + current);
         assertThat(cluster.readLog("node-1")).contains(NextReleaseCode.FIELD_ABSENT_MESSAGE);
         verifyNewSettingIsRefused();
@@ -200,8 +203,8 @@ class RollingUpgradeIT {
 
     private void verifyNothingOfTheNextLevelIsWritten() throws Exception {
         assertThat(runSeqstore("finalize-upgrade", getUrlOption()).requireStatus(0))
-                .contains("the cluster is at feature level 3; pass --level 4");
-        assertThat(verifyNewSettingIsRefused()).allMatch(text -> text.contains("needs feature level 4"));
+                .contains("the cluster is at feature level 4; pass --level 5");
+        assertThat(verifyNewSettingIsRefused()).allMatch(text -> text.contains("needs feature level 5"));
         cluster.getClient().post("/check-*/_flush").requireSuccess();
         for (String name : cluster.getDataNodeNames()) {
             assertThat(readManifestVersions(name)).isNotEmpty().doesNotContain(NextReleaseCode.MANIFEST_VERSION);
@@ -231,10 +234,10 @@ class RollingUpgradeIT {
 
     private void finalizeUpgrade() throws Exception {
         scenario.logStep("finalize");
-        assertThat(runSeqstore("finalize-upgrade", "--level=4", getUrlOption()).requireStatus(0))
-                .contains("the cluster is at feature level 4");
+        assertThat(runSeqstore("finalize-upgrade", "--level=5", getUrlOption()).requireStatus(0))
+                .contains("the cluster is at feature level 5");
         JsonClient client = cluster.getClient();
-        assertThat(client.put("/_cluster/feature_level/3", null).text()).contains("cannot go back");
+        assertThat(client.put("/_cluster/feature_level/4", null).text()).contains("cannot go back");
         client.put("/archive", NEW_SETTING).requireSuccess();
         for (String name : cluster.getDataNodeNames()) {
             waitUntil(name + " writes the new manifest format", () -> {
@@ -251,7 +254,7 @@ class RollingUpgradeIT {
         cluster.setClassPath("node-1", CURRENT_BUILD);
         assertThatThrownBy(() -> cluster.startNodes("node-1"))
                 .hasMessageContaining(
-                        "feature level 4 by " + NextRelease.RELEASE + ", and cannot be opened by " + Release.CURRENT);
+                        "feature level 5 by " + NextRelease.RELEASE + ", and cannot be opened by " + Release.CURRENT);
         assertThat(describeFiles("node-1")).isEqualTo(files);
 
         startNodes(List.of("node-1"), nextBuild);

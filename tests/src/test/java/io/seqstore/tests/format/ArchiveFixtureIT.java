@@ -1,15 +1,15 @@
 package io.seqstore.tests.format;
 
+import static io.seqstore.tests.harness.ReleaseBuild.CURRENT_CLASS_PATH;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.ReleaseBuild;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
-import io.seqstore.tests.http.JsonResponse;
 import java.io.IOException;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,8 +61,26 @@ class ArchiveFixtureIT {
     @Test
     void opensFixtureOfThisBuild() throws Exception {
         Path fixture = MODULE_DIRECTORY.resolve("target/archive-fixture.zip");
+        writeFixture(fixture, CURRENT_CLASS_PATH);
+        verifyFixture(fixture, CURRENT_CLASS_PATH);
+    }
+
+    @Test
+    @Tag("external")
+    void release040OpensWhatThisBuildWritesBeforeTheFinalization() throws Exception {
+        Path fixture = directory.resolve("rollback.zip");
+        writeFixture(fixture, ReleaseBuild.getClassPath("0.4.0"));
+        verifyFixture(fixture, ReleaseBuild.getClassPath("0.4.0"));
+    }
+
+    /** This build writes the content, in a cluster that {@code firstBuild} has created. */
+    private void writeFixture(Path fixture, String firstBuild) throws Exception {
         Path repositories = directory.resolve("written");
-        try (TestCluster cluster = createCluster(repositories)) {
+        try (TestCluster cluster = createCluster(repositories, firstBuild)) {
+            cluster.startAllNodes();
+            cluster.waitForGreen();
+            cluster.stopNodes(NODE);
+            ReleaseBuild.selectThisBuild(cluster, NODE);
             cluster.startAllNodes();
             JsonNode expected = writeContent(cluster.getClient());
             cluster.stopNodes(NODE);
@@ -72,17 +91,19 @@ class ArchiveFixtureIT {
                 Files.writeString(zip.getPath("expected.json"), expected.toString());
             }
         }
-        verifyFixture(fixture);
     }
 
     @ParameterizedTest
     @ValueSource(strings = "0.4.0")
     void opensFixtureOfRelease(String version) throws Exception {
-        verifyFixture(MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + "-archive.zip"));
+        verifyFixture(
+                MODULE_DIRECTORY.resolve("src/test/resources/format-fixtures/" + version + "-archive.zip"),
+                CURRENT_CLASS_PATH);
     }
 
-    private static TestCluster createCluster(Path repositories) throws IOException {
+    private static TestCluster createCluster(Path repositories, String build) throws IOException {
         return TestCluster.builder(1)
+                .withClassPath(build)
                 .withHeap("1g")
                 .withSetting("path.repo", repositories.toString())
                 .withSetting("indices.lifecycle.poll_interval", "200ms")
@@ -122,9 +143,9 @@ class ArchiveFixtureIT {
         Polling.waitUntil(
                 "the index is archived", () -> !readSnapshotName(client).isEmpty());
 
-        ObjectNode expected = Json.MAPPER.createObjectNode().put("search_format_version", SegmentData.FORMAT_VERSION);
+        ObjectNode expected = Json.MAPPER.createObjectNode();
         REPORT_PATHS.forEach(path -> expected.set(path, client.get(path).requireSuccess()));
-        assertThat(expected.valueStream().filter(JsonNode::isObject)).noneMatch(JsonNode::isEmpty);
+        assertThat(expected.valueStream()).noneMatch(JsonNode::isEmpty);
         return expected;
     }
 
@@ -159,9 +180,9 @@ class ArchiveFixtureIT {
         return "%032x".formatted(number);
     }
 
-    private void verifyFixture(Path fixture) throws Exception {
+    private void verifyFixture(Path fixture, String build) throws Exception {
         Path repositories = directory.resolve("opened");
-        try (TestCluster cluster = createCluster(repositories);
+        try (TestCluster cluster = createCluster(repositories, build);
                 var zip = FileSystems.newFileSystem(fixture)) {
             FormatFixtureIT.copyFiles(zip.getPath(NODE), cluster.getNode(NODE).getDataDirectory());
             FormatFixtureIT.copyFiles(zip.getPath("repositories"), repositories);
@@ -182,13 +203,7 @@ class ArchiveFixtureIT {
             verifyRestore(client, "first", SNAPSHOT_COUNT / 2);
             verifyRestore(client, "second", SNAPSHOT_COUNT);
 
-            if (expected.required("search_format_version").asInt() == SegmentData.FORMAT_VERSION) {
-                verifyDocuments(client, "archived", ARCHIVED_COUNT);
-            } else {
-                JsonResponse refusal = client.get("/archived/_search");
-                assertThat(refusal.status()).isEqualTo(400);
-                assertThat(refusal.text()).contains("format of another release");
-            }
+            verifyDocuments(client, "archived", ARCHIVED_COUNT);
             client.post(
                             REPOSITORY + "/" + readSnapshotName(client) + "/_mount" + WAIT,
                             Map.of("index", "archived", "renamed_index", "mounted"))

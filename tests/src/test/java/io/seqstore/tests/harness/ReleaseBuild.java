@@ -5,7 +5,7 @@ import java.nio.file.Path;
 
 /** Selects what nodes run from their next start: the real build of a release, or this one. */
 public final class ReleaseBuild {
-    /** The release that runs together with this one. */
+    /** The oldest release that runs together with this one, at feature level 2. */
     public static final String PREVIOUS_VERSION = "0.3.0";
 
     public static final String CURRENT_CLASS_PATH = System.getProperty("java.class.path");

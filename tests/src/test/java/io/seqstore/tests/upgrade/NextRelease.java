@@ -16,7 +16,7 @@ import javax.tools.ToolProvider;
  * the next feature level a new index setting and a new manifest format.
  */
 public final class NextRelease {
-    public static final int FEATURE_LEVEL = Release.FEATURE_LEVEL_0_4_0 + 1;
+    public static final int FEATURE_LEVEL = Release.CURRENT.maxFeatureLevel() + 1;
     public static final Release RELEASE = new Release("99.0.0", FEATURE_LEVEL - 1, FEATURE_LEVEL);
     public static final String SETTING_KEY = "index.archive_after";
 
@@ -31,7 +31,7 @@ public final class NextRelease {
                 directory,
                 "common/Release",
                 "CURRENT = new Release(\"" + Release.CURRENT.version()
-                        + "\", FEATURE_LEVEL_0_3_0, FEATURE_LEVEL_0_4_0)",
+                        + "\", FEATURE_LEVEL_0_3_0, FEATURE_LEVEL_0_5_0)",
                 "CURRENT = new Release(\"" + RELEASE.version() + "\", " + RELEASE.minFeatureLevel() + ", "
                         + FEATURE_LEVEL + ")"));
         sourcePaths.add(patchTieBreakSeed(directory));

@@ -23,7 +23,7 @@ import java.util.function.Predicate;
 record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
     private static final int FORMAT_VERSION = 1;
 
-    private static final long NO_LIMIT = Long.MAX_VALUE;
+    static final long NO_LIMIT = Long.MAX_VALUE;
 
     /**
      * @param seqNo every match up to it has been delivered
@@ -122,10 +122,14 @@ record TailCursor(String clusterUuid, Map<ShardId, Position> positions) {
             long limitSeqNo = previous.limitSeqNo == NO_LIMIT ? Math.max(seqNo, end.seqNo) : previous.limitSeqNo;
             advanced.put(shardId, new Position(previous.historyId, seqNo, limitSeqNo));
         });
-        if (!isTruncated) {
-            advanced.replaceAll((_, position) -> new Position(position.historyId, position.seqNo));
-        }
-        return new TailCursor(clusterUuid, advanced);
+        TailCursor next = new TailCursor(clusterUuid, advanced);
+        return isTruncated ? next : next.withoutLimits();
+    }
+
+    TailCursor withoutLimits() {
+        Map<ShardId, Position> unlimited = new HashMap<>(positions);
+        unlimited.replaceAll((_, position) -> new Position(position.historyId, position.seqNo));
+        return new TailCursor(clusterUuid, unlimited);
     }
 
     TailCursor withoutShards(Predicate<ShardId> isDeleted) {

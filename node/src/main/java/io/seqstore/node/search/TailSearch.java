@@ -6,9 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.esql.PlannedSearch;
 import io.seqstore.search.execution.SearchSource;
@@ -93,9 +95,11 @@ public final class TailSearch {
         TailCursor next = cursor.advance(viewEnds, deliveries, isTruncated)
                 .withoutShards(shardId ->
                         shardId.indexId() < knownIndexId && currentMetadata.findIndex(shardId.indexId()) == null);
+        // Release 0.4.0 cannot read a limit in the body of a search.
+        boolean hasRounds = FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0);
         return new Page(
                 orderByTime(hits, result.getRenderedHits()),
-                next.encode(),
+                (hasRounds ? next : next.withoutLimits()).encode(),
                 isTruncated || cursor.excludesOperations(viewEnds));
     }
 
@@ -148,8 +152,13 @@ public final class TailSearch {
         }
         ObjectNode remoteBody = body.objectNode().setAll(body);
         ArrayNode ranges = remoteBody.putArray(BODY_KEY);
-        shards.forEach(
-                shardId -> ranges.addArray().add(cursor.getSeqNo(shardId)).add(cursor.getLimitSeqNo(shardId)));
+        for (ShardId shardId : shards) {
+            if (cursor.getLimitSeqNo(shardId) == TailCursor.NO_LIMIT) {
+                ranges.add(cursor.getSeqNo(shardId));
+            } else {
+                ranges.addArray().add(cursor.getSeqNo(shardId)).add(cursor.getLimitSeqNo(shardId));
+            }
+        }
         return remoteBody;
     }
 
@@ -158,12 +167,16 @@ public final class TailSearch {
         return body.get(BODY_KEY) instanceof ArrayNode ranges
                 ? createSource(
                         (ObjectNode) body,
-                        ranges.valueStream()
-                                .map(range -> new TailQuery.Range(
-                                        range.path(0).asLong(), range.path(1).asLong()))
-                                .toList(),
+                        ranges.valueStream().map(TailSearch::parseRange).toList(),
                         nowMillis)
                 : PlannedSearch.parseRemoteBody(body, nowMillis, task);
+    }
+
+    private static TailQuery.Range parseRange(JsonNode range) {
+        return range.isArray()
+                ? new TailQuery.Range(
+                        range.required(0).asLong(), range.required(1).asLong())
+                : new TailQuery.Range(range.asLong(), TailCursor.NO_LIMIT);
     }
 
     private static @Nullable TailCursor findCursor(ObjectNode body) {

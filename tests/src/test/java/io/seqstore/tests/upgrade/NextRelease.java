@@ -16,7 +16,7 @@ import javax.tools.ToolProvider;
  * the next feature level a new index setting and a new manifest format.
  */
 public final class NextRelease {
-    public static final int FEATURE_LEVEL = Release.CURRENT.maxFeatureLevel() + 1;
+    public static final int FEATURE_LEVEL = Release.FEATURE_LEVEL_0_5_0 + 1;
     public static final Release RELEASE = new Release("99.0.0", FEATURE_LEVEL - 1, FEATURE_LEVEL);
     public static final String SETTING_KEY = "index.archive_after";
 

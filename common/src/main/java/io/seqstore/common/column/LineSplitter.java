@@ -38,7 +38,7 @@ public final class LineSplitter {
 
     /** See {@link JsonValidator#validateDocument}. Calls have ascending {@code start}. */
     public int validateDocument(int start) {
-        if (!isSplitting || matcher == null) {
+        if (!isSplitting || matcher == null || start >= splitEnd) {
             return validator.validateDocument(start);
         }
         int sourceEnd = matcher.addDocument(bytes, start, splitEnd, /* isNewFragmentPermitted= */ false);

@@ -78,6 +78,26 @@ class LineSplitterTest {
         assertThat(rowCount).isGreaterThan(10_000);
     }
 
+    /** The line count decides whether the last line is compared with its predecessor. */
+    @Test
+    void validatesALastDocumentThatStartsInThePadding() {
+        String line = "{\"text\":\"" + "a".repeat(1000) + "\"}\n";
+        for (int lineCount = 64; lineCount < 96; lineCount++) {
+            for (int paddingBytes = 0; paddingBytes <= ByteStrings.PADDING_BYTES; paddingBytes += 4) {
+                String action = "{\"create\":{\"_index\":\"" + "a".repeat(60) + "\"}}\n";
+                String body = line.repeat(lineCount) + action + "{\"text\":\"a\"}\n";
+                byte[] bytes = (body + " ".repeat(paddingBytes)).getBytes(ISO_8859_1);
+                LineSplitter splitter = new LineSplitter(bytes, 0, body.length());
+                for (int index = 0; index < lineCount; index++) {
+                    splitter.validateDocument(index * line.length());
+                }
+
+                assertThat(splitter.validateDocument(lineCount * line.length() + action.length()))
+                        .isEqualTo(body.length() - 1);
+            }
+        }
+    }
+
     @Test
     void appliesTheLimitsAndRepairsOfTheValidatorToEveryDocument() {
         String prefix = "{\"text\":\"a value of some length\"}\n".repeat(2000);

@@ -148,6 +148,7 @@ public final class Server implements AutoCloseable {
         new WriteEndpoints(
                         catalog,
                         node.getWriteService(),
+                        node.getGetService(),
                         node.getSearchService()::refreshShards,
                         services.writeResources().workers(),
                         pipelineWorkers,

@@ -2,8 +2,6 @@ package io.seqstore.cli.ingest;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.netty.buffer.Unpooled;
 import io.seqstore.cli.ingest.LogFileReader.SourceLine;
 import io.seqstore.client.BulkResponseParser;
@@ -15,7 +13,6 @@ import java.net.ConnectException;
 import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Set;
@@ -45,11 +42,14 @@ final class BulkUploader {
     private static final Pattern INDEX_MISMATCH =
             Pattern.compile("write_index_mismatch_exception: [^\\[]*\\[(.*)]", Pattern.DOTALL);
 
+    /** Part of a mismatch after the node has looked the item up in the pinned index. Nodes before 0.5.0 do not look. */
+    private static final String ABSENCE_PROOF = "the item is not stored";
+
     private record Item(String id, SourceLine line) {}
 
     /**
      * @param isOutcomeUnknown whether an item that is to be resent may have been stored
-     * @param writeIndex null unless the pinned index was refused
+     * @param writeIndex null unless the pinned index was refused, and holds none of the items that are to be resent
      */
     private record Retry(
             String reason,
@@ -165,14 +165,11 @@ final class BulkUploader {
             if (newIndex != null) {
                 writeIndex = newIndex;
                 writeIndexNanos = System.nanoTime();
-                retry = pin.mayBeStored ? removeStoredItems(client, remaining, pin.index) : null;
-                if (retry == null && !remaining.isEmpty()) {
-                    pin = new Pin(newIndex);
-                    retry = sendBulk(client, remaining, pin);
-                    pin.recordAttempt(retry);
-                }
+                pin = new Pin(newIndex);
+                retry = sendBulk(client, remaining, pin);
+                pin.recordAttempt(retry);
             }
-            if (retry == null || remaining.isEmpty()) {
+            if (remaining.isEmpty()) {
                 return;
             }
             if (System.nanoTime() > deadlineNanos) {
@@ -184,40 +181,6 @@ final class BulkUploader {
             }
             Thread.sleep(delayMillis);
         }
-    }
-
-    /** Finds the items that an earlier attempt stored in {@code index}, which has left the target. Returns null on success. */
-    private @Nullable Retry removeStoredItems(RestClient client, List<Item> remaining, String index)
-            throws IOException {
-        ObjectNode body = RestClient.MAPPER.createObjectNode();
-        remaining.forEach(item -> body.withArray("/ids").add(item.id));
-        String prefix = "they may already be in index [" + index + "], which cannot be read: ";
-        ClientResponse response;
-        try {
-            response = sendRequest(
-                    client, "/" + RestClient.encodeComponent(index) + "/_mget?_source=false", body.toString());
-        } catch (IOException e) {
-            return new Retry(prefix + e.getMessage(), true);
-        }
-        if (isRetryable(response.status())) {
-            return new Retry(prefix + response.describeError(), true);
-        }
-        if (!response.isSuccessful()) {
-            throw new IOException(prefix + response.describeError());
-        }
-        Set<String> storedIds = new HashSet<>();
-        for (JsonNode document : response.parseJson().path("docs")) {
-            JsonNode error = document.path("error");
-            if (!error.isMissingNode() && !error.path("type").asText().equals("index_not_found_exception")) {
-                return new Retry(prefix + error.path("reason").asText(), true);
-            }
-            if (document.path("found").asBoolean()) {
-                storedIds.add(document.path("_id").asText());
-            }
-        }
-        remaining.removeIf(item -> storedIds.contains(item.id));
-        progress.storedCount.add(storedIds.size());
-        return null;
     }
 
     private RestClient selectClient() {
@@ -242,10 +205,6 @@ final class BulkUploader {
         });
     }
 
-    private static ClientResponse sendRequest(RestClient client, String path, String body) throws IOException {
-        return client.sendRequest("POST", path, Unpooled.wrappedBuffer(body.getBytes(UTF_8)), false, REQUEST_TIMEOUT);
-    }
-
     /** Leaves in {@code remaining} the items to resend, and returns the reason for them. */
     private Retry sendBulk(RestClient client, List<Item> remaining, Pin pin) throws IOException {
         StringBuilder body = new StringBuilder();
@@ -261,7 +220,8 @@ final class BulkUploader {
                 + RestClient.encodeComponent(pin.index);
         ClientResponse response;
         try {
-            response = sendRequest(client, path, body.toString());
+            response = client.sendRequest(
+                    "POST", path, Unpooled.wrappedBuffer(body.toString().getBytes(UTF_8)), false, REQUEST_TIMEOUT);
         } catch (IOException e) {
             if (failedClients.add(client)) {
                 scheduleProbe(client);
@@ -283,6 +243,7 @@ final class BulkUploader {
         remaining.clear();
         String retryReason = "";
         boolean isOutcomeUnknown = false;
+        boolean mayHoldRemainingItem = false;
         String newIndex = null;
         for (int index = 0; index < sent.size(); index++) {
             ItemResult result = results.get(index);
@@ -294,17 +255,19 @@ final class BulkUploader {
                 remaining.add(sent.get(index));
                 retryReason = mismatch.group();
                 newIndex = mismatch.group(1);
+                mayHoldRemainingItem |= pin.mayBeStored && !retryReason.contains(ABSENCE_PROOF);
             } else if (isRetryable(result.status())) {
                 remaining.add(sent.get(index));
                 retryReason = String.valueOf(result.error());
                 isOutcomeUnknown |= result.status() != 429;
+                mayHoldRemainingItem |= pin.mayBeStored || isOutcomeUnknown;
             } else if (String.valueOf(result.error()).startsWith("invalid_index_name_exception")) {
                 throw new IOException(result.error());
             } else {
                 progress.rejectLine(sent.get(index).line.location(), String.valueOf(result.error()));
             }
         }
-        return new Retry(retryReason, isOutcomeUnknown, newIndex);
+        return new Retry(retryReason, isOutcomeUnknown, mayHoldRemainingItem ? null : newIndex);
     }
 
     private static boolean isRetryable(int status) {

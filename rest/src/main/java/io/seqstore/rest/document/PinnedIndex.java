@@ -6,7 +6,6 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
-import io.seqstore.node.write.BulkResults;
 import io.seqstore.rest.http.RestRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -34,39 +33,32 @@ record PinnedIndex(String indexName, boolean isResend, AtomicBoolean lacksQuorum
         return indexName == null ? null : new PinnedIndex(indexName, resendIndex != null, new AtomicBoolean());
     }
 
-    boolean isMemberOf(@Nullable IndexGroup group) {
-        return group != null
-                && group.members().stream()
-                        .anyMatch(member -> member.indexName().equals(indexName));
-    }
-
-    /** Returns the pinned index, or throws a status 412 error that names {@code writeIndex}. */
-    IndexMetadata selectIndex(ClusterMetadata metadata, String targetName, IndexMetadata writeIndex) {
-        if (writeIndex.name().equals(indexName)
-                || (isResend && isMemberOf(IndexGroup.ENTRIES.findValue(metadata, targetName)))) {
-            return metadata.getIndex(indexName);
-        }
-        throw createMismatchError(writeIndex.name());
-    }
-
-    private static StoreException createMismatchError(String writeIndexName) {
-        return new StoreException(
-                MISMATCH_STATUS, "write_index_mismatch_exception", "the write index is [" + writeIndexName + "]");
+    /** Returns whether this is a resend to an index that is neither {@code targetName} nor one of its members. It may not exist. */
+    boolean isFormerIndexOf(ClusterMetadata metadata, String targetName) {
+        IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, targetName);
+        return isResend && !indexName.equals(targetName) && (group == null || group.findMember(indexName) == null);
     }
 
     /**
-     * Sends the items of a resend that the write block of an earlier member has refused to the write index. They are not stored, or
-     * they would have had a conflict.
+     * Returns the pinned index, or throws a status 412 error that names {@code writeIndex}. A resend gets that error only if its index
+     * does not exist: any other may hold the item.
+     *
+     * @param metadata confirmed by a quorum if {@link #isFormerIndexOf} holds
      */
-    void redirectBlockedItems(ClusterMetadata metadata, WriteItems items, BulkResults results) {
-        for (int index : isResend ? results.findBlockRefusals().toArray() : new int[0]) {
-            IndexGroup group = IndexGroup.ENTRIES.findValue(
-                    metadata, items.getHeader(index).target().getName().text());
-            IndexGroup.Member writeMember = group == null ? null : group.findWriteMember();
-            if (writeMember != null && !writeMember.indexName().equals(indexName)) {
-                results.failItems(new int[] {index}, createMismatchError(writeMember.indexName()));
-            }
+    IndexMetadata selectIndex(ClusterMetadata metadata, IndexMetadata writeIndex) {
+        IndexMetadata index = isResend || writeIndex.name().equals(indexName) ? metadata.findIndex(indexName) : null;
+        if (index == null) {
+            throw createMismatchError(writeIndex.name());
         }
+        return index;
+    }
+
+    /** Clients take the write index from the brackets. Releases before 0.5.0 lack the prefix, and the proof that it states. */
+    StoreException createMismatchError(String writeIndexName) {
+        return new StoreException(
+                MISMATCH_STATUS,
+                "write_index_mismatch_exception",
+                (isResend ? "the item is not stored, and " : "") + "the write index is [" + writeIndexName + "]");
     }
 
     /**

@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.SlowLog;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.ingest.GeoIpDatabases;
+import io.seqstore.node.read.GetService;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.WriteService;
@@ -66,6 +67,7 @@ final class RequestWriter {
     private final int minimumCopies;
     private final @Nullable PinnedIndex pinnedIndex;
     private final @Nullable PinRedirects pinRedirects;
+    private final @Nullable PinVerifier pinVerifier;
     private final BulkWrite.FailedShards failedShards = new BulkWrite.FailedShards();
 
     /** For how long the items that were certainly not applied are resent. Zero for a client that resends them itself. */
@@ -86,6 +88,7 @@ final class RequestWriter {
     record Services(
             Catalog catalog,
             WriteService writeService,
+            GetService getService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
             Executor workers,
             Executor pipelineWorkers,
@@ -103,6 +106,9 @@ final class RequestWriter {
         minimumCopies = IndexParameters.getMinimumActiveCopies(request);
         pinnedIndex = PinnedIndex.parseParameters(request);
         pinRedirects = pinnedIndex == null ? null : new PinRedirects(pinnedIndex);
+        pinVerifier = pinnedIndex == null
+                ? null
+                : new PinVerifier(pinnedIndex.isResend(), services.getService, request, resolutionTimeout);
         request.getChoiceParameter("_source", "false");
     }
 
@@ -129,11 +135,14 @@ final class RequestWriter {
         return resolveAndWrite(items, services.catalog.getMetadataAccess().getMetadata())
                 .thenCompose(results -> redirectRefusedItems(items, results))
                 .thenCompose(results -> resendUnappliedItems(items, results, MIN_RESEND_DELAY_MILLIS))
+                .thenCompose(results -> pinVerifier == null
+                        ? CompletableFuture.completedFuture(results)
+                        : pinVerifier.verifyRefusals(items, results))
                 .thenApply(results -> {
                     if (pipelineRunner != null) {
                         pipelineRunner.finishSlice(items);
                     }
-                    redirectPinnedItems(items, results);
+                    deferRedirects(results);
                     return new WriteResponse(
                             items,
                             results,
@@ -142,11 +151,10 @@ final class RequestWriter {
                 });
     }
 
-    private void redirectPinnedItems(WriteItems items, BulkResults results) {
-        if (pinnedIndex == null || pinRedirects == null || !results.hasFailures()) {
+    private void deferRedirects(BulkResults results) {
+        if (pinRedirects == null || !results.hasFailures()) {
             return;
         }
-        pinnedIndex.redirectBlockedItems(services.catalog.getMetadataAccess().getMetadata(), items, results);
         int[] deferredItems = pinRedirects.selectDeferredItems(
                 results.getItemCount(),
                 index -> results.getOutcome(index) == WriteOutcome.FAILED ? results.getFailure(index) : null);
@@ -186,6 +194,7 @@ final class RequestWriter {
                 .toArray();
         int[] itemIndices = IntStream.concat(
                         Arrays.stream(results.findAliasRefusals()), Arrays.stream(blockedItemIndices))
+                .filter(index -> !items.getHeader(index).target().isFormerIndex())
                 .sorted()
                 .toArray();
         if (itemIndices.length == 0) {

@@ -6,6 +6,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.column.JsonValidator;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.ingest.GeoIpDatabases;
+import io.seqstore.node.read.GetService;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.WriteService;
 import io.seqstore.rest.http.FairWorkers;
@@ -40,14 +41,15 @@ public final class WriteEndpoints {
     public WriteEndpoints(
             Catalog catalog,
             WriteService writeService,
+            GetService getService,
             Function<Collection<ShardId>, CompletableFuture<?>> refresher,
             FairWorkers workers,
             Executor pipelineWorkers,
             GeoIpDatabases geoIpDatabases,
             int maxDocumentBytes,
             Runnable bulkListener) {
-        services =
-                new RequestWriter.Services(catalog, writeService, refresher, workers, pipelineWorkers, geoIpDatabases);
+        services = new RequestWriter.Services(
+                catalog, writeService, getService, refresher, workers, pipelineWorkers, geoIpDatabases);
         this.workers = workers;
         this.maxDocumentBytes = maxDocumentBytes;
         this.bulkListener = bulkListener;

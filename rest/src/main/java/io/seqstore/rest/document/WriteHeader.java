@@ -10,6 +10,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.settings.Setting;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -18,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param action the action as requested; {@code item} says {@code CREATE} whenever the id is generated
  * @param failure why the options are invalid, in which case {@code item} holds only the id
+ * @param isIdDerived whether a pipeline has set the id, which other documents can then share
  */
 record WriteHeader(
         WriteAction action,
         WriteTarget target,
         WriteItem item,
-        @Nullable StoreException failure) {
+        @Nullable StoreException failure,
+        boolean isIdDerived) {
     static final int MAX_ID_BYTES = 512;
     static final List<String> OPTION_NAMES = List.of(
             "routing",
@@ -34,6 +37,10 @@ record WriteHeader(
             "pipeline",
             "require_alias",
             "require_data_stream");
+
+    WriteHeader(WriteAction action, WriteTarget target, WriteItem item, @Nullable StoreException failure) {
+        this(action, target, item, failure, /* isIdDerived= */ false);
+    }
 
     /** @param options returns the text of one of {@link #OPTION_NAMES}, or null */
     static WriteItem parseItem(WriteAction action, @Nullable String id, Function<String, @Nullable String> options) {
@@ -89,13 +96,26 @@ record WriteHeader(
     }
 
     WriteHeader withId(String id) {
-        return withKeys(action, id, item.routing());
+        return new WriteHeader(action, target, renameItem(action, id, item.routing()), failure);
     }
 
+    /** Returns this header with the keys that a pipeline has set. */
     WriteHeader withKeys(WriteAction itemAction, @Nullable String id, @Nullable String routing) {
-        WriteItem renamed = new WriteItem(
+        return new WriteHeader(
+                action,
+                target,
+                renameItem(itemAction, id, routing),
+                failure,
+                isIdDerived || !Objects.equals(id, item.id()));
+    }
+
+    WriteHeader withTarget(WriteTarget newTarget) {
+        return new WriteHeader(action, newTarget, item, null, isIdDerived);
+    }
+
+    private WriteItem renameItem(WriteAction itemAction, @Nullable String id, @Nullable String routing) {
+        return new WriteItem(
                 itemAction, id, routing, item.ifSeqNo(), item.ifPrimaryTerm(), item.versionType(), item.version());
-        return new WriteHeader(action, target, renamed, failure);
     }
 
     private static void checkOptions(boolean isValid, String reason) {

@@ -94,7 +94,7 @@ final class WriteItems {
                 original.requireDataStream(),
                 IndexSettings.NO_PIPELINE,
                 /* isChosenByPipeline= */ true);
-        return new WriteHeader(header.action(), targets.computeIfAbsent(name, WriteTarget::new), header.item(), null);
+        return header.withTarget(targets.computeIfAbsent(name, WriteTarget::new));
     }
 
     private static String parseTargetName(String indexName) {
@@ -218,8 +218,7 @@ final class WriteItems {
             Item item = items.get(itemIndex);
             WriteTarget target =
                     selected.targets.computeIfAbsent(item.header.target().getName(), WriteTarget::new);
-            selected.items.add(admitItem(
-                    item.withState(new WriteHeader(item.header.action(), target, item.header.item(), null), null)));
+            selected.items.add(admitItem(item.withState(item.header.withTarget(target), null)));
             items.set(itemIndex, selected.items.getLast());
         }
         return selected;

@@ -42,6 +42,8 @@ final class WriteTarget {
             WriteAction.UPDATE, Privilege.UPDATE_DOC,
             WriteAction.DELETE, Privilege.DELETE_DOC);
 
+    private static final long FIRST_ALIAS_EPOCH = 0;
+
     private final Name name;
     private @Nullable IndexMetadata index;
     private @Nullable StoreException failure;
@@ -50,6 +52,12 @@ final class WriteTarget {
     private boolean isCreationAllowed;
     private final Set<WriteAction> allowedActions = EnumSet.noneOf(WriteAction.class);
     private boolean hasTimedOut;
+
+    /** What an item gets that {@link #index} refuses and lacks. Null unless a resend names another index than the write index. */
+    private @Nullable StoreException redirect;
+
+    /** Whether {@link #index} was named by a resend and has left this target, so that it must store no item. */
+    private boolean isFormerIndex;
 
     /**
      * A target as the client or a pipeline named it, with date math resolved.
@@ -151,8 +159,8 @@ final class WriteTarget {
         // Stale metadata hides no document: a primary refuses an alias that has moved, and a data stream keeps its
         // members.
         IndexGroup group = IndexGroup.ENTRIES.findValue(local, name.text);
-        boolean lacksPinnedIndex = pinnedIndex != null && pinnedIndex.isResend() && !pinnedIndex.isMemberOf(group);
-        return group == null || (group.findWriteMember() != null && !lacksPinnedIndex)
+        boolean lacksPinnedIndex = pinnedIndex != null && pinnedIndex.isFormerIndexOf(local, name.text);
+        return !lacksPinnedIndex && (group == null || group.findWriteMember() != null)
                 ? CompletableFuture.completedFuture(local)
                 : catalog.getMetadataAccess().fetchConfirmedMetadata();
     }
@@ -207,11 +215,28 @@ final class WriteTarget {
             throw StoreException.ofIndexNotFound(name.text);
         }
         if (pinnedIndex != null) {
-            writeIndex = pinnedIndex.selectIndex(metadata, name.text, writeIndex);
-            IndexResolver.checkAuthorization(isAllowed, writeIndex.name(), name.text);
+            if (pinnedIndex.isResend() && !pinnedIndex.indexName().equals(writeIndex.name())) {
+                IndexResolver.checkAuthorization(isAllowed, pinnedIndex.indexName(), name.text);
+                redirect = pinnedIndex.createMismatchError(writeIndex.name());
+                isFormerIndex = pinnedIndex.isFormerIndexOf(metadata, name.text);
+            }
+            writeIndex = pinnedIndex.selectIndex(metadata, writeIndex);
         }
         index = RestoreBlock.requireRestored(writeIndex);
-        aliasEpoch = isGroup && !isDataStream ? AliasFence.getEpoch(writeIndex) : WriteRequest.NO_ALIAS;
+        // The primary of a former index refuses the first epoch, but only after any earlier write of the id is stable
+        // or rolled back. A get alone could miss a write that is still in flight.
+        aliasEpoch = isFormerIndex
+                ? FIRST_ALIAS_EPOCH
+                : isGroup && !isDataStream ? AliasFence.getEpoch(writeIndex) : WriteRequest.NO_ALIAS;
+    }
+
+    @Nullable
+    StoreException findRedirect() {
+        return redirect;
+    }
+
+    boolean isFormerIndex() {
+        return isFormerIndex;
     }
 
     Name getName() {
@@ -268,6 +293,10 @@ final class WriteTarget {
         if (failure == null && isDataStream && item.action() != WriteAction.CREATE) {
             return StoreException.ofIllegalArgument("data stream [" + name.text
                     + "] is append-only: use op_type=create, omit the id, or name a backing index");
+        }
+        // An index that has never lost an alias would store the item.
+        if (failure == null && isFormerIndex && AliasFence.getEpoch(getIndex()) == FIRST_ALIAS_EPOCH) {
+            return redirect;
         }
         return failure;
     }

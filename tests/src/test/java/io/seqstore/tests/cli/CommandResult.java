@@ -14,7 +14,7 @@ public record CommandResult(int exitStatus, String output) {
     public static final Path HOME = Path.of(System.getProperty("seqstore.home"));
 
     /** Runs the built command directly, because the launcher might rebuild jars that other tests are using. */
-    static List<String> createSeqstoreCommand(String... arguments) {
+    public static List<String> createSeqstoreCommand(String... arguments) {
         List<String> command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "java").toString(),
                 "@" + HOME.resolve("config/jvm-tool.options"),

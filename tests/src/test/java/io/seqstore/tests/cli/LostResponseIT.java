@@ -21,13 +21,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Commands behind a proxy that closes one connection instead of passing its response on. */
@@ -39,6 +39,8 @@ class LostResponseIT {
     private HttpServer proxy;
     /** Unless it is 200, the proxy answers searches and gets with this status. */
     private volatile int readStatus = 200;
+
+    private volatile UnaryOperator<String> responseRewriter = UnaryOperator.identity();
 
     @TempDir
     Path directory;
@@ -73,16 +75,32 @@ class LostResponseIT {
 
     /** The rollover takes the alias from the previous index, which then gets no write through it. */
     @ParameterizedTest
-    @CsvSource({"200,0,5000 documents stored", "403,1,may already be in index"})
-    void ingestStoresNoDuplicateAcrossAnAliasMove(int status, int exitStatus, String output) throws Exception {
+    @ValueSource(ints = {200, 403})
+    void ingestStoresNoDuplicateAcrossAnAliasMove(int status) throws Exception {
         readStatus = status;
         String name = "moved" + status;
         client.put("/" + name + "-000001", Map.of("aliases", Map.of(name, Map.of())))
                 .requireSuccess();
 
-        assertThat(ingestAcrossRollover(name).requireStatus(exitStatus)).contains(output);
+        assertThat(ingestAcrossRollover(name).requireStatus(0)).contains("5000 documents stored");
 
         assertThat(countDocuments(name + "-*")).isEqualTo(5000);
+    }
+
+    /** Nodes before 0.5.0 send status 412 without looking for the item. */
+    @Test
+    void ingestFollowsNoUnprovenRedirect() throws Exception {
+        responseRewriter = text -> text.replace("\"status\":409", "\"status\":412")
+                .replaceAll(
+                        "\"version_conflict_engine_exception\",\"reason\":\"[^\"]*\"",
+                        "\"write_index_mismatch_exception\",\"reason\":\"the write index is [unproven-000002]\"");
+        client.put("/unproven-000001", Map.of("aliases", Map.of("unproven", Map.of())))
+                .requireSuccess();
+
+        assertThat(ingestAcrossRollover("unproven", "--retry-timeout=3s").requireStatus(1))
+                .contains("outcome in index [unproven-000001] is unknown");
+
+        assertThat(countDocuments("unproven-*")).isEqualTo(5000);
     }
 
     @Test
@@ -113,11 +131,15 @@ class LostResponseIT {
 
     /** Loses the response to the first bulk that stores lines. */
     private CommandResult ingestAcrossRollover(String name) throws Exception {
+        return ingestAcrossRollover(name, "--retry-timeout=2m");
+    }
+
+    private CommandResult ingestAcrossRollover(String name, String timeoutOption) throws Exception {
         String url = startProxy(request -> request.contains("/_bulk")
                 && countDocuments(name) > 0
                 && client.post("/" + name + "/_rollover").isSuccessful());
         Path file = Files.writeString(directory.resolve("app.log"), "login\n".repeat(5000));
-        return runSeqstore("ingest", url, "--index=" + name, file.toString());
+        return runSeqstore("ingest", url, "--index=" + name, timeoutOption, file.toString());
     }
 
     private static int countDocuments(String name) {
@@ -263,7 +285,8 @@ class LostResponseIT {
                     return;
                 }
                 exchange.sendResponseHeaders(response.status(), 0);
-                exchange.getResponseBody().write(response.text().getBytes(UTF_8));
+                exchange.getResponseBody()
+                        .write(responseRewriter.apply(response.text()).getBytes(UTF_8));
             }
         });
         proxy.start();

@@ -1,5 +1,6 @@
 package io.seqstore.tests.rest;
 
+import static io.seqstore.tests.harness.ClientManual.readExample;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -674,6 +675,82 @@ class ExternalClientsIT extends SharedCluster {
                         explanation.findValue("index_creation_date_millis").asLong());
     }
 
+    @ParameterizedTest
+    @ValueSource(strings = {"default_pipeline", "final_pipeline"})
+    void documentedMigrationRunsNoPipeline(String setting) throws Exception {
+        first.sendRequest("PUT /_ingest/pipeline/tagger {'processors':[{'append':{'field':'tags','value':'parsed'}}]}");
+        first.sendRequest("""
+                PUT /_index_template/%1$s {'index_patterns':['%1$s-*'],'data_stream':{},'template':{'settings':{'%1$s':'tagger'}}}""".formatted(setting));
+        String index = first.sendRequest("POST /" + setting + "-source/_doc?refresh {'@timestamp':1}")
+                .required("_index")
+                .asText();
+
+        runMigration(first.client(), setting + "-source", setting + "-copy").requireStatus(0);
+        boolean isFinal = setting.equals("final_pipeline");
+        runMigration(first.client(), index, setting + "-copy-live").requireStatus(isFinal ? 1 : 0);
+
+        assertThat(second.countDocuments(setting + "-copy*")).isEqualTo(isFinal ? 1 : 2);
+        assertThat(second.sendRequest("GET /" + setting + "-copy*/_search").findValues("tags"))
+                .extracting(JsonNode::toString)
+                .containsOnly("[\"parsed\"]");
+    }
+
+    @Test
+    void documentedMigrationRepeatsACopyAcrossARollover() throws Exception {
+        first.sendRequest("PUT /unrolled/_doc/1?refresh&routing=a {'@timestamp':1,'ratio':2.0}");
+        first.sendRequest("PUT /_data_stream/logs-rolled-copy");
+        runMigration(first.client(), "unrolled", "logs-rolled-copy").requireStatus(0);
+        first.sendRequest("POST /logs-rolled-copy/_rollover");
+        first.sendRequest("PUT /unrolled/_doc/2?refresh {'@timestamp':2}");
+
+        runMigration(first.client(), "unrolled", "logs-rolled-copy").requireStatus(0);
+
+        assertThat(second.countDocuments("logs-rolled-copy")).isEqualTo(2);
+    }
+
+    /** The source of the first run fails every scroll. */
+    @Test
+    void documentedMigrationAppliesThePolicyAfterTheCopy() throws Exception {
+        first.sendRequest(
+                "PUT /_ilm/policy/sealing {'policy':{'phases':{'hot':{'actions':{'rollover':{'max_age':'1d'},'readonly':{}}}}}}");
+        first.sendRequest(
+                "PUT /_index_template/sealing {'index_patterns':['sealing'],'data_stream':{},'template':{'settings':{'lifecycle.name':'sealing'}}}");
+        first.sendRequest("PUT /sealing/_create/1?refresh {'@timestamp':1}");
+        String copy = "sealing-old-"
+                + first.sendRequest("GET /sealing").fieldNames().next().substring(".ds-sealing-".length());
+        HttpServer proxy =
+                HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0, "/", exchange -> {
+                    try (exchange) {
+                        String body = readProxiedRequest(exchange);
+                        String uri = exchange.getRequestURI().toString();
+                        JsonResponse response =
+                                first.client().send(exchange.getRequestMethod(), uri, body.isEmpty() ? null : body);
+                        exchange.sendResponseHeaders(uri.contains("scroll") ? 500 : response.status(), 0);
+                        exchange.getResponseBody().write(response.text().getBytes(UTF_8));
+                    }
+                });
+        proxy.start();
+        try {
+            runMigration(new JsonClient("http://127.0.0.1:" + proxy.getAddress().getPort()), "sealing")
+                    .requireStatus(1);
+        } finally {
+            proxy.stop(0);
+        }
+        assertThat(second.sendRequest("GET /" + copy + "/_ilm/explain?only_errors")
+                        .findValuesAsText("policy"))
+                .containsExactly("incomplete-copy");
+
+        runMigration(first.client(), "sealing").requireStatus(0);
+
+        assertThat(second.countDocuments(copy)).isOne();
+        Polling.waitUntil(
+                "the policy blocks the copy",
+                () -> !second.sendRequest("GET /" + copy + "/_settings")
+                        .findValues("blocks")
+                        .isEmpty());
+        runMigration(first.client(), "sealing").requireStatus(0);
+    }
+
     private CommandResult runMigration(JsonClient oldClient, String... names) throws Exception {
         Path script = Files.writeString(directory.resolve("copy_index.py"), readExample("import simplejson"));
         return CommandResult.runCommand(Stream.concat(
@@ -945,13 +1022,6 @@ class ExternalClientsIT extends SharedCluster {
                 });
         proxy.start();
         return proxy;
-    }
-
-    /** Returns the code block of docs/clients.md that contains {@code text}. */
-    private static String readExample(String text) throws IOException {
-        String manual = Files.readString(CommandResult.HOME.resolve("docs/clients.md"));
-        int start = manual.indexOf('\n', manual.lastIndexOf("```", manual.indexOf(text))) + 1;
-        return manual.substring(start, manual.indexOf("```", start)).stripIndent();
     }
 
     /** rsyslog discards whatever fails, so every line arrives only if the server hides the failover. */

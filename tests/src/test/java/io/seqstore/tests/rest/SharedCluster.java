@@ -21,12 +21,16 @@ abstract class SharedCluster {
 
     @BeforeAll
     void startCluster() throws Exception {
-        cluster = TestCluster.builder(3)
+        cluster = createClusterBuilder()
                 .withHeap("256m")
                 .withSetting("indices.lifecycle.poll_interval", "200ms")
                 .start();
         first = new RestChecker(cluster.getClient("node-1"));
         second = new RestChecker(cluster.getClient("node-2"));
+    }
+
+    TestCluster.Builder createClusterBuilder() {
+        return TestCluster.builder(3);
     }
 
     @AfterAll

@@ -176,7 +176,8 @@ class WriteLimitIT {
                 .path("items");
 
         assertThat(items.findValuesAsText("status")).containsExactly("409", "412");
-        assertThat(items.at("/1/create/error/reason").asText()).isEqualTo("the write index is [" + newIndexName + "]");
+        assertThat(items.at("/1/create/error/reason").asText())
+                .isEqualTo("the item is not stored, and the write index is [" + newIndexName + "]");
         assertThat(first.countDocuments(stream)).isOne();
     }
 
@@ -188,7 +189,8 @@ class WriteLimitIT {
         String pendingItems = IntStream.range(0, 60)
                 .mapToObj("{\"create\":{\"_index\":\"pinned\",\"_id\":\"%d\"}}\n{}\n"::formatted)
                 .collect(Collectors.joining());
-        String redirectedItem = "{\"create\":{\"_index\":\"successor\",\"_id\":\"1\"}}\n{}\n";
+        // With an id, it would be looked up in the pinned index.
+        String redirectedItem = "{\"create\":{\"_index\":\"successor\"}}\n{}\n";
         // A slice has at most 1,000 targets.
         String sliceBoundary = IntStream.range(0, 1_000)
                 .mapToObj("{\"delete\":{\"_index\":\"absent-%d\",\"_id\":\"1\"}}\n"::formatted)

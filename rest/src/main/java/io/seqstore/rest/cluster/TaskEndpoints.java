@@ -3,6 +3,7 @@ package io.seqstore.rest.cluster;
 import static io.seqstore.common.Json.TREE_BYTES_PER_JSON_BYTE;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -12,6 +13,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
+import io.seqstore.common.metadata.EntryConditions;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -29,6 +31,7 @@ import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -52,14 +55,16 @@ public final class TaskEndpoints {
     private static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(5);
     private static final Duration DEFAULT_COMPLETION_TIMEOUT = Duration.ofSeconds(30);
 
-    /** What a node does with its tasks. */
+    /** What a node does with its tasks. Release 0.4.0 sends no {@code caller} and no {@code credentialVersions}. */
     private record TaskQuery(
             long taskId,
             List<String> actionPatterns,
             boolean isDetailed,
             boolean showsSource,
             boolean cancels,
-            boolean awaitsCompletion) {
+            boolean awaitsCompletion,
+            String caller,
+            EntryConditions credentialVersions) {
         static TaskQuery readFrom(WireReader reader) {
             return new TaskQuery(
                     reader.readSignedVarLong(),
@@ -67,17 +72,20 @@ public final class TaskEndpoints {
                     reader.readBoolean(),
                     reader.readBoolean(),
                     reader.readBoolean(),
-                    reader.readBoolean());
+                    reader.readBoolean(),
+                    reader.hasRemaining() ? reader.readString() : "",
+                    reader.hasRemaining() ? EntryConditions.readFrom(reader) : EntryConditions.NONE);
         }
 
         WireWriter encode() {
-            return new WireWriter()
+            return credentialVersions.writeTo(new WireWriter()
                     .writeSignedVarLong(taskId)
                     .writeCollection(actionPatterns, (pattern, writer) -> writer.writeString(pattern))
                     .writeBoolean(isDetailed)
                     .writeBoolean(showsSource)
                     .writeBoolean(cancels)
-                    .writeBoolean(awaitsCompletion);
+                    .writeBoolean(awaitsCompletion)
+                    .writeString(caller));
         }
 
         /** A cancellation by id also selects a task that is not cancellable, so that it can be refused. */
@@ -199,7 +207,9 @@ public final class TaskEndpoints {
                 request.getBooleanParameter("detailed", taskId != ANY_TASK),
                 request.getAuthorizer().isAllowed(Privilege.READ, "*"),
                 cancels,
-                awaitsCompletion(request));
+                awaitsCompletion(request),
+                request.getAuthorizer().describeCaller(),
+                request.getAuthorizer().createConditions(node.getMetadata()));
         Duration timeout = request.getDurationParameter(
                 "timeout", query.awaitsCompletion ? DEFAULT_COMPLETION_TIMEOUT : DEFAULT_TIMEOUT);
         return node.getTransport()
@@ -209,6 +219,9 @@ public final class TaskEndpoints {
     private static ObjectNode readTasks(RestRequest request, CompletableFuture<WireReader> response)
             throws IOException {
         WireReader reader = response.join();
+        if (awaitsCompletion(request)) {
+            request.confirmAuthorization();
+        }
         LargeResponses.reserveMemory(request, (long) TREE_BYTES_PER_JSON_BYTE * reader.getRemainingBytes());
         return Json.MAPPER.readValue(reader.readString(), ObjectNode.class);
     }
@@ -240,15 +253,38 @@ public final class TaskEndpoints {
                             ObjectNode tasksById = Json.MAPPER.createObjectNode();
                             tasks.forEach(
                                     task -> tasksById.set(node.getName() + ":" + task.id(), renderTask(task, query)));
-                            RestResponse result =
-                                    background != null && hasResult ? background.result.getNow(null) : null;
-                            if (result != null) {
-                                RawValue json = new RawValue(new String(result.body(), 0, result.length(), UTF_8));
-                                tasksById.forEach(task -> ((ObjectNode) task).putRawValue(RESULT_KEY, json));
+                            if (background != null && hasResult && background.result.isDone()) {
+                                tasksById.forEach(
+                                        task -> ((ObjectNode) task).set(RESULT_KEY, renderResult(background, query)));
                             }
                             return new WireWriter().writeString(tasksById.toString());
                         },
                         Thread::startVirtualThread));
+    }
+
+    /** Ids, index names and the reasons of errors are only for the task's caller, and for one who may read all indices. */
+    private static JsonNode renderResult(BackgroundTasks.Entry entry, TaskQuery query) {
+        RestResponse response = entry.result.join();
+        String json = new String(response.body(), 0, response.length(), UTF_8);
+        if (query.showsSource || (entry.isOwnedBy(query.caller) && entry.wasAuthorizedBy(query.credentialVersions))) {
+            return Json.MAPPER.getNodeFactory().rawValueNode(new RawValue(json));
+        }
+        JsonNode result;
+        try {
+            result = Json.MAPPER.readTree(json);
+        } catch (JsonProcessingException e) {
+            throw new UncheckedIOException(e);
+        }
+        if (result.get("error") instanceof ObjectNode error) {
+            error.retain("type");
+        }
+        for (JsonNode failure : result.path("failures")) {
+            ((ObjectNode) failure)
+                    .retain("status", "cause")
+                    .withObjectProperty("cause")
+                    .retain("type");
+        }
+        return result;
     }
 
     private ObjectNode renderTask(RunningTasks.Task task, TaskQuery query) {

@@ -76,26 +76,20 @@ final class HttpExchange {
                         .thenCompose(authorizer -> CompletableFuture.failedFuture(noRoute));
             }
             route = matched;
-            request.setAuthorizationCheck(() -> authorizeRequest(matched));
+            request.setFilter(services.filter(), matched.privilege());
             if (matched.isDocumentWrite()) {
                 resources = services.writeResources();
                 request.getBody().setBudget(resources.budget());
             }
             request.getBody().setTenant(request.getParameter("index"));
             request.getBody().checkLength(contentLengthBytes);
-            return authorizeRequest(matched);
+            return request.renewAuthorization();
         } catch (IllegalArgumentException failure) {
             return CompletableFuture.failedFuture(
                     StoreException.ofIllegalArgument("invalid request: " + failure.getMessage()));
         } catch (RuntimeException failure) {
             return CompletableFuture.failedFuture(failure);
         }
-    }
-
-    private CompletableFuture<?> authorizeRequest(Route matched) {
-        return services.filter()
-                .authenticate(request, matched.privilege())
-                .thenAccept(authorizer -> request.setAuthorization(matched.privilege(), authorizer));
     }
 
     /** Runs the handler on the complete request. The result never fails: an error becomes an error response. */
@@ -110,7 +104,7 @@ final class HttpExchange {
         services.statistics().activeRequests.increment();
         // The credential can have been revoked, or have expired, since the headers arrived.
         CompletableFuture<?> authorization =
-                CompletableFuture.completedFuture(Objects.requireNonNull(route)).thenCompose(this::authorizeRequest);
+                CompletableFuture.completedFuture(request).thenCompose(RestRequest::renewAuthorization);
         String encoding = head.headers().get(HttpHeaderNames.CONTENT_ENCODING);
         CompletableFuture<RestResponse> response = encoding == null || !request.hasBody()
                 ? authorization.thenComposeAsync(

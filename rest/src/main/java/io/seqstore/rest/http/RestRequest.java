@@ -53,7 +53,7 @@ public final class RestRequest {
     private Privilege privilege = Privilege.ADMIN;
     private volatile Duration waitTime = Duration.ZERO;
     private volatile @Nullable Integer interimStatus;
-    private Supplier<CompletableFuture<?>> authorizationCheck = () -> CompletableFuture.completedFuture(true);
+    private RequestFilter filter = RequestFilter.ALLOW_ALL;
     private Authorizer authorizer = (requiredPrivilege, indexName) -> false;
 
     RestRequest(HttpRequest head, RequestBody body, Executor eventLoop) {
@@ -68,7 +68,8 @@ public final class RestRequest {
     RestRequest createDetachedCopy() {
         RestRequest copy = new RestRequest(head, body.createCopy(), eventLoop);
         copy.parameters.putAll(parameters);
-        copy.setAuthorization(privilege, authorizer);
+        copy.setFilter(filter, privilege);
+        copy.authorizer = authorizer;
         return copy;
     }
 
@@ -345,18 +346,24 @@ public final class RestRequest {
         return responseLossListener.get();
     }
 
-    void setAuthorizationCheck(Supplier<CompletableFuture<?>> check) {
-        authorizationCheck = check;
-    }
-
-    /** Authenticates the request again. The result fails if its credential has been revoked or has expired. */
-    public CompletableFuture<?> renewAuthorization() {
-        return authorizationCheck.get();
-    }
-
-    void setAuthorization(Privilege routePrivilege, Authorizer callerAuthorizer) {
+    void setFilter(RequestFilter requestFilter, Privilege routePrivilege) {
+        filter = requestFilter;
         privilege = routePrivilege;
-        authorizer = callerAuthorizer;
+    }
+
+    /** Authenticates the request, and replaces its authorizer. The result fails if its credential has been revoked or has expired. */
+    public CompletableFuture<?> renewAuthorization() {
+        return filter.authenticate(this, privilege).thenAccept(current -> authorizer = current);
+    }
+
+    /** Blocks, and throws unless the caller still has exactly the privileges with which the handler has resolved its indices. */
+    public void confirmAuthorization() {
+        if (!filter.authenticate(this, privilege).join().equals(authorizer)) {
+            throw new StoreException(
+                    503,
+                    "security_exception",
+                    "the password or roles of " + authorizer.describeCaller() + " changed during the request; retry");
+        }
     }
 
     /** Decodes the query string and returns the names in it. A name may be repeated only with the same value. */

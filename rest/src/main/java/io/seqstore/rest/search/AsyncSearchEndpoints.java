@@ -137,6 +137,7 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
             tasks.removeTask(entry);
         }
         String id = isKept ? new SearchId(entry.task.id(), hasTypedKeys, node.getName()).format() : "";
+        request.confirmAuthorization();
         return renderState(request, id, State.ofEntry(entry), Operation.GET);
     }
 
@@ -184,6 +185,8 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
                         message,
                         TRANSFER_TIMEOUT.plusMillis(waitMillis))
                 .join();
+        // The credential can have been revoked during the wait.
+        request.confirmAuthorization();
         LargeResponses.reserveMemory(request, 2L * response.getRemainingBytes());
         return operation == Operation.DELETE
                 ? RestResponse.ofAcknowledged()

@@ -19,7 +19,6 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.name.IndexResolver;
-import io.seqstore.node.catalog.transaction.CommitGuard;
 import io.seqstore.node.search.DistributedSearch;
 import io.seqstore.node.search.SearchRequest;
 import io.seqstore.node.search.SearchResult;
@@ -136,7 +135,7 @@ record DeleteByQueryEndpoint(
             throws IOException, InterruptedException {
         request.addCancellationListener(deletion::cancel);
         try {
-            deletion.deleteMatches(searchRequest, request.getAuthorizer());
+            deletion.deleteMatches(searchRequest, request);
             if (refreshes) {
                 service.refreshShards(deletion.changedShards).join();
             }
@@ -180,8 +179,8 @@ record DeleteByQueryEndpoint(
             }
         }
 
-        /** Stops before the next batch once the credential of {@code guard} has changed. */
-        void deleteMatches(SearchRequest request, CommitGuard guard) throws IOException, InterruptedException {
+        /** Stops before the next batch once the credential of {@code restRequest} has changed. */
+        void deleteMatches(SearchRequest request, RestRequest restRequest) throws IOException, InterruptedException {
             Map<String, IndexMetadata> indices =
                     request.indices().stream().collect(Collectors.toMap(IndexMetadata::name, index -> index));
             try (DistributedSearch search = service.openSearch(request)) {
@@ -191,7 +190,7 @@ record DeleteByQueryEndpoint(
                     if (hits.isEmpty() || isCancelled) {
                         break;
                     }
-                    guard.requireValid(catalog.getMetadataAccess().getMetadata());
+                    restRequest.confirmAuthorization();
                     // The rest of the page replaces the hits that turn out to conflict.
                     int hitCount = (int) Math.min(hits.size(), maxDeletedCount - deletedCount);
                     deleteHits(hits.subList(0, hitCount), indices);

@@ -17,6 +17,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.EntryKey;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.settings.Quantities;
+import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.catalog.transaction.EntryType;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.rest.http.LargeResponses;
@@ -176,7 +177,7 @@ public final class SecurityEndpoints {
         JsonFields fields =
                 JsonFields.ofSupportedKeys("api_key", body, "name", "expiration", "role_descriptors", "metadata");
         Map<String, SecurityRole> roles = new LinkedHashMap<>();
-        body.path("role_descriptors")
+        IndexDefinition.getObject(fields, "role_descriptors")
                 .forEachEntry((name, descriptor) -> roles.put(name, SecurityRole.parseRole(descriptor)));
         Caller caller = getCaller(request);
         boolean isLimited = !caller.hasPrivilege(Privilege.CLUSTER_MANAGE_SECURITY);

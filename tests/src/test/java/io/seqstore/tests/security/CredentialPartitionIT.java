@@ -9,7 +9,10 @@ import io.seqstore.tests.harness.SecuredClients;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.injection.FaultAgent;
 import io.seqstore.tests.injection.ProxyNetwork;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -235,6 +238,49 @@ class CredentialPartitionIT {
         }
     }
 
+    @Test
+    void revocationEndsBackgroundWorkOnANodeWithOldMetadata(@TempDir Path directory) throws Exception {
+        Path agentJar = directory.resolve("agent.jar");
+        Path faultFile = directory.resolve("node-2.fault");
+        FaultAgent.writeJar(agentJar);
+        try (TestCluster cluster = createCluster(
+                        2, directory, "-javaagent:" + agentJar + "=" + directory.resolve("{node}.fault"));
+                ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
+            SecuredClients clients = startWithUser(cluster, directory, "other");
+            JsonClient admin = clients.connectAdmin("node-1");
+            admin.put("/_security/user/deleter", Map.of("password", "password", "roles", List.of("superuser")))
+                    .requireSuccess();
+            admin.post("/spared/_bulk?refresh=true", "{\"create\": {}}\n{}\n".repeat(10))
+                    .requireSuccess();
+            FaultAgent.writeFault(faultFile, new Fault.StallAtStage("delete_by_query.hits_deleted"));
+            Polling.waitUntil("node-2 has the fault", () -> !Files.exists(faultFile));
+            String taskId = clients.connectUser("node-2", "deleter:password")
+                    .post("/spared/_delete_by_query?scroll_size=1&wait_for_completion=false&q=*:*", "{}")
+                    .requireSuccess()
+                    .required("task")
+                    .asText();
+            Polling.waitUntil("the first batch is deleted", () -> countDocuments(admin) == 9);
+            List.of("controller-1", "controller-2", "controller-3")
+                    .forEach(name -> network.blockOneWay(name, "node-2"));
+
+            admin.delete("/_security/user/deleter").requireSuccess();
+            FaultAgent.writeFault(faultFile, new Fault.None());
+
+            assertThat(admin.get("/_tasks/" + taskId + "?wait_for_completion=true&timeout=2m")
+                            .requireSuccess()
+                            .has("error"))
+                    .isTrue();
+            network.unblockAll();
+            assertThat(Polling.retryUntilSuccess("a count", () -> countDocuments(admin)))
+                    .isEqualTo(9);
+        }
+    }
+
+    private static int countDocuments(JsonClient client) {
+        client.post("/spared/_refresh").requireSuccess();
+        return client.get("/spared/_count").requireSuccess().required("count").asInt();
+    }
+
     /** Starts a cluster of two data nodes. */
     private static SecuredClients startWithUser(TestCluster cluster, Path directory, String userName) throws Exception {
         cluster.startNodes("controller-1", "controller-2", "controller-3", "node-1", "node-2");
@@ -247,10 +293,11 @@ class CredentialPartitionIT {
         return clients;
     }
 
-    private static TestCluster createCluster(int dataNodeCount, Path directory) throws Exception {
+    private static TestCluster createCluster(int dataNodeCount, Path directory, String... jvmOptions) throws Exception {
         Path securityDirectory = directory.resolve("security");
-        TestCluster cluster = TestCluster.builder(dataNodeCount)
-                .withDedicatedControllers()
+        var builder = TestCluster.builder(dataNodeCount);
+        Stream.of(jvmOptions).forEach(builder::withJvmOption);
+        TestCluster cluster = builder.withDedicatedControllers()
                 .withHeap("256m")
                 .withSetting("security.directory", securityDirectory + "/{node}")
                 .withSetting("network.publish_host", "{node}" + ProxyNetwork.HOST_SUFFIX)

@@ -324,7 +324,7 @@ class SecuredClusterIT {
 
         assertThat(admin.get("/_tasks/" + taskId + "?wait_for_completion=true&timeout=20s")
                         .text())
-                .contains("the credential of [deleter] was deleted");
+                .contains("unable to authenticate API key");
     }
 
     @Test
@@ -695,6 +695,47 @@ class SecuredClusterIT {
                 .contains("byquery")
                 .doesNotContain("classified");
         assertThat(deletion.join().requireSuccess().has("canceled")).isTrue();
+    }
+
+    @Test
+    void taskResultShowsIdsAndValuesOnlyToItsCallerAndAReaderOfAllIndices() {
+        admin.put("/sealed/_doc/secret-id?refresh=true", "{\"number\": 1}").requireSuccess();
+        admin.put("/sealed/_block/write", "").requireSuccess();
+        JsonClient monitor = createApiKey("monitor", "1d", "{\"cluster\": [\"monitor\"]}");
+        JsonClient owner = createApiKey("owner", "1d", """
+                {"cluster": ["monitor"], "indices": [{"names": ["sealed"], "privileges": ["all"]}]}""");
+        for (String query : List.of("{\"match_all\": {}}", "{\"term\": {\"_seq_no\": \"secret-value\"}}")) {
+            String taskId = owner.post(
+                            "/sealed/_delete_by_query?wait_for_completion=false", "{\"query\": " + query + "}")
+                    .requireSuccess()
+                    .required("task")
+                    .asText();
+            String path = "/_tasks/" + taskId + "?wait_for_completion=true&filter_path=response,error";
+
+            assertThat(owner.get(path).text()).contains("secret-");
+            assertThat(admin.get(path).text()).contains("secret-");
+            assertThat(monitor.get(path).text()).contains("_exception").doesNotContain("secret-");
+        }
+    }
+
+    @Test
+    void refusesRoleDescriptorsThatAreNoObject() {
+        admin.put("/_security/role/shipping", "{\"cluster\": [\"manage_own_api_key\"]}")
+                .requireSuccess();
+        admin.put("/_security/user/shipping", "{\"password\": \"password\", \"roles\": [\"shipping\"]}")
+                .requireSuccess();
+        JsonClient tenant = connectUser("node-1", "shipping:password");
+        for (String descriptors :
+                List.of("[{\"role\": {}}]", "[]", "\"{}\"", "1", "false", "{\"role\": []}", "{\"role\": null}")) {
+            assertThat(tenant.post(
+                                    "/_security/api_key",
+                                    "{\"name\": \"key\", \"role_descriptors\": " + descriptors + "}")
+                            .status())
+                    .as(descriptors)
+                    .isEqualTo(400);
+        }
+        assertThat(tenant.get("/_security/api_key").requireSuccess().required("api_keys"))
+                .isEmpty();
     }
 
     @Test

@@ -13,6 +13,7 @@ import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.IndexPlanner;
+import io.seqstore.node.catalog.WriteBlocks;
 import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
 import io.seqstore.node.catalog.lifecycle.LifecycleService;
 import io.seqstore.node.catalog.lifecycle.RolloverConditions;
@@ -330,6 +331,7 @@ class CatalogTest {
                 node.getSettings().withValue(LifecycleService.POLL_INTERVAL.key(), "20ms"),
                 catalog,
                 new RolloverService(catalog, node.getAdminService()),
+                new WriteBlocks(catalog.getMetadataAccess(), node.getAdminService()),
                 _ -> Optional.empty());
     }
 

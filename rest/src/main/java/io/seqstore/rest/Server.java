@@ -125,7 +125,12 @@ public final class Server implements AutoCloseable {
         InetSocketAddress address =
                 new InetSocketAddress(settings.get(NodeSettings.NETWORK_HOST), settings.get(NodeSettings.HTTP_PORT));
         httpServer = new HttpServer(address, processorCount, security.createHttpTls(), services);
-        lifecycle = new LifecycleService(settings, catalog, rollover, snapshots.getScheduler()::findEvidence);
+        lifecycle = new LifecycleService(
+                settings,
+                catalog,
+                rollover,
+                new WriteBlocks(catalog.getMetadataAccess(), node.getAdminService()),
+                snapshots.getScheduler()::findEvidence);
         bulkWarmup.startWarmup();
         node.joinCluster(getHttpEndpoint()).thenRun(() -> {
             revocations.startAnswering();

@@ -81,8 +81,12 @@ public final class IndexSettings {
 
     public static final String DATA_STREAM_RETENTION_KEY = "index.lifecycle.data_stream.data_retention";
 
+    /** Blocks writes while {@code wait_for_snapshot} confirms that a snapshot has all of them. */
+    public static final String EXPIRY_FENCE_KEY = "index.archive.expiry_fence";
+
     /** No client can set these keys, and no snapshot has them. */
-    public static final List<String> ARCHIVE_KEYS = List.of(IndexArchive.SETTING_KEY, ArchiveRequest.SETTING_KEY);
+    public static final List<String> ARCHIVE_KEYS =
+            List.of(IndexArchive.SETTING_KEY, ArchiveRequest.SETTING_KEY, EXPIRY_FENCE_KEY);
 
     /** The feature level that introduced each setting, if it is above the first. */
     private static final Map<String, Integer> FEATURE_LEVELS = Map.of(
@@ -93,7 +97,9 @@ public final class IndexSettings {
             IndexArchive.SETTING_KEY,
             Release.FEATURE_LEVEL_0_4_0,
             ArchiveRequest.SETTING_KEY,
-            Release.FEATURE_LEVEL_0_4_0);
+            Release.FEATURE_LEVEL_0_4_0,
+            EXPIRY_FENCE_KEY,
+            Release.FEATURE_LEVEL_0_5_0);
 
     private static final String PREFIX = "index.";
 
@@ -148,7 +154,9 @@ public final class IndexSettings {
         finalPipeline = get(FINAL_PIPELINE);
         // A restore writes the documents through the primaries.
         boolean isRestoring = values.containsKey(RESTORE_SOURCE_KEY);
-        isWriteBlocked = archive != null || (!isRestoring && (get(BLOCKS_WRITE) || archiveRequest != null));
+        isWriteBlocked = archive != null
+                || (!isRestoring
+                        && (get(BLOCKS_WRITE) || archiveRequest != null || values.containsKey(EXPIRY_FENCE_KEY)));
         writeRateLimit = isRestoring ? -1 : readStoredRateLimit();
     }
 

@@ -23,7 +23,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Confirms that the indices which lose an alias refuse writes through it, as {@link AliasFence} makes them once they have the
+ * Confirms that the indices which lose an alias, or leave a data stream, refuse writes through it, as {@link AliasFence} makes them once they have the
  * metadata. Copies that are cut off together would otherwise keep acknowledging such writes. Thread-safe.
  */
 final class AliasMoves {
@@ -36,7 +36,7 @@ final class AliasMoves {
     private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
 
     private static final String UNCONFIRMED_CONSEQUENCE =
-            "has moved, but accepts no writes until that index has its primaries again or is deleted, or until a change of the alias sets accept_data_loss=true";
+            "has moved, but accepts no writes until that index has its primaries again or is deleted, or until a change of the name sets accept_data_loss=true";
 
     private final MetadataAccess metadataAccess;
 
@@ -122,7 +122,7 @@ final class AliasMoves {
                 .toList();
         if (!shardIds.isEmpty() && !metadataAccess.waitForPrimaries(shardIds, CONFIRMATION_TIMEOUT)) {
             throw StoreException.ofUnavailableShard(
-                    "a primary of the index that loses the alias does not answer, so it may still accept writes through it. Alias ["
+                    "a primary of the index that loses the name does not answer, so it may still accept writes through it. Alias or data stream ["
                             + alias + "] " + consequence);
         }
     }

@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.node.catalog.lifecycle.DataStreamLifecycle;
 import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.catalog.name.IndexNames;
@@ -33,6 +34,17 @@ public final class DataStreamMembers {
     /** Returns the data stream that the index can belong to, which need not exist. */
     public static String getStreamName(String indexName, Map<String, String> settings) {
         return settings.getOrDefault(STREAM_KEY, IndexNames.getResourceName(indexName));
+    }
+
+    /** As {@link #getStreamName}, for an index of a snapshot with {@code groups}. A renamed copy of an added index has no stream. */
+    public static String getSnapshotStreamName(
+            Map<String, IndexGroup> groups, String indexName, Map<String, String> settings) {
+        String streamName = getStreamName(indexName, settings);
+        IndexGroup group = groups.get(streamName);
+        return !settings.containsKey(STREAM_KEY)
+                        || (group != null && group.isDataStream() && group.findMember(indexName) != null)
+                ? streamName
+                : indexName;
     }
 
     static boolean isRemoved(IndexMetadata index) {
@@ -70,10 +82,30 @@ public final class DataStreamMembers {
         if (!hasBackingName) {
             settings.put(STREAM_KEY, streamName);
         }
+        settings.putAll(selectInheritedPolicy(planner.getMetadata(), streamName, stream, index));
         planner.addChange(new MetadataChange.UpdateSettings(
                 index.indexId(), settings, hasBackingName ? List.of(STREAM_KEY) : List.of()));
     }
 
+    /** Returns the settings that give {@code index} the policy of the write index, unless a retention or its own policy expires it. */
+    private static Map<String, String> selectInheritedPolicy(
+            ClusterMetadata metadata, String streamName, IndexGroup stream, IndexMetadata index) {
+        if (DataStreamLifecycle.findLifecycle(metadata, streamName) != null
+                || !index.settings()
+                        .getValues()
+                        .getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "")
+                        .isEmpty()) {
+            return Map.of();
+        }
+        Map<String, String> settings =
+                new HashMap<>(metadata.getIndex(stream.members().getLast().indexName())
+                        .settings()
+                        .getValues());
+        settings.keySet().retainAll(List.of(LifecyclePolicy.POLICY_NAME_KEY, DataStreamLifecycle.PREFER_POLICY_KEY));
+        return settings;
+    }
+
+    /** Like an index that loses an alias, the removed one must confirm that it refuses writes through the stream. */
     public static void planRemoval(IndexPlanner planner, String streamName, String indexName) {
         IndexGroup stream = requireStream(planner, streamName);
         IndexMetadata index = requireIndex(planner.getMetadata(), indexName);

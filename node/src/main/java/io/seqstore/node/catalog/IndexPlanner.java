@@ -55,7 +55,7 @@ public final class IndexPlanner {
     private final Map<String, IndexGroup> editedGroups = new TreeMap<>();
     private final Set<String> deletedIndexNames = new HashSet<>();
     private final Set<String> addedAliases = new HashSet<>();
-    private final Set<String> rolledOverAliases = new HashSet<>();
+    private final Set<String> rolledOverGroups = new HashSet<>();
     private long addedMemberBytes;
 
     public IndexPlanner(ClusterMetadata metadata, IndexDefinition defaults, Supplier<ClockSample> clockSampler) {
@@ -132,6 +132,8 @@ public final class IndexPlanner {
         if (Templates.matchTemplates(metadata, name).target() == Templates.Target.INDEX) {
             throw StoreException.ofIllegalArgument("no index template with [data_stream] matches [" + name + "]");
         }
+        // A restore that needs several transactions creates the stream, with its retention, in the last one.
+        listBackingIndices(name).forEach(RestoreBlock::requireRestored);
         appendBackingIndex(name, createBackingIndex(name, IndexDefinition.EMPTY));
     }
 
@@ -146,7 +148,7 @@ public final class IndexPlanner {
 
     public static IndexDefinition getDataStreamDefinition(ClusterMetadata metadata, String dataStreamName) {
         return DATA_STREAM_DEFAULTS.withOverrides(
-                Templates.matchTemplates(metadata, dataStreamName).definition());
+                Templates.matchDataStreamTemplate(metadata, dataStreamName).definition());
     }
 
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
@@ -173,6 +175,7 @@ public final class IndexPlanner {
                 .withMember(new IndexGroup.Member(indexName, null, null))
                 .members();
         editedGroups.put(dataStreamName, new IndexGroup(true, members));
+        rolledOverGroups.add(dataStreamName);
     }
 
     /** Keeps the snapshot of an archived index. */
@@ -289,7 +292,7 @@ public final class IndexPlanner {
         } else {
             addAlias(alias, previous.indexName(), new AliasOptions(false, previous.filterJson()));
             addAlias(alias, successorName, previous.toOptions());
-            rolledOverAliases.add(alias);
+            rolledOverGroups.add(alias);
         }
     }
 
@@ -337,12 +340,12 @@ public final class IndexPlanner {
         return names;
     }
 
-    /** Returns the indices that must confirm the transaction, for each alias that it changes. */
+    /** Returns the indices that must confirm the transaction, for each alias or data stream that it changes. */
     Map<String, AliasMoves.Move> listAliasMoves() {
         Map<String, AliasMoves.Move> moves = new TreeMap<>();
         for (String name : editedGroups.keySet()) {
-            // The old index of such a rollover stays readable through the alias, so a late write to it is not hidden.
-            List<IndexMetadata> indices = rolledOverAliases.contains(name) ? List.of() : listFencedIndices(name);
+            // The old index of such a rollover stays readable through the name, so a late write to it is not hidden.
+            List<IndexMetadata> indices = rolledOverGroups.contains(name) ? List.of() : listFencedIndices(name);
             moves.put(
                     name,
                     new AliasMoves.Move(
@@ -351,21 +354,24 @@ public final class IndexPlanner {
         return moves;
     }
 
-    /** Returns the indices that must stop accepting writes through the alias {@code name}. A deletion has its own fence. */
+    /** Returns the indices that must stop accepting writes through the alias or data stream {@code name}. A deletion has its own fence. */
     private List<IndexMetadata> listFencedIndices(String name) {
         IndexGroup before = IndexGroup.ENTRIES.findValue(metadata, name);
         IndexGroup after = getGroup(name);
-        if (before == null || before.isDataStream()) {
+        if (before == null) {
             return List.of();
         }
+        Set<String> remainingNames = Set.copyOf(after.listIndexNames());
         return before.listIndexNames().stream()
                 .filter(indexName -> !deletedIndexNames.contains(indexName))
                 .map(metadata::getIndex)
+                // An incomplete index has no writes of clients, and its restore uses the epoch.
+                .filter(index -> RestoreBlock.findSource(index) == null)
                 .filter(index -> before.hasWriteIndex(index.name())
                         ? !after.hasWriteIndex(index.name())
                         // The rollover did not wait for the primaries.
-                        : after.findMember(index.name()) == null
-                                && index.settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0)
+                        : !remainingNames.contains(index.name())
+                                && (before.isDataStream() || index.settings().get(LifecyclePolicy.ROLLOVER_DATE) >= 0))
                 .toList();
     }
 

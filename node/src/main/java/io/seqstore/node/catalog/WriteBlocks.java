@@ -6,10 +6,12 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.CopyStatistics;
+import io.seqstore.node.catalog.lifecycle.ShardPosition;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.primary.WriteBlock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Confirms that indices with {@code index.blocks.write} can no longer change. Thread-safe. */
 public final class WriteBlocks {
@@ -54,7 +57,35 @@ public final class WriteBlocks {
         }
     }
 
+    /**
+     * Returns where each shard of {@code index} ends, or null unless all have settled. If {@code metadata} blocks the writes of the
+     * index, the positions are final while that block lasts. Blocks.
+     */
+    public @Nullable List<ShardPosition> readPositions(ClusterMetadata metadata, IndexMetadata index) {
+        Map<ShardId, CopyStatus> primaries = fetchPrimaryStatuses(metadata, List.of(index));
+        List<ShardPosition> positions = new ArrayList<>();
+        for (ShardMetadata shard : metadata.getShards(index)) {
+            CopyStatus status = primaries.get(shard.shardId());
+            if (status == null || !WriteBlock.isSettled(shard, status)) {
+                return null;
+            }
+            positions.add(new ShardPosition(status.historyId(), status.maxSeqNo()));
+        }
+        return positions;
+    }
+
     private List<Long> findSettledIds(ClusterMetadata metadata, List<IndexMetadata> indices) {
+        Map<ShardId, CopyStatus> primaries = fetchPrimaryStatuses(metadata, indices);
+        return indices.stream()
+                .filter(index -> index.settings().getArchive() != null
+                        || metadata.getShards(index).stream()
+                                .allMatch(shard -> WriteBlock.isSettled(shard, primaries.get(shard.shardId()))))
+                .map(IndexMetadata::indexId)
+                .toList();
+    }
+
+    /** Omits the primaries that do not confirm {@code metadata}. */
+    private Map<ShardId, CopyStatus> fetchPrimaryStatuses(ClusterMetadata metadata, List<IndexMetadata> indices) {
         Set<String> informedNodes = metadataAccess.findNodesWithVersion(
                 indices.stream()
                         .flatMap(index -> metadata.getShards(index).stream())
@@ -71,11 +102,6 @@ public final class WriteBlocks {
                 primaries.put(shardId, copy.status());
             }
         }
-        return indices.stream()
-                .filter(index -> index.settings().getArchive() != null
-                        || metadata.getShards(index).stream()
-                                .allMatch(shard -> WriteBlock.isSettled(shard, primaries.get(shard.shardId()))))
-                .map(IndexMetadata::indexId)
-                .toList();
+        return primaries;
     }
 }

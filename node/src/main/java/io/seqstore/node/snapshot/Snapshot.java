@@ -15,6 +15,7 @@ import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.node.catalog.lifecycle.ShardPosition;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.search.mapping.DynamicFields;
 import io.seqstore.search.mapping.MappedFields;
@@ -142,6 +143,12 @@ public record Snapshot(
                     .map(Shard::archived)
                     .filter(Objects::nonNull)
                     .map(ArchivedShard::content)
+                    .toList();
+        }
+
+        List<ShardPosition> listPositions() {
+            return shards.stream()
+                    .map(shard -> new ShardPosition(shard.historyId(), shard.computeCheckpoint()))
                     .toList();
         }
 

@@ -141,8 +141,8 @@ public final class SnapshotScheduler implements AutoCloseable {
                                             name,
                                             snapshot.startMillis(),
                                             snapshot.indices().stream()
-                                                    .map(Snapshot.Index::indexId)
-                                                    .collect(Collectors.toSet())))
+                                                    .collect(Collectors.toMap(
+                                                            Snapshot.Index::indexId, Snapshot.Index::listPositions))))
                                     : Optional.<SnapshotEvidence>empty();
                         }));
     }

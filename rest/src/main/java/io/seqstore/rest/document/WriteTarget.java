@@ -156,8 +156,7 @@ final class WriteTarget {
         if (!IndexNames.isInUse(local, name.text)) {
             return createTarget(catalog, isAllowed, guard);
         }
-        // Stale metadata hides no document: a primary refuses an alias that has moved, and a data stream keeps its
-        // members.
+        // Stale metadata hides no document: a primary refuses an alias or data stream that has moved on.
         IndexGroup group = IndexGroup.ENTRIES.findValue(local, name.text);
         boolean lacksPinnedIndex = pinnedIndex != null && pinnedIndex.isFormerIndexOf(local, name.text);
         return !lacksPinnedIndex && (group == null || group.findWriteMember() != null)
@@ -225,9 +224,8 @@ final class WriteTarget {
         index = RestoreBlock.requireRestored(writeIndex);
         // The primary of a former index refuses the first epoch, but only after any earlier write of the id is stable
         // or rolled back. A get alone could miss a write that is still in flight.
-        aliasEpoch = isFormerIndex
-                ? FIRST_ALIAS_EPOCH
-                : isGroup && !isDataStream ? AliasFence.getEpoch(writeIndex) : WriteRequest.NO_ALIAS;
+        aliasEpoch =
+                isFormerIndex ? FIRST_ALIAS_EPOCH : isGroup ? AliasFence.getEpoch(writeIndex) : WriteRequest.NO_ALIAS;
     }
 
     @Nullable

@@ -56,7 +56,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                 .handleBlocking(this::deleteDataStreams);
         router.addRoute(Privilege.ADMIN, "POST", "/_data_stream/_modify")
                 .acceptBody()
-                .acceptParameters("timeout", "master_timeout")
+                .acceptParameters("timeout", "master_timeout", IndexParameters.ACCEPT_DATA_LOSS)
                 .handleBlocking(this::modifyDataStreams);
         router.addRoute(Privilege.ADMIN, "POST", "/{index}/_rollover", "/{index}/_rollover/{new_index}")
                 .acceptBody()
@@ -106,7 +106,9 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                             throw StoreException.ofIllegalArgument("action [" + action.getKey() + "] is not supported");
                     });
         }
-        catalog.commitPlan(planner -> actions.forEach(action -> action.accept(planner)));
+        catalog.commitPlan(
+                planner -> actions.forEach(action -> action.accept(planner)),
+                request.getBooleanParameter(IndexParameters.ACCEPT_DATA_LOSS, false));
         return RestResponse.ofAcknowledged();
     }
 
@@ -138,6 +140,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
             return "Data stream lifecycle";
         }
         return indexSettings.getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "").isEmpty()
+                        || (lifecycle != null && !DataStreamLifecycle.followsPolicy(indexSettings))
                 ? "Unmanaged"
                 : "Index Lifecycle Management";
     }
@@ -212,7 +215,7 @@ public record DataStreamEndpoints(Catalog catalog, RolloverService rolloverServi
                             .map(metadata::getIndex)
                             .toList();
             LargeResponses.reserveElements(request, 8 + 3L * indices.size());
-            Templates.Match template = Templates.matchTemplates(metadata, name);
+            Templates.Match template = Templates.matchDataStreamTemplate(metadata, name);
             Map<String, String> nextSettings = template.definition().settings();
             DataStreamLifecycle lifecycle = DataStreamLifecycle.findLifecycle(metadata, name);
             ObjectNode dataStream = addDataStream(dataStreams, metadata, name)

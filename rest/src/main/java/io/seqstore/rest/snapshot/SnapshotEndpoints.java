@@ -307,8 +307,9 @@ public final class SnapshotEndpoints {
     private static List<String> selectIndices(Snapshot snapshot, JsonFields fields, RestRequest request) {
         Map<String, String> streamNames = new LinkedHashMap<>();
         snapshot.indices()
-                .forEach(index ->
-                        streamNames.put(index.name(), DataStreamMembers.getStreamName(index.name(), index.settings())));
+                .forEach(index -> streamNames.put(
+                        index.name(),
+                        DataStreamMembers.getSnapshotStreamName(snapshot.groups(), index.name(), index.settings())));
         String expression = String.join(",", fields.getStrings("indices"));
         Arrays.stream(SnapshotOptions.completeExpression(expression).split(","))
                 .map(part -> part.startsWith("-") ? part.substring(1) : part)

@@ -89,6 +89,54 @@ class StaleCoordinatorIT {
     }
 
     @Test
+    void acknowledgesNoLineOfADataStreamInAFormerWriteIndex() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            JsonClient client = scenario.cluster.getClient();
+            client.put(
+                            "/_index_template/audit",
+                            "{\"index_patterns\": [\"audit\"], \"data_stream\": {}, \"template\": " + NO_REPLICAS + "}")
+                    .requireSuccess();
+            String indexName = client.post("/audit/_doc", "{}")
+                    .requireSuccess()
+                    .path("_index")
+                    .asText();
+            String holder = scenario.cluster.findPrimaryNode(indexName, 0);
+            String staleNode = scenario.getDataNodesExcept(holder)[0];
+            JsonClient current = scenario.cluster.getClient(holder);
+            JsonClient stale = scenario.cluster.getClient(staleNode);
+            stale.post("/audit/_doc", "{}").requireSuccess();
+            scenario.blockBothWays(staleNode, "controller-1", "controller-2", "controller-3");
+            stale.post("/audit/_doc", "{}").requireSuccess();
+
+            current.post("/audit/_rollover?timeout=60s").requireSuccess();
+            assertThat(stale.post("/audit/_doc?timeout=1s", "{}").status()).isEqualTo(503);
+            current.post(
+                            "/_data_stream/_modify",
+                            Map.of(
+                                    "actions",
+                                    List.of(Map.of(
+                                            "remove_backing_index",
+                                            Map.of("data_stream", "audit", "index", indexName)))))
+                    .requireSuccess();
+            assertThat(stale.post("/audit/_doc?timeout=1s", "{}").status()).isEqualTo(503);
+
+            scenario.recoverCluster();
+            assertThat(stale.post("/audit/_doc", "{}")
+                            .requireSuccess()
+                            .path("_index")
+                            .asText())
+                    .isNotEqualTo(indexName);
+            current.post("/" + indexName + "/_refresh").requireSuccess();
+            assertThat(current.get("/" + indexName + "/_count")
+                            .requireSuccess()
+                            .path("count")
+                            .asInt())
+                    .isEqualTo(3);
+            scenario.checkPromisesAllowingFileCopy();
+        }
+    }
+
+    @Test
     void reportsTheCopiesThatStoredAWrite() throws Exception {
         try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
             scenario.cluster

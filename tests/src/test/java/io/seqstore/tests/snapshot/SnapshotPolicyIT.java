@@ -9,6 +9,7 @@ import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.monitoring.AlertRules;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -82,6 +83,78 @@ class SnapshotPolicyIT {
                     .requireSuccess();
             client.get("/restored/_doc/2").requireSuccess();
         }
+    }
+
+    @Test
+    void deletesAnIndexOnlyOnceASnapshotHasItsLastWrite(@TempDir Path directory) throws Exception {
+        try (TestCluster cluster = TestCluster.builder(3)
+                .withSetting("path.repo", directory.toString())
+                .withSetting("indices.lifecycle.poll_interval", "200ms")
+                .start()) {
+            JsonClient client = cluster.getClient("node-3");
+            client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", "cluster")))
+                    .requireSuccess();
+            client.put("/_slm/policy/nightly", POLICY.formatted("100d", "logs*"))
+                    .requireSuccess();
+            client.put("/_ilm/policy/expiring", """
+                    {"policy":{"phases":{"delete":{"actions":{"wait_for_snapshot":{"policy":"nightly"},"delete":{}}}}}}""").requireSuccess();
+            for (String name : List.of("/logs", "/logs-unchanged")) {
+                client.put(name + "?wait_for_active_shards=all", Map.of("settings", Map.of("number_of_shards", 3)))
+                        .requireSuccess();
+                client.put(name + "/_doc/1", "{}").requireSuccess();
+            }
+            takeSnapshot(client);
+            client.put("/logs/_doc/2", "{}").requireSuccess();
+
+            // The second deletion needs a later poll than the first, so the kept index has had its step.
+            client.put("/logs*/_settings", Map.of("index.lifecycle.name", "expiring"))
+                    .requireSuccess();
+            waitForDeletion(client, "/logs-unchanged");
+            client.put("/_ilm/policy/at-once", "{\"policy\":{\"phases\":{\"delete\":{\"actions\":{\"delete\":{}}}}}}")
+                    .requireSuccess();
+            client.put("/marker", Map.of("settings", Map.of("index.lifecycle.name", "at-once")))
+                    .requireSuccess();
+            waitForDeletion(client, "/marker");
+            client.get("/logs/_doc/2").requireSuccess();
+            client.put("/logs/_doc/3", "{}").requireSuccess();
+
+            // A promotion ends a history with voids, which the snapshot must reach too.
+            String primary = cluster.findPrimaryNode("logs", 0);
+            cluster.killNodes(primary);
+            JsonClient survivor = cluster.getClient(primary.equals("node-3") ? "node-2" : "node-3");
+            Polling.waitUntil(
+                    "every shard has settled",
+                    () -> survivor.put("/logs/_block/write", null)
+                            .getJson()
+                            .path("acknowledged")
+                            .asBoolean());
+            survivor.put("/logs/_settings", Map.of("index.blocks.write", false)).requireSuccess();
+            String name = takeSnapshot(survivor);
+            waitForDeletion(survivor, "/logs");
+            survivor.post("/_snapshot/backups/" + name + "/_restore?wait_for_completion=true", "{}")
+                    .requireSuccess();
+            survivor.get("/logs/_doc/3").requireSuccess();
+        }
+    }
+
+    private static String takeSnapshot(JsonClient client) {
+        String name = Polling.retryUntilSuccess(
+                        "the repository is free",
+                        () -> client.post("/_slm/policy/nightly/_execute").requireSuccess())
+                .get("snapshot_name")
+                .asText();
+        Polling.waitUntil(
+                "the snapshot has succeeded",
+                () -> getPolicy(client, "nightly")
+                        .at("/last_success/snapshot_name")
+                        .asText()
+                        .equals(name));
+        return name;
+    }
+
+    private static void waitForDeletion(JsonClient client, String path) {
+        Polling.waitUntil(
+                "index " + path + " is deleted", () -> client.get(path).status() == 404);
     }
 
     private static JsonNode getPolicy(JsonClient client, String name) {

@@ -38,7 +38,7 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
     private static final String RETENTION_KEY = IndexSettings.DATA_STREAM_RETENTION_KEY;
     public static final List<String> SETTING_KEYS = List.of(ENABLED_KEY, RETENTION_KEY);
 
-    private static final String PREFER_POLICY_KEY = "index.lifecycle.prefer_ilm";
+    public static final String PREFER_POLICY_KEY = "index.lifecycle.prefer_ilm";
 
     /** Returns the settings for a {@code lifecycle} object. Without {@code data_retention}, that of an earlier template applies. */
     public static Map<String, String> parseSettings(JsonNode json) {
@@ -67,26 +67,34 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
         return readFrom(getWriteIndex(metadata, dataStreamName).settings().getValues());
     }
 
-    /** Returns the lifecycle that rolls over and deletes {@code index}, if one does. */
+    /** Returns the lifecycle that applies to {@code index} in place of a policy, if one does. It may be paused. */
     public static @Nullable DataStreamLifecycle findManagingLifecycle(ClusterMetadata metadata, IndexMetadata index) {
         String name =
                 DataStreamMembers.getStreamName(index.name(), index.settings().getValues());
         IndexGroup group = IndexGroup.ENTRIES.findValue(metadata, name);
         DataStreamLifecycle lifecycle = group != null && group.isDataStream() ? findLifecycle(metadata, name) : null;
         return lifecycle != null
-                        && lifecycle.managesIndex(index.settings().getValues())
+                        && !followsPolicy(index.settings().getValues())
                         && Objects.requireNonNull(group).findMember(index.name()) != null
                 ? lifecycle
                 : null;
     }
 
-    /** As in Elasticsearch, the policy of an index takes precedence unless {@code prefer_ilm} is false. */
     public boolean managesIndex(Map<String, String> indexSettings) {
-        return isEnabled
-                && (indexSettings
-                                .getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "")
-                                .isEmpty()
-                        || !prefersPolicy(indexSettings));
+        return isEnabled && !followsPolicy(indexSettings);
+    }
+
+    /** As in Elasticsearch, the policy of an index takes precedence over a lifecycle unless {@code prefer_ilm} is false. */
+    public static boolean followsPolicy(Map<String, String> indexSettings) {
+        return !indexSettings.getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "").isEmpty()
+                && prefersPolicy(indexSettings);
+    }
+
+    /** Returns whether {@code index} is or was a backing index, and has {@code prefer_ilm} false. */
+    static boolean isDeletedOnlyByRetention(IndexMetadata index) {
+        Map<String, String> settings = index.settings().getValues();
+        return !prefersPolicy(settings)
+                && !DataStreamMembers.getStreamName(index.name(), settings).equals(index.name());
     }
 
     public static boolean prefersPolicy(Map<String, String> indexSettings) {
@@ -102,7 +110,7 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
         if (lifecycle != null
                 && lifecycle.isEnabled
                 && !lifecycle.managesIndex(writeIndex.settings().getValues())
-                && !lifecycle.managesIndex(Templates.matchTemplates(metadata, dataStreamName)
+                && !lifecycle.managesIndex(Templates.matchDataStreamTemplate(metadata, dataStreamName)
                         .definition()
                         .settings())) {
             throw StoreException.ofIllegalArgument("[lifecycle] would have no effect, because data stream ["
@@ -155,7 +163,7 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
     }
 
     /** Returns a change that gives {@code index} the lifecycle in {@code settings}, or none. */
-    private static MetadataChange createChange(IndexMetadata index, Map<String, String> settings) {
+    public static MetadataChange createChange(IndexMetadata index, Map<String, String> settings) {
         Map<String, String> values = selectLifecycleKeys(settings);
         return new MetadataChange.UpdateSettings(
                 index.indexId(),
@@ -172,7 +180,11 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
         return retention.isEmpty() ? json : json.put("data_retention", retention);
     }
 
-    LifecyclePolicy toPolicy() {
+    /** @param deletesArchive what the policy of the index says, because a retention has no such option */
+    LifecyclePolicy toPolicy(boolean deletesArchive) {
+        if (!isEnabled) {
+            return new LifecyclePolicy(null, null, null, null);
+        }
         Duration deleteAge = retention.isEmpty() ? null : Quantities.parseDuration(retention);
         return new LifecyclePolicy(
                 RolloverConditions.parse(Json.MAPPER
@@ -182,7 +194,10 @@ public record DataStreamLifecycle(boolean isEnabled, String retention) {
                         .put("max_primary_shard_docs", 200_000_000)),
                 null,
                 deleteAge,
-                null);
+                null,
+                null,
+                new LifecyclePolicy.DeleteOptions(deletesArchive, null),
+                List.of());
     }
 
     private String selectRolloverAge(@Nullable Duration deleteAge) {

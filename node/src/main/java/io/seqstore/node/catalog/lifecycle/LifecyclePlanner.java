@@ -7,6 +7,7 @@ import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.RestoreBlock;
@@ -15,6 +16,7 @@ import io.seqstore.node.catalog.name.IndexNames;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Decides what the lifecycle of an index does next, from the metadata, a time and statistics, without I/O. */
@@ -45,6 +47,7 @@ final class LifecyclePlanner {
 
     record WithdrawArchiveRequest() implements Action {}
 
+    /** A step of {@link ExpiryPlanner}. */
     record Delete() implements Action {}
 
     private LifecyclePlanner() {}
@@ -53,6 +56,10 @@ final class LifecyclePlanner {
     static List<Action> selectActions(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
         if (ArchivePlanner.isRequestObsolete(metadata, index)) {
             return List.of(new WithdrawArchiveRequest());
+        }
+        if (ExpiryPlanner.isFenced(index)) {
+            // The deletion completes, or the fence is lifted.
+            return List.of(new Delete());
         }
         Map<String, String> settings = index.settings().getValues();
         if (!settings.containsKey(LifecyclePolicy.POLICY_NAME_KEY)
@@ -65,7 +72,7 @@ final class LifecyclePlanner {
                 && !ReplicaExpansion.planChanges(index, metadata).isEmpty()) {
             actions.add(new ExpandReplicas());
         }
-        if (settings.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
+        if (settings.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY) && !hasIsolatedShard(metadata, index)) {
             actions.add(new ConfirmDate());
         }
         if (index.settings().get(LifecyclePolicy.SKIP)) {
@@ -73,9 +80,10 @@ final class LifecyclePlanner {
         }
         LifecyclePolicy policy = LifecyclePolicy.getPolicy(metadata, index);
         String groupName = findWrittenGroup(metadata, index);
+        ExpiryPlanner.Decision expiry = ExpiryPlanner.decideDeletion(metadata, index, nowMillis, null, null);
         if (groupName != null && policy.rollover() != null) {
             actions.add(new RollOver(groupName, policy.rollover()));
-        } else if (isDeletable(metadata, index, nowMillis)) {
+        } else if (expiry != ExpiryPlanner.Decision.KEEP && expiry != ExpiryPlanner.Decision.WAIT_FOR_ARCHIVE) {
             actions.add(new Delete());
         } else if (isBlockable(metadata, index, nowMillis)) {
             actions.add(new BlockWrites());
@@ -87,34 +95,28 @@ final class LifecyclePlanner {
         return actions;
     }
 
-    /** Replaces a start date that too few clocks gave, once enough answer. */
+    /** Returns whether all in-sync copies of a shard may be cut off together, and so still accept writes by old metadata. */
+    static boolean hasIsolatedShard(ClusterMetadata metadata, IndexMetadata index) {
+        return metadata.getShards(index).stream()
+                .map(shard -> shard.inSyncCopies().stream()
+                        .map(copy -> metadata.findNode(copy.nodeName()))
+                        .filter(Objects::nonNull)
+                        .toList())
+                .anyMatch(nodes -> !nodes.isEmpty() && nodes.stream().noneMatch(NodeMetadata::isReachable));
+    }
+
+    /** Starts an unconfirmed age again, once enough clocks answer and no shard is isolated. */
     static void planDateConfirmation(IndexPlanner planner, long indexId) {
         Map<String, String> date = planner.createDateSettings(LifecyclePolicy.START_DATE);
-        if (!date.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)) {
+        if (!date.containsKey(LifecyclePolicy.UNCONFIRMED_DATE_KEY)
+                && !hasIsolatedShard(
+                        planner.getMetadata(), planner.getMetadata().getIndex(indexId))) {
             planner.addChange(
                     new MetadataChange.UpdateSettings(indexId, date, List.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY)));
         }
     }
 
-    /** Plans the deletion of an index if it has expired at {@code earliestMillis}, the earliest of several clocks. */
-    static void planDeletion(
-            IndexPlanner planner, long indexId, long earliestMillis, @Nullable SnapshotEvidence evidence) {
-        IndexMetadata index = planner.getMetadata().findIndex(indexId);
-        if (index != null && isDeletable(planner.getMetadata(), index, earliestMillis)) {
-            LifecyclePolicy policy = LifecyclePolicy.getPolicy(planner.getMetadata(), index);
-            if (hasRequiredSnapshot(index, policy, evidence)) {
-                planner.deleteIndex(index, policy.deleteOptions().deletesArchive());
-            }
-        }
-    }
-
-    static boolean hasRequiredSnapshot(
-            IndexMetadata index, LifecyclePolicy policy, @Nullable SnapshotEvidence evidence) {
-        return policy.deleteOptions().snapshotPolicyName() == null
-                || (evidence != null && evidence.permitsDeletion(index, policy));
-    }
-
-    /** As {@link #planDeletion}, for the action {@code readonly}. */
+    /** Plans the action {@code readonly} if it is due at {@code earliestMillis}, the earliest of several clocks. */
     static void planWriteBlock(IndexPlanner planner, long indexId, long earliestMillis) {
         IndexMetadata index = planner.getMetadata().findIndex(indexId);
         if (index != null && isBlockable(planner.getMetadata(), index, earliestMillis)) {
@@ -125,7 +127,7 @@ final class LifecyclePlanner {
         }
     }
 
-    /** As {@link #planDeletion}, for the action {@code allocate}. */
+    /** As {@link #planWriteBlock}, for the action {@code allocate}. */
     static void planAllocation(IndexPlanner planner, long indexId, long earliestMillis) {
         IndexMetadata index = planner.getMetadata().findIndex(indexId);
         LifecyclePolicy.AllocateAction action =
@@ -187,12 +189,6 @@ final class LifecyclePlanner {
             throw StoreException.ofIllegalArgument(
                     "the policy or the write index of [" + groupName + "] changed during its rollover");
         }
-    }
-
-    static boolean isDeletable(ClusterMetadata metadata, IndexMetadata index, long nowMillis) {
-        return RestoreBlock.findSource(index) == null
-                && LifecyclePolicy.getPolicy(metadata, index).isExpired(index, nowMillis)
-                && !isWriteIndex(metadata, index);
     }
 
     /** An alias that only happens to have one index left does not count, or its last index would never be deleted. */

@@ -64,7 +64,10 @@ public record LifecyclePolicy(
     /** The latest of several clocks when the index was created. Its creation time comes from one clock, which may be behind. */
     public static final Setting<Long> START_DATE = new Setting<>("index.lifecycle.start_date", "-1", Long::parseLong);
 
-    /** Set while the start or rollover date comes from too few clocks. The age starts again once enough answer. */
+    /**
+     * Set while the start or rollover date comes from too few clocks, or a shard may not know of the rollover. The age starts again
+     * once that ends.
+     */
     public static final String UNCONFIRMED_DATE_KEY = "index.lifecycle.unconfirmed_date";
 
     /** Set by the action {@code readonly}, which runs once, so that an operator can lift its block. */
@@ -114,8 +117,30 @@ public record LifecyclePolicy(
     static LifecyclePolicy getPolicy(ClusterMetadata metadata, IndexMetadata index) {
         DataStreamLifecycle lifecycle = DataStreamLifecycle.findManagingLifecycle(metadata, index);
         if (lifecycle != null) {
-            return lifecycle.toPolicy();
+            return lifecycle.toPolicy(index.settings().getArchive() != null
+                    && getNamedPolicy(metadata, index).expiresArchives());
         }
+        LifecyclePolicy policy = getNamedPolicy(metadata, index);
+        // A retention can be removed, and an index can leave its stream or be restored without it. None of that asks
+        // for a deletion.
+        return DataStreamLifecycle.isDeletedOnlyByRetention(index)
+                ? new LifecyclePolicy(
+                        policy.rollover,
+                        policy.readOnlyAge,
+                        null,
+                        policy.problem,
+                        policy.archive,
+                        policy.deleteOptions,
+                        policy.allocations)
+                : policy;
+    }
+
+    private boolean expiresArchives() {
+        return deleteAge != null && deleteOptions.deletesArchive;
+    }
+
+    /** Returns the policy that {@link #POLICY_NAME_KEY} names, whether or not it applies. */
+    static LifecyclePolicy getNamedPolicy(ClusterMetadata metadata, IndexMetadata index) {
         String name = index.settings().getValues().getOrDefault(POLICY_NAME_KEY, "");
         JsonNode stored = ENTRIES.findValue(metadata, name);
         if (stored != null) {

@@ -11,6 +11,8 @@ import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.node.catalog.Catalog;
+import io.seqstore.node.catalog.WriteBlocks;
+import io.seqstore.node.catalog.lifecycle.ExpiryPlanner.Decision;
 import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.Action;
 import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.BlockWrites;
 import io.seqstore.node.catalog.lifecycle.LifecyclePlanner.ConfirmDate;
@@ -29,6 +31,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -64,6 +67,7 @@ public final class LifecycleService implements AutoCloseable {
     private final String nodeName;
     private final Catalog catalog;
     private final RolloverService rolloverService;
+    private final WriteBlocks writeBlocks;
 
     private final Function<String, Optional<SnapshotEvidence>> evidenceReader;
 
@@ -78,11 +82,13 @@ public final class LifecycleService implements AutoCloseable {
             Settings settings,
             Catalog catalog,
             RolloverService rolloverService,
+            WriteBlocks writeBlocks,
             Function<String, Optional<SnapshotEvidence>> evidenceReader) {
         this.evidenceReader = evidenceReader;
         this.nodeName = settings.get(NodeSettings.NODE_NAME);
         this.catalog = catalog;
         this.rolloverService = rolloverService;
+        this.writeBlocks = writeBlocks;
         long intervalMillis = settings.get(POLL_INTERVAL).toMillis();
         if (intervalMillis > 0) {
             PeriodicTasks.scheduleTask(scheduler, Duration.ofMillis(intervalMillis), this::applyPolicies);
@@ -241,20 +247,34 @@ public final class LifecycleService implements AutoCloseable {
     }
 
     private void deleteIndex(IndexMetadata index, @Nullable String streamName) {
-        LifecyclePolicy policy =
-                LifecyclePolicy.getPolicy(catalog.getMetadataAccess().getMetadata(), index);
-        SnapshotEvidence evidence = Optional.ofNullable(policy.deleteOptions().snapshotPolicyName())
+        ClusterMetadata metadata = catalog.getMetadataAccess().getMetadata();
+        IndexMetadata current = metadata.findIndex(index.indexId());
+        if (current == null) {
+            return;
+        }
+        long nowMillis = FaultPoints.getWallClockMillis();
+        SnapshotEvidence evidence = Optional.ofNullable(LifecyclePolicy.getPolicy(metadata, current)
+                        .deleteOptions()
+                        .snapshotPolicyName())
+                .filter(_ -> ExpiryPlanner.decideDeletion(metadata, current, nowMillis, null, null)
+                        == Decision.WAIT_FOR_SNAPSHOT)
                 .flatMap(evidenceReader)
                 .orElse(null);
-        if (!LifecyclePlanner.hasRequiredSnapshot(index, policy, evidence)) {
+        if (!ExpiryPlanner.isFenced(current)
+                && ExpiryPlanner.decideDeletion(metadata, current, nowMillis, evidence, null)
+                        == Decision.WAIT_FOR_SNAPSHOT) {
             return;
         }
         long earliestMillis = sampleEarliestMillis();
-        ClusterMetadata committed = catalog.commitGroupPlan(
-                streamName,
-                /* acceptsDataLoss= */ false,
-                planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), earliestMillis, evidence));
-        if (committed.findIndex(index.indexId()) == null) {
+        AtomicReference<Decision> decision = new AtomicReference<>();
+        do {
+            catalog.commitGroupPlan(
+                    streamName,
+                    /* acceptsDataLoss= */ false,
+                    planner -> decision.set(ExpiryPlanner.planStep(
+                            planner, index.indexId(), earliestMillis, evidence, writeBlocks::readPositions)));
+        } while (decision.get() == Decision.FENCE_WRITES);
+        if (decision.get() == Decision.DELETE) {
             LOGGER.info("deleted index [{}]: it reached the delete phase of its lifecycle policy", index.name());
         }
     }

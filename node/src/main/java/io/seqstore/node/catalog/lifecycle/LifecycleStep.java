@@ -73,10 +73,21 @@ public record LifecycleStep(
                     "ERROR",
                     "the index has not rolled over, and is not the write index of a data stream or of index.lifecycle.rollover_alias");
         }
-        if (!policy.isExpired(index, nowMillis)) {
+        if (policy.deleteAge() == null
+                && LifecyclePolicy.getNamedPolicy(metadata, index).isExpired(index, nowMillis)) {
+            return new LifecycleStep(
+                    policyName,
+                    originMillis,
+                    "delete",
+                    "delete",
+                    "ERROR",
+                    "index.lifecycle.prefer_ilm is false, so only the retention of a data stream deletes the index; give its stream one, or set that to true");
+        }
+        ExpiryPlanner.Decision expiry = ExpiryPlanner.decideDeletion(metadata, index, nowMillis, null, null);
+        if (!policy.isExpired(index, nowMillis) || expiry == ExpiryPlanner.Decision.WAIT_FOR_ARCHIVE) {
             return computeArchiveStep(metadata, index, policy, policyName, nowMillis);
         }
-        if (policy.deleteOptions().snapshotPolicyName() != null && !LifecyclePlanner.isWriteIndex(metadata, index)) {
+        if (expiry == ExpiryPlanner.Decision.WAIT_FOR_SNAPSHOT) {
             return new LifecycleStep(
                     policyName, originMillis, "delete", "wait_for_snapshot", "wait-for-snapshot", null);
         }

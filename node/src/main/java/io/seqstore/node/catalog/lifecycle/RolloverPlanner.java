@@ -228,7 +228,10 @@ public final class RolloverPlanner {
                 successor.indexId(),
                 planner.createDateSettings(LifecyclePolicy.START_DATE),
                 List.of(IndexSettings.ROLLOVER_SOURCE_ID_KEY)));
-        Map<String, String> rolloverDate = planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE);
+        Map<String, String> rolloverDate = new HashMap<>(planner.createDateSettings(LifecyclePolicy.ROLLOVER_DATE));
+        if (LifecyclePlanner.hasIsolatedShard(planner.getMetadata(), source)) {
+            rolloverDate.put(LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true");
+        }
         planner.addChange(new MetadataChange.UpdateSettings(source.indexId(), rolloverDate, List.of()));
     }
 }

@@ -57,6 +57,7 @@ public record IndexDefinition(
             IndexSettings.RESTORE_SOURCE_KEY,
             IndexArchive.SETTING_KEY,
             ArchiveRequest.SETTING_KEY,
+            IndexSettings.EXPIRY_FENCE_KEY,
             IndexSettings.DATA_STREAM_ENABLED_KEY,
             IndexSettings.DATA_STREAM_RETENTION_KEY,
             AliasFence.EPOCH.key());
@@ -81,7 +82,14 @@ public record IndexDefinition(
         IndexDefinition definition = readFrom(fields);
         JsonNode lifecycle = fields.getNode("lifecycle");
         fields.rejectUnreadKeys();
-        return lifecycle == null ? definition : definition.withSettings(DataStreamLifecycle.parseSettings(lifecycle));
+        if (lifecycle != null) {
+            return definition.withSettings(DataStreamLifecycle.parseSettings(lifecycle));
+        }
+        Set<String> resetKeys = new TreeSet<>(definition.resetKeys);
+        if (body.path("lifecycle").isNull()) {
+            resetKeys.addAll(DataStreamLifecycle.SETTING_KEYS);
+        }
+        return new IndexDefinition(definition.settings, resetKeys, definition.mappings, definition.aliases);
     }
 
     public static IndexDefinition readFrom(JsonFields fields) {
@@ -197,7 +205,7 @@ public record IndexDefinition(
         Map<String, String> clientSettings = new TreeMap<>(settings);
         DataStreamLifecycle.SETTING_KEYS.forEach(clientSettings::remove);
         UnsupportedSettings.rejectIndexSettings(clientSettings);
-        resetKeys.forEach(key -> UnsupportedSettings.rejectReset(Set.of(), key));
+        resetKeys.forEach(key -> UnsupportedSettings.rejectReset(Set.copyOf(DataStreamLifecycle.SETTING_KEYS), key));
     }
 
     void validate(ClusterMetadata metadata) {

@@ -77,25 +77,11 @@ public final class Templates {
     public static Match matchTemplates(ClusterMetadata metadata, String name) {
         List<Map.Entry<String, Header>> composable = listMatches(COMPOSABLE_HEADERS.getValues(metadata), name);
         if (!composable.isEmpty()) {
-            String templateName = composable.getLast().getKey();
-            return new Match(
-                    templateName,
-                    composable.getLast().getValue().dataStream != null ? Target.DATA_STREAM : Target.INDEX,
-                    composeTemplate(
-                            requireNonNull(COMPOSABLE.findValue(metadata, templateName)),
-                            component -> findComponent(metadata, component)));
+            return composeMatch(metadata, composable.getLast());
         }
         List<Map.Entry<String, Header>> legacy = listMatches(LEGACY_HEADERS.getValues(metadata), name);
         if (legacy.isEmpty() && Wildcards.matches(BUILT_IN_PATTERN, name)) {
-            IndexDefinition defaults =
-                    IndexDefinition.EMPTY.withSetting(LifecyclePolicy.POLICY_NAME_KEY, LifecyclePolicy.BUILT_IN_NAME);
-            return OtelTemplate.matchesName(metadata, name)
-                    ? new Match(
-                            OtelTemplate.NAME,
-                            Target.DATA_STREAM_BY_DEFAULT,
-                            composeTemplate(
-                                    defaults, OtelTemplate.BODY, component -> findComponent(metadata, component)))
-                    : new Match(LifecyclePolicy.BUILT_IN_NAME, Target.DATA_STREAM_BY_DEFAULT, defaults);
+            return matchBuiltInTemplate(metadata, name);
         }
         return new Match(
                 "",
@@ -104,6 +90,37 @@ public final class Templates {
                         .map(entry -> IndexDefinition.readFrom(
                                 new JsonFields("template", requireNonNull(LEGACY.findValue(metadata, entry.getKey())))))
                         .reduce(IndexDefinition.EMPTY, IndexDefinition::withOverrides));
+    }
+
+    /** As {@link #matchTemplates}, for a data stream that exists. A template for plain indices never applies to one. */
+    public static Match matchDataStreamTemplate(ClusterMetadata metadata, String name) {
+        for (Map.Entry<String, Header> template :
+                listMatches(COMPOSABLE_HEADERS.getValues(metadata), name).reversed()) {
+            if (template.getValue().dataStream != null) {
+                return composeMatch(metadata, template);
+            }
+        }
+        return Wildcards.matches(BUILT_IN_PATTERN, name)
+                ? matchBuiltInTemplate(metadata, name)
+                : new Match("", Target.DATA_STREAM, IndexDefinition.EMPTY);
+    }
+
+    private static Match composeMatch(ClusterMetadata metadata, Map.Entry<String, Header> template) {
+        return new Match(
+                template.getKey(),
+                template.getValue().dataStream != null ? Target.DATA_STREAM : Target.INDEX,
+                simulateTemplate(metadata, requireNonNull(COMPOSABLE.findValue(metadata, template.getKey()))));
+    }
+
+    private static Match matchBuiltInTemplate(ClusterMetadata metadata, String name) {
+        IndexDefinition defaults =
+                IndexDefinition.EMPTY.withSetting(LifecyclePolicy.POLICY_NAME_KEY, LifecyclePolicy.BUILT_IN_NAME);
+        return OtelTemplate.matchesName(metadata, name)
+                ? new Match(
+                        OtelTemplate.NAME,
+                        Target.DATA_STREAM_BY_DEFAULT,
+                        composeTemplate(defaults, OtelTemplate.BODY, component -> findComponent(metadata, component)))
+                : new Match(LifecyclePolicy.BUILT_IN_NAME, Target.DATA_STREAM_BY_DEFAULT, defaults);
     }
 
     /** Returns the patterns of the other composable templates that match {@code name}, by template name. */
@@ -118,7 +135,9 @@ public final class Templates {
     /** Returns what the index, or the first backing index, of {@code name} would get from its templates. */
     public static IndexDefinition simulateName(ClusterMetadata metadata, String name) {
         Match match = matchTemplates(metadata, name);
-        return match.target == Target.INDEX ? match.definition : IndexPlanner.getDataStreamDefinition(metadata, name);
+        return match.target == Target.INDEX && !IndexGroup.isDataStream(metadata, name)
+                ? match.definition
+                : IndexPlanner.getDataStreamDefinition(metadata, name);
     }
 
     /** Combines a valid composable template with its components. */
@@ -238,7 +257,7 @@ public final class Templates {
     public static List<String> listComposableUsers(ClusterMetadata metadata, String templateName) {
         return IndexGroup.ENTRIES.getValues(metadata).keySet().stream()
                 .filter(name -> IndexGroup.isDataStream(metadata, name)
-                        && matchTemplates(metadata, name).templateName.equals(templateName))
+                        && matchDataStreamTemplate(metadata, name).templateName.equals(templateName))
                 .toList();
     }
 

@@ -7,12 +7,15 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.node.catalog.DataStreamMembers;
 import io.seqstore.node.catalog.IndexPlanner;
+import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.RestoredMembers;
 import io.seqstore.node.catalog.RestoredMembers.WriteIndexState;
+import io.seqstore.node.catalog.lifecycle.DataStreamLifecycle;
 import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
 import io.seqstore.node.catalog.lifecycle.RolloverPlanner;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.catalog.name.IndexNames;
+import io.seqstore.replication.primary.AliasFence;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -78,6 +81,28 @@ record GroupRestorePlan(RestorePlan plan) {
                 List.of()));
     }
 
+    /** An earlier transaction chose the lifecycle settings of its indices for a data stream that may have changed since. */
+    private void updateJoiningIndices(IndexPlanner planner, IndexGroup snapshotStream, String name, IndexGroup joined) {
+        ClusterMetadata metadata = planner.getMetadata();
+        IndexGroup existing = planner.getGroup(name);
+        for (String sourceName : snapshotStream.listIndexNames()) {
+            String targetName = plan.targetNames().get(sourceName);
+            IndexMetadata index = targetName == null ? null : metadata.findIndex(targetName);
+            if (index == null || existing.findMember(index.name()) != null || joined.findMember(index.name()) == null) {
+                continue;
+            }
+            if (joined.hasWriteIndex(index.name())) {
+                Map<String, String> snapshotSettings = snapshotStream.hasWriteIndex(sourceName)
+                        ? requireNonNull(plan.selectIndices().get(index.name())).settings()
+                        : null;
+                planner.addChange(DataStreamLifecycle.createChange(
+                        index, DataStreamLifecycle.selectRestoredSettings(metadata, name, snapshotSettings)));
+            } else if (index.settings().get(LifecyclePolicy.ROLLOVER_DATE) < 0) {
+                restartAge(planner, index.name());
+            }
+        }
+    }
+
     private boolean renamesStream(IndexGroup stream) {
         return stream.listIndexNames().stream()
                 .anyMatch(name -> RestorePlan.isBackingIndex(name)
@@ -121,8 +146,14 @@ record GroupRestorePlan(RestorePlan plan) {
                         .sort(DataStreamMembers.ORDER);
                 if (!members.getLast().indexName().equals(writeIndexName)) {
                     restartAge(planner, writeIndexName);
+                    IndexMetadata previous = planner.getMetadata().getIndex(writeIndexName);
+                    // An incomplete index has no writes of clients, and its restore uses the epoch.
+                    if (RestoreBlock.findSource(previous) == null) {
+                        planner.addChange(AliasFence.createEpochChange(previous));
+                    }
                 }
             }
+            updateJoiningIndices(planner, stream, name, new IndexGroup(true, members));
             planner.addChange(new MetadataChange.RequireIndexAbsent(name));
             planner.addChange(
                     IndexGroup.ENTRIES.createChange(planner.getMetadata(), name, new IndexGroup(true, members)));

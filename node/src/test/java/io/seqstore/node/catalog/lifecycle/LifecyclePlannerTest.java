@@ -224,7 +224,9 @@ class LifecyclePlannerTest {
 
     private Command planDeletion(String name, IndexMetadata index) {
         return catalog.planTransaction(
-                name, planner -> LifecyclePlanner.planDeletion(planner, index.indexId(), catalog.getNowMillis(), null));
+                name,
+                planner ->
+                        ExpiryPlanner.planStep(planner, index.indexId(), catalog.getNowMillis(), null, (_, _) -> null));
     }
 
     private static RolloverService.Request createRequest(String name) {

@@ -8,6 +8,7 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.aggregation.ShardAggregator;
 import io.seqstore.search.fetch.StoredDocument;
 import io.seqstore.search.index.SearchView;
+import io.seqstore.search.index.tail.PostingsMemory;
 import io.seqstore.search.query.MatchLimit;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
@@ -119,6 +120,7 @@ public final class QueryPhase {
                 WireWriter encodedResult = new WireWriter();
                 context.getView()
                         .runGuarded(() -> Cancellation.createScope(task::checkActive)
+                                .where(PostingsMemory.SEARCH_BUDGET, context::reserveBytesWithoutPause)
                                 .call(() -> computeResult(context))
                                 .writeTo(encodedResult));
                 return encodedResult;

@@ -190,6 +190,7 @@ final class IndexStateStore {
         if (!closed) {
             closed = true;
             directory.close();
+            listTails(state.frozenTail, state.tail).forEach(OpenTail.Version::releasePostings);
             state.close();
         }
     }

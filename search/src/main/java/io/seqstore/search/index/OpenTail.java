@@ -36,7 +36,13 @@ final class OpenTail implements Closeable {
      * @param deletedSeqNos the versions that the tail superseded, in its order
      */
     @SuppressWarnings("ArrayRecordComponent")
-    record Version(@Nullable TailLeaf leaf, long lastSeqNo, long[] deletedSeqNos, long heapBytes) {}
+    record Version(@Nullable TailLeaf leaf, long lastSeqNo, long[] deletedSeqNos, long heapBytes) {
+        void releasePostings() {
+            if (leaf != null) {
+                leaf.releasePostings();
+            }
+        }
+    }
 
     private final OperationSource source;
     private final TypeVerifier verifier;
@@ -67,6 +73,7 @@ final class OpenTail implements Closeable {
         arrayReferences = new RefCount<>(builder) {
             @Override
             protected void release() {
+                version.releasePostings();
                 get().releaseArrays();
                 resources.retainedTailBytes().accept(-version.heapBytes);
             }

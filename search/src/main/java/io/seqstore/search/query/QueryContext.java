@@ -75,10 +75,17 @@ public final class QueryContext implements AutoCloseable {
 
     /** Call before allocating. A negative {@code byteCount} makes room for later allocations. */
     public void reserveBytes(long byteCount) {
+        if (usedBytes + byteCount > reservedBytes) {
+            task.checkActive();
+        }
+        reserveBytesWithoutPause(byteCount);
+    }
+
+    /** As {@link #reserveBytes}, for a caller that holds a lock, and so must not be preempted. */
+    public void reserveBytesWithoutPause(long byteCount) {
         usedBytes += byteCount;
         if (usedBytes > reservedBytes) {
             long stepBytes = usedBytes - reservedBytes + RESERVATION_STEP_BYTES;
-            task.checkActive();
             task.reserveBytes(stepBytes);
             reservedBytes += stepBytes;
         }

@@ -10,6 +10,7 @@ public final class TestIndex implements AutoCloseable {
     private final Path directory;
     private final long bufferBytes;
     private ShardIndex index;
+    private boolean keepsTail;
 
     public TestIndex(Path directory, String mappingJson) throws IOException {
         this(directory, mappingJson, 16 << 20);
@@ -54,10 +55,19 @@ public final class TestIndex implements AutoCloseable {
         return history.getId(seqNo);
     }
 
+    /** Makes later views append to the tail instead of writing a segment. */
+    public void keepTail() {
+        keepsTail = true;
+    }
+
     /** Indexes the new operations as one segment and returns a view, which the caller must close. */
     public SearchView acquireView() {
         try {
-            index.indexOperations(history.getMaxSeqNo());
+            if (keepsTail) {
+                index.appendOperations(history.getMaxSeqNo());
+            } else {
+                index.indexOperations(history.getMaxSeqNo());
+            }
             return index.acquireView();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

@@ -1,6 +1,7 @@
 package io.seqstore.search.index.format;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 
 /** The growing postings of one term or phrase. Each occurrence is {@code document << 32 | position}. Not thread-safe. */
 public final class OccurrenceList {
@@ -39,6 +40,14 @@ public final class OccurrenceList {
         }
         occurrences[occurrenceCount++] = occurrence;
         documentCount += getDocument(previous) == getDocument(occurrence) ? 0 : 1;
+    }
+
+    /** As {@link #addOccurrence(long)}, but first passes {@code budget} the bytes by which the list grows, if it does. */
+    public void addOccurrence(long occurrence, LongConsumer budget) {
+        if (occurrenceCount == occurrences.length) {
+            budget.accept(Long.BYTES * (occurrenceCount + 1L));
+        }
+        addOccurrence(occurrence);
     }
 
     /** Returns the occurrences in the documents below {@code documentLimit}. */

@@ -2,12 +2,21 @@ package io.seqstore.search.index.tail;
 
 import io.seqstore.search.index.format.OccurrenceList;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
 /** All terms and postings of one field. A term is named by the lowest of its ids. Not thread-safe. */
 final class InvertedField {
+    /** The slots, the list and the entries in the arrays, and what sorting takes. */
+    private static final int BYTES_PER_ID = 96;
+
+    /** A list is at least half full. */
+    private static final int BYTES_PER_OCCURRENCE = 2 * Long.BYTES;
+
+    private final LongConsumer budget;
+
     /** The latest version that is covered. */
     private FieldTokens field;
 
@@ -24,7 +33,10 @@ final class InvertedField {
 
     private int sortedIdLimit;
 
-    InvertedField(FieldTokens field) {
+    /** @param budget receives the bytes of each extension before it is made. If it throws, this object is unchanged. */
+    InvertedField(FieldTokens field, LongConsumer budget) {
+        this.budget = budget;
+        budget.accept(estimateBytes(field, 0, 0));
         this.field = field;
         addTerms(0);
         addValues(0);
@@ -34,6 +46,7 @@ final class InvertedField {
     void extendTo(FieldTokens version) {
         FieldTokens previous = field;
         if (version.getValueCount() > previous.getValueCount()) {
+            budget.accept(estimateBytes(version, previous.terms().idCount(), previous.getValueCount()));
             field = version;
             addTerms(previous.terms().idCount());
             addValues(previous.getValueCount());
@@ -79,6 +92,16 @@ final class InvertedField {
         sortedIds = merged;
         sortedIdLimit = idLimit;
         return merged;
+    }
+
+    /** Values that share a text each get its occurrences, so the result can far exceed the size of the tail. */
+    private static long estimateBytes(FieldTokens version, int firstId, int firstValueIndex) {
+        long occurrenceCount = 0;
+        for (int valueIndex = firstValueIndex; valueIndex < version.getValueCount(); valueIndex++) {
+            int text = version.getTextIndex(valueIndex);
+            occurrenceCount += version.getTextStart(text + 1) - version.getTextStart(text);
+        }
+        return (long) BYTES_PER_ID * (version.terms().idCount() - firstId) + BYTES_PER_OCCURRENCE * occurrenceCount;
     }
 
     private void addTerms(int firstNewId) {

@@ -1,14 +1,18 @@
 package io.seqstore.search.index.tail;
 
 import io.seqstore.search.index.format.OccurrenceList;
+import java.util.function.LongConsumer;
 
 /** The matches of one exact phrase, found by merging the postings of its terms, each once. Not thread-safe. */
 final class PhraseScan {
     private final int[] positions;
+    private final LongConsumer budget;
     private final OccurrenceList matches = new OccurrenceList();
     private int scannedDocumentLimit;
 
-    PhraseScan(int[] positions) {
+    /** @param budget receives the bytes of each allocation that is kept, before it is made. If it throws, discard this object. */
+    PhraseScan(int[] positions, LongConsumer budget) {
+        this.budget = budget;
         this.positions = positions;
     }
 
@@ -24,7 +28,7 @@ final class PhraseScan {
             for (int index = indices[rarest]; index < terms[rarest].occurrenceCount(); index++) {
                 long occurrence = terms[rarest].occurrences()[index];
                 if (hasAllTerms(terms, indices, occurrence - positions[rarest])) {
-                    matches.addOccurrence(occurrence);
+                    matches.addOccurrence(occurrence, budget);
                 }
             }
             scannedDocumentLimit = documentLimit;

@@ -70,6 +70,11 @@ public final class TailLeaf extends IndexLeaf implements PhraseSource {
         }
     }
 
+    /** Frees the postings that searches have derived from this and all other versions. A later search derives them again. */
+    public void releasePostings() {
+        searchedFields.values().forEach(SearchedField::releasePostings);
+    }
+
     private FieldInfos createFieldInfos() {
         List<FieldInfo> infos = new ArrayList<>();
         fields.forEach((name, field) -> infos.add(createFieldInfo(

@@ -52,7 +52,7 @@ final class TailTerms extends Terms {
     }
 
     PostingsEnum findPhrase(PhraseQuery phrase) {
-        return new OccurrencePostings(shared.findMatches(field, phrase));
+        return new OccurrencePostings(shared.acquirePostings().findMatches(field, phrase));
     }
 
     @Override
@@ -69,7 +69,7 @@ final class TailTerms extends Terms {
 
     @Override
     public long size() {
-        return getSortedIds().length;
+        return getSortedIds(shared.acquirePostings()).length;
     }
 
     @Override
@@ -112,22 +112,23 @@ final class TailTerms extends Terms {
         return false;
     }
 
-    private int[] getSortedIds() {
+    private int[] getSortedIds(FieldPostings derived) {
         int[] ids = sortedIds;
         if (ids == null) {
-            ids = shared.getSortedIds(field);
+            ids = derived.getSortedIds(field);
             sortedIds = ids;
         }
         return ids;
     }
 
     private long[] computeOrdinals() {
-        int[] ids = getSortedIds();
+        FieldPostings derived = shared.acquirePostings();
+        int[] ids = getSortedIds(derived);
         int[] ordinalsById = new int[field.terms().idCount()];
         for (int ordinal = 0; ordinal < ids.length; ordinal++) {
             ordinalsById[ids[ordinal]] = ordinal;
         }
-        int[] lowestIds = shared.getLowestIds(field);
+        int[] lowestIds = derived.getLowestIds(field);
         long[] ordinals = new long[field.getValueCount()];
         Arrays.setAll(ordinals, index -> ordinalsById[lowestIds[field.tokens()[index]]]);
         return ordinals;
@@ -136,6 +137,7 @@ final class TailTerms extends Terms {
     private final class Cursor extends BaseTermsEnum {
         private static final int UNKNOWN_ORDINAL = -2;
 
+        private final FieldPostings derived = shared.acquirePostings();
         private final BytesRef listedTerm = new BytesRef();
         private BytesRef term = listedTerm;
         private int ordinal = -1;
@@ -145,7 +147,7 @@ final class TailTerms extends Terms {
 
         @Override
         public boolean seekExact(BytesRef target) {
-            postings = shared.findPostings(field, target);
+            postings = derived.findPostings(field, target);
             term = BytesRef.deepCopyOf(target);
             ordinal = UNKNOWN_ORDINAL;
             return postings.occurrenceCount() > 0;
@@ -153,7 +155,7 @@ final class TailTerms extends Terms {
 
         @Override
         public SeekStatus seekCeil(BytesRef target) {
-            int index = field.searchTerm(getSortedIds(), 0, target);
+            int index = field.searchTerm(getSortedIds(derived), 0, target);
             if (!moveTo(index >= 0 ? index : -index - 1)) {
                 return SeekStatus.END;
             }
@@ -171,7 +173,7 @@ final class TailTerms extends Terms {
         }
 
         private boolean moveTo(int targetOrdinal) {
-            int[] ids = getSortedIds();
+            int[] ids = getSortedIds(derived);
             ordinal = targetOrdinal;
             postings = null;
             term = ordinal < ids.length ? field.readTerm(ids[ordinal], listedTerm) : term;
@@ -186,7 +188,7 @@ final class TailTerms extends Terms {
         @Override
         public long ord() {
             if (ordinal == UNKNOWN_ORDINAL) {
-                ordinal = field.searchTerm(getSortedIds(), 0, term);
+                ordinal = field.searchTerm(getSortedIds(derived), 0, term);
             }
             return ordinal;
         }
@@ -213,7 +215,7 @@ final class TailTerms extends Terms {
 
         private OccurrenceList.Prefix getPostings() {
             if (postings == null) {
-                postings = shared.getPostings(field, getSortedIds()[ordinal]);
+                postings = derived.getPostings(field, getSortedIds(derived)[ordinal]);
             }
             return postings;
         }

@@ -4,6 +4,7 @@ import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.column.bytes.Words;
 import io.seqstore.common.wire.LittleEndian;
 import io.seqstore.search.index.build.CollectedField;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.ArrayUtil;
 import org.apache.lucene.util.BytesRef;
 
@@ -14,15 +15,21 @@ import org.apache.lucene.util.BytesRef;
 final class TermFingerprints {
     private static final int HASH_MULTIPLIER = 0x9E3779B1;
 
+    private final LongConsumer budget;
     private byte[] byId = BytesRef.EMPTY_BYTES;
     private byte[] byToken = BytesRef.EMPTY_BYTES;
     private int idCount;
     private int tokenCount;
     private int tokenUnion;
 
+    /** @param budget receives the bytes of each allocation that is kept, before it is made */
+    TermFingerprints(LongConsumer budget) {
+        this.budget = budget;
+    }
+
     /** Returns the ascending ids from {@code start} on that may have {@code fingerprint}. */
     IntArrayList findIds(CollectedField.TermIds terms, int start, byte fingerprint) {
-        byId = ArrayUtil.grow(byId, terms.idCount() + Long.BYTES);
+        byId = growArray(byId, terms.idCount() + Long.BYTES);
         byte[] fingerprints = byId;
         byte[] bytes = terms.bytes();
         int[] offsets = terms.offsets();
@@ -36,7 +43,7 @@ final class TermFingerprints {
 
     /** Returns the ascending indices in {@code [start, end)} of the tokens that may have {@code fingerprint}. Call {@link #findIds} for their version first. */
     IntArrayList findTokens(int[] tokens, int start, int end, byte fingerprint) {
-        byToken = ArrayUtil.grow(byToken, end + Long.BYTES);
+        byToken = growArray(byToken, end + Long.BYTES);
         byte[] fingerprints = byToken;
         byte[] idFingerprints = byId;
         int union = tokenUnion;
@@ -70,6 +77,13 @@ final class TermFingerprints {
                 + (bytes[offset + length / 2] << 16)
                 + ((bytes[offset] + length) << 24);
         return (byte) ((sample * HASH_MULTIPLIER) >>> 24);
+    }
+
+    private byte[] growArray(byte[] array, int minLength) {
+        if (array.length < minLength) {
+            budget.accept((long) ArrayUtil.oversize(minLength, Byte.BYTES) - array.length);
+        }
+        return ArrayUtil.grow(array, minLength);
     }
 
     private static IntArrayList findIndices(byte[] fingerprints, int start, int end, byte fingerprint) {

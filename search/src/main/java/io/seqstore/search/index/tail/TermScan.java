@@ -6,6 +6,7 @@ import com.carrotsearch.hppc.cursors.IntCursor;
 import io.seqstore.search.index.format.OccurrenceList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.function.LongConsumer;
 import org.apache.lucene.util.BytesRef;
 
 /** The postings of one term, found by reading the field's terms and tokens in order, each once. Not thread-safe. */
@@ -13,6 +14,7 @@ final class TermScan {
     private final BytesRef term;
     private final byte fingerprint;
     private final TermFingerprints fingerprints;
+    private final LongConsumer budget;
 
     /** Ascending. A frequent term gets another id whenever the builder's cache has evicted it. */
     private final IntArrayList ids = new IntArrayList(1);
@@ -27,8 +29,12 @@ final class TermScan {
     private int scannedTextCount;
     private int scannedValueCount;
 
-    /** @param fingerprints shared by the scans of one field */
-    TermScan(BytesRef term, TermFingerprints fingerprints) {
+    /**
+     * @param fingerprints shared by the scans of one field
+     * @param budget receives the bytes of each allocation that is kept, before it is made. If it throws, discard this object.
+     */
+    TermScan(BytesRef term, TermFingerprints fingerprints, LongConsumer budget) {
+        this.budget = budget;
         this.term = term;
         this.fingerprints = fingerprints;
         fingerprint = TermFingerprints.computeFingerprint(term.bytes, term.offset, term.length);
@@ -50,6 +56,7 @@ final class TermScan {
         BytesRef candidateTerm = new BytesRef();
         for (IntCursor candidate : fingerprints.findIds(field.terms(), scannedIdCount, fingerprint)) {
             if (field.readTerm(candidate.value, candidateTerm).bytesEquals(term)) {
+                budget.accept(2 * Integer.BYTES);
                 ids.add(candidate.value);
             }
         }
@@ -71,6 +78,10 @@ final class TermScan {
             if (isTerm(tokens[index])) {
                 while (field.getTextStart(text + 1) <= index) {
                     text++;
+                }
+                if (text >= matchingTexts.size()) {
+                    // The set at least doubles.
+                    budget.accept(Math.max(matchingTexts.size(), text - matchingTexts.size()) / Byte.SIZE);
                 }
                 matchingTexts.set(text);
                 found.add(OccurrenceList.encode(text, index - field.getTextStart(text)));
@@ -104,7 +115,7 @@ final class TermScan {
             }
             int first = next;
             for (; next < found.size() && OccurrenceList.getDocument(found.buffer[next]) == text; next++) {
-                occurrences.addOccurrence(OccurrenceList.encode(document, (int) found.buffer[next]));
+                occurrences.addOccurrence(OccurrenceList.encode(document, (int) found.buffer[next]), budget);
             }
             if (next == first) {
                 scanText(field, text, document);
@@ -118,7 +129,7 @@ final class TermScan {
         int position = 0;
         for (int index = field.getTextStart(text); index < end; index++) {
             if (fingerprints.getFingerprint(index) == fingerprint && isTerm(tokens[index])) {
-                occurrences.addOccurrence(OccurrenceList.encode(document, position));
+                occurrences.addOccurrence(OccurrenceList.encode(document, position), budget);
             }
             position = FieldTokens.advancePosition(position, tokens[index]);
         }

@@ -34,9 +34,9 @@ class TermScanTest {
         int[] textIndices = IntStream.range(0, textCount)
                 .map(value -> random.nextInt(4) == 0 ? random.nextInt(value + 1) : value)
                 .toArray();
-        TermFingerprints fingerprints = new TermFingerprints();
+        TermFingerprints fingerprints = new TermFingerprints(_ -> {});
         for (String term : List.of("a", "")) {
-            TermScan scan = new TermScan(new BytesRef(term), fingerprints);
+            TermScan scan = new TermScan(new BytesRef(term), fingerprints, _ -> {});
             for (int valueCount : new int[] {5, 6, 700, textCount}) {
                 OccurrenceList.Prefix postings = scan.findPostings(FieldTokens.of(new CollectedField.Text(
                         new CollectedField.Documents(valueCount, null),
@@ -73,7 +73,7 @@ class TermScanTest {
                 .map(index -> random.nextInt(index / 2 + 1))
                 .toArray();
         byte term = termBytes[0];
-        TermScan scan = new TermScan(new BytesRef(new byte[] {term}), new TermFingerprints());
+        TermScan scan = new TermScan(new BytesRef(new byte[] {term}), new TermFingerprints(_ -> {}), _ -> {});
 
         for (int valueCount : new int[] {10, 1000, VALUE_COUNT}) {
             OccurrenceList.Prefix postings = scan.findPostings(FieldTokens.of(new CollectedField.Keyword(

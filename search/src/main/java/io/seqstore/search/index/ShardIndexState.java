@@ -2,6 +2,7 @@ package io.seqstore.search.index;
 
 import io.seqstore.search.index.segment.IndexLeaf;
 import io.seqstore.search.index.segment.SegmentLeaf;
+import io.seqstore.search.index.segment.ViewSearcher;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
@@ -50,8 +51,7 @@ final class ShardIndexState extends MultiReader {
     IndexSearcher getSearcher() {
         IndexSearcher current = searcher;
         if (current == null) {
-            current = new IndexSearcher(this);
-            current.setQueryCache(null);
+            current = new ViewSearcher(this);
             searcher = current;
         }
         return current;

@@ -77,6 +77,19 @@ final class HashedText {
         return found.list.occurrenceCount() == 0 ? null : found.list;
     }
 
+    /** As {@link #findOccurrences}, in the live documents, whose sources no compaction removes while a view has them. */
+    OccurrenceList.@Nullable Prefix findLiveOccurrences(BytesRef term) throws IOException {
+        OccurrenceList.Prefix all = findOccurrences(term);
+        OccurrenceList live = new OccurrenceList();
+        for (int index = 0; all != null && index < all.occurrenceCount(); index++) {
+            if (column.leaf.isLive(OccurrenceList.getDocument(all.occurrences()[index]))) {
+                live.addOccurrence(all.occurrences()[index]);
+            }
+        }
+        OccurrenceList.Prefix found = live.getPrefix(Integer.MAX_VALUE);
+        return found.occurrenceCount() == 0 ? null : found;
+    }
+
     private Found readOccurrences(BytesRef term, int[] groups) {
         OccurrenceList occurrences = new OccurrenceList();
         RequiredText required = RequiredText.ofTerm(term);

@@ -48,13 +48,19 @@ final class HashedTextTermsEnum extends RestoringTermsEnum {
 
     @Override
     public boolean seekExact(BytesRef term) throws IOException {
+        return seekOccurrences(term, text.findOccurrences(term));
+    }
+
+    /** As {@link #seekExact(BytesRef)}, with results that are valid only for the deletions of this leaf, and so must not be cached. */
+    boolean seekWithoutDeletedHashes(BytesRef term) throws IOException {
+        return seekOccurrences(term, text.findLiveOccurrences(term));
+    }
+
+    private boolean seekOccurrences(BytesRef term, OccurrenceList.@Nullable Prefix hashed) throws IOException {
         markExactSeek(term);
         boolean hasPostings = dictionary.seekExact(term);
-        OccurrenceList.Prefix hashed = text.findOccurrences(term);
-        if (hashed != null && hasPostings) {
-            hashed = addPostings(hashed);
-        }
-        matches = hashed == null ? null : new Matches(hashed);
+        OccurrenceList.Prefix all = hashed != null && hasPostings ? addPostings(hashed) : hashed;
+        matches = all == null ? null : new Matches(all);
         return hasPostings || matches != null;
     }
 

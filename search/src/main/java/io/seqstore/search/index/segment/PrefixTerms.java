@@ -14,7 +14,7 @@ import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.StringHelper;
 import org.apache.lucene.util.automaton.ByteRunAutomaton;
 
-/** Lists the terms of a field that start with a prefix, without restoring hashed tokens. */
+/** Lists the terms of a field that start with a prefix, without restoring hashed tokens. As for {@link ViewSearcher}, those count only in live documents. */
 public final class PrefixTerms {
     private static final int WINDOW_SIZE = 8192;
 
@@ -39,7 +39,11 @@ public final class PrefixTerms {
                         start,
                         Math.min(leaf.maxDoc(), start + WINDOW_SIZE),
                         candidates,
-                        values -> pattern.findMatches(values, FieldLayout.TEXT, (term, _) -> consumer.accept(term)));
+                        values -> pattern.findMatches(values, FieldLayout.TEXT, (term, document) -> {
+                            if (leaf.isLive(document)) {
+                                consumer.accept(term);
+                            }
+                        }));
             }
         }
     }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps values that depend only on a key and the immutable bytes of one segment, so no entry can become stale. A value
- * covers deleted documents too, and must not depend on other segments or refer to its own. Thread-safe.
+ * covers deleted documents too, unless it comes from sources that are gone (see {@link ViewSearcher}). It must not depend on other segments or refer to its own. Thread-safe.
  */
 public final class SegmentCache {
     private static final long CAPACITY_BYTES =

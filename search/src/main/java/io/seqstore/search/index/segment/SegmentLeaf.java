@@ -79,7 +79,7 @@ public final class SegmentLeaf extends IndexLeaf {
     public long[] readLiveSeqNos() {
         ColumnReader seqNos = new ColumnReader(segment.data, getSeqNoColumn());
         return IntStream.range(0, maxDoc())
-                .filter(document -> liveDocuments == null || liveDocuments.get(document))
+                .filter(this::isLive)
                 .mapToLong(seqNos::getValue)
                 .toArray();
     }
@@ -97,7 +97,7 @@ public final class SegmentLeaf extends IndexLeaf {
         for (SegmentLeaf other : others) {
             ColumnReader otherSeqNos = new ColumnReader(other.segment.data, other.getSeqNoColumn());
             for (int otherDocument = 0; otherDocument < other.maxDoc(); otherDocument++) {
-                if (other.liveDocuments == null || other.liveDocuments.get(otherDocument)) {
+                if (other.isLive(otherDocument)) {
                     while (seqNos.getValue(document) != otherSeqNos.getValue(otherDocument)) {
                         missing[missingCount++] = document++;
                     }
@@ -235,6 +235,10 @@ public final class SegmentLeaf extends IndexLeaf {
     @Nullable
     FieldEntry findField(String name) {
         return segment.getFields().entries().get(name);
+    }
+
+    boolean isLive(int document) {
+        return liveDocuments == null || liveDocuments.get(document);
     }
 
     long[] readSeqNos(int[] documents) {

@@ -140,15 +140,17 @@ abstract class TextMatchWeight extends Weight {
         return cursors;
     }
 
-    private @Nullable SimScorer createSimilarity(IndexSearcher searcher, float boost) {
+    private @Nullable SimScorer createSimilarity(IndexSearcher searcher, float boost) throws IOException {
         TermStatistics[] terms = new TermStatistics[key.terms().size()];
         for (int index = 0; index < terms.length; index++) {
             long documentCount = shardStatistics[FIRST_TERM + 2 * index];
             if (documentCount == 0) {
                 return null;
             }
-            terms[index] = new TermStatistics(
-                    key.terms().get(index).bytes(), documentCount, shardStatistics[FIRST_TERM + 2 * index + 1]);
+            terms[index] = searcher.termStatistics(
+                    key.terms().get(index),
+                    Math.toIntExact(documentCount),
+                    shardStatistics[FIRST_TERM + 2 * index + 1]);
         }
         CollectionStatistics collection = new CollectionStatistics(
                 field,

@@ -122,6 +122,13 @@ public final class MemoryOperationSource implements OperationSource {
         return seqNo;
     }
 
+    /** Changes a source behind the index, to give a segment the sources that it could have in an earlier release. */
+    public void replaceSource(long seqNo, String source) {
+        Entry entry = entries.get((int) seqNo);
+        entries.set((int) seqNo, new Entry(entry.operation, source, entry.mappingVersion));
+        lastBatch = null;
+    }
+
     public long getMaxSeqNo() {
         return entries.size() - 1L;
     }

@@ -57,6 +57,9 @@ final class PathNode {
 
     boolean hiddenByNesting;
 
+    /** Whether an object at a prefix of {@link #path} is not indexed, so that a source can have further values at the path. */
+    boolean hasUnindexedSpelling;
+
     /** The outermost container above this path that a dynamic template defines, and that is neither decided nor excluded. */
     @Nullable
     FieldMapping undecidedContainer;

@@ -137,11 +137,13 @@ final class PathResolver {
         String path = node.path;
         // A dotted name stands for objects too, unless its parent has no subobjects.
         FieldMapping undecided = null;
+        node.hasUnindexedSpelling = false;
         int depth = 0;
         for (int dot = path.indexOf('.'); dot > 0 && depth++ < Mapping.MAX_DEPTH; dot = path.indexOf('.', dot + 1)) {
             String prefix = path.substring(0, dot);
             FieldMapping container = mapping.isFlatName(prefix) ? null : addContainer(prefix);
             undecided = undecided == null ? container : undecided;
+            node.hasUnindexedSpelling |= !indexesMembers(prefix);
         }
         if (undecided != null && node.undecidedContainer == null && isCaching()) {
             cachedBytes += undecided.estimateExcessBytes();
@@ -167,6 +169,14 @@ final class PathResolver {
             values.assignField(node, MappedFields.createKeyField(flattened, path));
             node.copyTargets = new String[] {flattened.name()};
         }
+    }
+
+    /** Returns whether the members of an object at {@code path} are indexed under their paths, however its name is spelled. */
+    private boolean indexesMembers(String path) {
+        Role role = selectRole(path);
+        return role == Role.OBJECT
+                || (role == Role.DYNAMIC
+                        && !path.substring(path.lastIndexOf('.') + 1).isBlank());
     }
 
     private Role selectRole(String path) {

@@ -292,7 +292,7 @@ final class ValueIndexer {
     private static ValueEncoder createEncoder(
             PathNode node, FieldMapping field, DocumentSink target, Coercion coercion) {
         ValueEncoder encoder = new ValueEncoder(field, node.hiddenByNesting ? null : target, coercion);
-        encoder.declareSourcePath(target, node.hasPlainPath ? node.path : null);
+        encoder.declareSourcePath(target, node.hasPlainPath && !node.hasUnindexedSpelling ? node.path : null);
         return encoder;
     }
 

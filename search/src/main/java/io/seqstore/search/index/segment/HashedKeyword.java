@@ -2,7 +2,6 @@ package io.seqstore.search.index.segment;
 
 import com.carrotsearch.hppc.IntArrayList;
 import io.seqstore.common.Cancellation;
-import io.seqstore.search.index.build.TokenScanner;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.KeywordHashes;
 import io.seqstore.search.index.format.SegmentData;
@@ -10,12 +9,10 @@ import io.seqstore.search.index.format.TermCursor;
 import io.seqstore.search.index.format.TermSetMatcher;
 import io.seqstore.search.index.format.TokenHashes;
 import io.seqstore.search.index.format.TokenShapes;
-import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.lucene.index.NumericDocValues;
@@ -91,7 +88,7 @@ final class HashedKeyword {
             return null;
         }
         SegmentData data = column.leaf.segment.data;
-        FieldEntry text = getTextParent();
+        FieldEntry text = column.getTextParent();
         FixedBitSet documents = text.hashedTokens() == null
                 ? new FixedBitSet(column.leaf.maxDoc())
                 : new TokenHashes(data, text).findCandidates(word.getShapeMatcher());
@@ -112,14 +109,9 @@ final class HashedKeyword {
         return documents;
     }
 
-    private FieldEntry getTextParent() {
-        return Objects.requireNonNull(
-                column.leaf.findField(FieldMapping.getIndexedTextName(column.field.getSourcePath())));
-    }
-
     /** Returns the documents whose text parent may have all tokens of {@code value}. */
     private DocIdSetIterator matchTokens(BytesRef value) throws IOException {
-        FieldEntry text = getTextParent();
+        FieldEntry text = column.getTextParent();
         List<DocIdSetIterator> iterators = new ArrayList<>();
         for (BytesRef token : listTokens(value)) {
             DocIdSetIterator candidates = findCandidates(text, token);
@@ -168,10 +160,8 @@ final class HashedKeyword {
 
     private static List<BytesRef> listTokens(BytesRef value) {
 
-        ValueList texts = new ValueList();
-        texts.addValue(0, value);
         Set<BytesRef> tokens = new TreeSet<>(TOKEN_ORDER);
-        TokenScanner.scanTexts(texts.bytes, texts.bounds, 1, (_, _, token) -> tokens.add(BytesRef.deepCopyOf(token)));
+        HashedText.scanTokens(ValueList.of(value), (_, _, token) -> tokens.add(BytesRef.deepCopyOf(token)));
         return tokens.stream().limit(MAX_TOKEN_COUNT).toList();
     }
 }

@@ -3,13 +3,13 @@ package io.seqstore.search.index.segment;
 import io.seqstore.common.Cancellation;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.format.FieldEntry;
-import io.seqstore.search.index.format.KeywordHashes;
+import io.seqstore.search.mapping.FieldMapping;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.lucene.search.DocIdSetIterator;
-import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.DocIdSetBuilder;
 import org.apache.lucene.util.FixedBitSet;
 import org.apache.lucene.util.IntsRef;
@@ -33,6 +33,11 @@ final class SourceColumn {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Requires {@link FieldEntry#hasTextParent}. */
+    FieldEntry getTextParent() {
+        return Objects.requireNonNull(leaf.findField(FieldMapping.getIndexedTextName(field.getSourcePath())));
     }
 
     DocIdSetIterator createIterator(int[] documents) throws IOException {
@@ -89,19 +94,20 @@ final class SourceColumn {
         return Arrays.copyOf(documents, count);
     }
 
-    /** Leaves one value per document. */
+    /** Replaces the owners, which are indices, by their documents. It keeps one scalar of each. */
     private void selectValues(ValueList values, int[] documents, int start, int end) {
         int keptCount = 0;
         int next = 0;
         for (int index = start; index < end; index++) {
-            int selected = next;
-            for (; next < values.count && values.owners[next] == index; next++) {
-                selected = next > selected && isIndexed(values.getValue(next), documents[index]) ? next : selected;
+            int first = next;
+            while (next < values.count && values.owners[next] == index) {
+                next++;
             }
-            if (selected < next) {
-                values.moveValue(selected, keptCount);
+            if (next > first) {
+                values.moveValue(
+                        next == first + 1 ? first : selectScalar(values, first, next, documents[index]), keptCount);
                 values.owners[keptCount++] = documents[index];
-            } else if (leaf.liveDocuments == null || leaf.liveDocuments.get(documents[index])) {
+            } else if (leaf.isLive(documents[index])) {
                 throw StoreException.ofUnavailableShard(
                         "history has no value at path=" + field.getSourcePath() + " for document=" + documents[index]
                                 + " of " + leaf.getInfo().fileName());
@@ -110,12 +116,11 @@ final class SourceColumn {
         values.count = keptCount;
     }
 
-    /** The path of a keyword can have scalars besides the indexed one, such as a string past ignore_above. The hash selects it. */
-    private boolean isIndexed(BytesRef value, int document) {
-        if (field.hashes() == null || field.hasTextParent()) {
+    private int selectScalar(ValueList values, int start, int end, int document) {
+        if (field.hashes() == null && field.hashedTokens() == null) {
             throw new IllegalStateException("document=" + document + " of "
                     + leaf.getInfo().fileName() + " has several scalars at path=" + field.getSourcePath());
         }
-        return Arrays.binarySearch(new KeywordHashes(leaf.segment.data, field).findCandidates(value), document) >= 0;
+        return new ScalarSelector(this, document).selectScalar(values, start, end);
     }
 }

@@ -18,6 +18,12 @@ final class ValueList {
     /** The end of the last text. */
     int length;
 
+    static ValueList of(BytesRef value) {
+        ValueList list = new ValueList();
+        list.addValue(0, value);
+        return list;
+    }
+
     void clear() {
         count = 0;
         length = 0;

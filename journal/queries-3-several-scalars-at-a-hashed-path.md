@@ -6,7 +6,7 @@ The independent test of queries found it. With `[5, "user u7919000"]` among 70,0
 So did that of `a.b` if a source also had an object at the keyword `a`, which is ignored.
 
 **Fix.** The writer had already stopped hashing the multi-fields of variants. It now also exempts a path with a prefix at which an object is not indexed.
-Archives keep the segments of 0.4.0, which also hashed keywords beside a value past `ignore_above`. So the reader must choose: `ScalarSelector` takes the scalar that the postings and hashes of the document support.
+Nodes and archives keep the segments of 0.4.0, which also hashed keywords beside a value past `ignore_above`. So the reader must choose: `ScalarSelector` takes the scalar that the postings and hashes of the document support.
 
 **Cost.** Such paths keep their terms. The reader looks up the tokens only of documents with several scalars.
 In a segment of 0.4.0, the index cannot tell two strings apart that have the same postings and whose other tokens are all hashed within 128 documents; the reader then takes the one with more tokens.

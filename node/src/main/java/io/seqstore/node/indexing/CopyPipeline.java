@@ -422,7 +422,8 @@ final class CopyPipeline implements DerivedData {
                 new IndexResources(
                         pipeline.settings.bufferBytes(),
                         pipeline.pool.getExecutor(Priority.REQUESTED),
-                        pipeline.tails::addRetainedBytes));
+                        pipeline.tails::addRetainedBytes,
+                        pipeline.buildMemory));
         return () -> {
             lifecycle.installIndex(loaded);
             long stableSeqNo = source.history().getStableCheckpoint();

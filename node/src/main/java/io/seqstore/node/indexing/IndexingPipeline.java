@@ -4,6 +4,7 @@ import io.seqstore.common.FatalErrors;
 import io.seqstore.common.ShardId;
 import io.seqstore.node.indexing.plan.ThreadSlots;
 import io.seqstore.node.peer.Peers;
+import io.seqstore.search.index.BuildMemory;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -35,6 +36,7 @@ final class IndexingPipeline implements AutoCloseable {
     final SegmentExchange exchange;
     final ThreadSlots<CopyPipeline> slots;
     final TailBudget<CopyPipeline> tails;
+    final BuildMemory buildMemory;
 
     /** When a task last added operations to an index. Any thread may read it. */
     volatile long lastExtensionNanos = System.nanoTime();
@@ -62,6 +64,7 @@ final class IndexingPipeline implements AutoCloseable {
         exchange = new SegmentExchange(peers, pool, settings.threadCount(), copies);
         slots = new ThreadSlots<>(settings.threadCount());
         tails = new TailBudget<>(settings.tailBytes(), settings.bufferBytes());
+        buildMemory = new BuildMemory(settings.threadCount() * settings.bufferBytes() + settings.tailBytes());
         catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
         thread.setRemoveOnCancelPolicy(true);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);

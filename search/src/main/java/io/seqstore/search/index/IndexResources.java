@@ -9,12 +9,14 @@ import java.util.function.LongConsumer;
  * @param bufferBytes the heap for one segment under construction
  * @param helpers runs parts of a large backlog in parallel; the caller itself runs each part that has not started
  * @param retainedTailBytes receives each change of the heap that open views retain for tails that have been replaced
+ * @param buildMemory is shared by the indices of a node
  */
-public record IndexResources(long bufferBytes, Executor helpers, LongConsumer retainedTailBytes) {
+public record IndexResources(
+        long bufferBytes, Executor helpers, LongConsumer retainedTailBytes, BuildMemory buildMemory) {
     private static final long MAX_SEGMENT_BYTES = 256 << 20;
 
     public IndexResources(long bufferBytes, Executor helpers) {
-        this(bufferBytes, helpers, _ -> {});
+        this(bufferBytes, helpers, _ -> {}, new BuildMemory(Long.MAX_VALUE));
     }
 
     /** Returns the size limit of a merged segment. A merge needs a fraction of that size as heap. */

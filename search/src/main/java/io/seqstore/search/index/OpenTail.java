@@ -113,7 +113,8 @@ final class OpenTail implements Closeable {
     RangeIndexer.Result writeSegment(IndexDirectory directory, RangeIndexer indexer, SegmentReferences references)
             throws IOException {
         List<SegmentLeaf> segments = new ArrayList<>();
-        try (SegmentBuilder _ = builder.reopen()) {
+        try (Closeable _ = resources.buildMemory().reserveBytes(version.heapBytes);
+                SegmentBuilder _ = builder.reopen()) {
             indexer.adaptBatchSize(operationCount, builder);
             if (builder.getDocumentCount() > 0) {
                 segments.add(references.addReference(directory.writeSegment(
@@ -148,8 +149,7 @@ final class OpenTail implements Closeable {
         while (cursor.hasOperation()) {
             if (cursor.peekSeqNo() <= requiredSeqNo) {
                 cursor.parseNextOperation(parser);
-            } else if (builder.getMemoryRatio() >= 1
-                    || !cursor.tryParseNextOperation(parser, builder.getMaxFittingSourceBytes())) {
+            } else if (!cursor.tryParseNextOperation(parser, builder.getMaxNextSourceBytes())) {
                 break;
             }
             operationCount++;

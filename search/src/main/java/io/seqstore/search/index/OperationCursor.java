@@ -62,10 +62,12 @@ public final class OperationCursor {
         var _ = tryParseNextOperation(parser, Long.MAX_VALUE);
     }
 
-    /** As {@link #parseNextOperation}, but returns false and stays at an operation whose source is a row of more than {@code maxRowBytes}. */
+    /** As {@link #parseNextOperation}, but returns false and stays at an operation whose source is a row of more than {@code maxRowBytes}, and at any if that is not positive. */
     boolean tryParseNextOperation(OperationParser parser, long maxRowBytes) {
         long seqNo = peekSeqNo();
-        if (filter.test(seqNo) && !parser.tryParseOperation(batches.getFirst(), index, selectedCount, maxRowBytes)) {
+        if (maxRowBytes <= 0
+                || (filter.test(seqNo)
+                        && !parser.tryParseOperation(batches.getFirst(), index, selectedCount, maxRowBytes))) {
             return false;
         }
         nextSeqNo = seqNo + 1;

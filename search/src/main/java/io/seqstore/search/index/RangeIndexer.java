@@ -9,6 +9,7 @@ import io.seqstore.search.index.segment.IndexDirectory;
 import io.seqstore.search.index.segment.SegmentLeaf;
 import io.seqstore.search.mapping.DynamicFieldsBuilder;
 import io.seqstore.search.mapping.FieldProposal;
+import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -100,7 +101,8 @@ final class RangeIndexer {
         LongArrayList deletedSeqNos = new LongArrayList();
         TypeSelector types = new TypeSelector(new DynamicFieldsBuilder(source.getCatalog()), proposing);
         while (cursor.hasOperation()) {
-            try (SegmentBuilder builder = new SegmentBuilder(resources.bufferBytes())) {
+            try (Closeable _ = resources.buildMemory().reserveBytes(resources.bufferBytes());
+                    SegmentBuilder builder = new SegmentBuilder(resources.bufferBytes())) {
                 OperationParser parser = new OperationParser(source::getMapping, types, builder, deletedSeqNos::add);
                 long firstSeqNo = cursor.getNextSeqNo();
                 adaptBatchSize(parseOperations(cursor, parser, builder), builder);
@@ -252,11 +254,11 @@ final class RangeIndexer {
     }
 
     private static int parseOperations(OperationCursor cursor, OperationParser parser, SegmentBuilder builder) {
-        int operationCount = 0;
-        do {
-            cursor.parseNextOperation(parser);
+        cursor.parseNextOperation(parser);
+        int operationCount = 1;
+        while (cursor.hasOperation() && cursor.tryParseNextOperation(parser, builder.getMaxNextSourceBytes())) {
             operationCount++;
-        } while (builder.getMemoryRatio() < 1 && cursor.hasOperation());
+        }
         parser.flushDocuments();
         return operationCount;
     }

@@ -40,7 +40,7 @@ class SeveralScalarsTest extends LocalSearchTestBase {
         assertNoSourceIsRead("{'match':{'" + prefix + ".b':'u1000'}}");
     }
 
-    /** The segments in archives of release 0.4.0 have such sources. The neighbors have the tokens u1001 and 71001. */
+    /** The segments of release 0.4.0 have such sources. The neighbors have the tokens u1001 and 71001. */
     @ParameterizedTest
     @ValueSource(
             strings = {

@@ -2,17 +2,25 @@ package io.seqstore.search.index;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.Closeable;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.lucene.index.DocValues;
 import org.apache.lucene.index.LeafReader;
 import org.apache.lucene.index.SortedNumericDocValues;
 import org.apache.lucene.index.SortedSetDocValues;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OpenTailTest {
     private static final int DOCUMENT_COUNT = 50_000;
@@ -63,6 +71,47 @@ class OpenTailTest {
             index.appendOperations(history.getMaxSeqNo());
             assertThat(index.getSealedSeqNo()).isEqualTo(history.getMaxSeqNo());
             assertThat(countDocuments(index)).isEqualTo(31);
+        }
+    }
+
+    @Test
+    void leavesADocumentThatMayNotFitToTheNextSegment(@TempDir Path directory) throws IOException {
+        try (ShardIndex index = new ShardIndex(directory, history, new IndexResources(16 << 20, Runnable::run))) {
+            for (int number = 0; number < 3; number++) {
+                String tokens =
+                        IntStream.range(0, 70_000).mapToObj("%06d"::formatted).collect(Collectors.joining(" "));
+                history.appendOperation("id" + number, "{\"message\":\"" + tokens + "\"}");
+            }
+            index.appendOperations(history.getMaxSeqNo());
+            try (SearchView view = index.acquireView()) {
+                assertThat(view.getReader().leaves()).hasSize(3);
+            }
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void writesASegmentOnlyInReservedMemory(boolean hasTail, @TempDir Path directory) throws Exception {
+        BuildMemory memory = new BuildMemory(16 << 20);
+        try (ShardIndex index = new ShardIndex(
+                        directory, history, new IndexResources(16 << 20, Runnable::run, _ -> {}, memory));
+                ExecutorService executor = Executors.newSingleThreadExecutor()) {
+            long lastSeqNo = appendDocuments(10);
+            Future<?> write;
+            try (Closeable _ = memory.reserveBytes(16 << 20)) {
+                index.appendOperations(hasTail ? lastSeqNo : -1);
+                write = executor.submit(() -> {
+                    index.indexOperations(lastSeqNo);
+                    return null;
+                });
+                while (memory.getWaitingThreadCount() == 0 && !write.isDone()) {
+                    Thread.onSpinWait();
+                }
+                assertThat(index.getSealedSeqNo()).isEqualTo(-1);
+            }
+            write.get();
+            assertThat(index.getSealedSeqNo()).isEqualTo(lastSeqNo);
+            memory.reserveBytes(16 << 20).close();
         }
     }
 

@@ -56,7 +56,8 @@ class SearchMemoryAccountingTest {
     void countsASealedTailUntilItsLastViewCloses() throws IOException {
         MemoryOperationSource history = new MemoryOperationSource("{}");
         AtomicLong retainedBytes = new AtomicLong();
-        IndexResources resources = new IndexResources(64 << 20, Runnable::run, retainedBytes::addAndGet);
+        IndexResources resources =
+                new IndexResources(64 << 20, Runnable::run, retainedBytes::addAndGet, new BuildMemory(64 << 20));
         try (ShardIndex index = new ShardIndex(directory, history, resources)) {
             index.appendOperations(history.appendOperation("first", "{\"text\":\"a\"}"));
             long tailBytes = index.getTailBytes();

@@ -107,14 +107,14 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     @Override
     public void startSource(int sourceBytes) {
         totalSourceBytes += sourceBytes;
-        if (sourceBytes > getMaxFittingSourceBytes() && !LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
+        if (sourceBytes > memoryLimitBytes / MAX_EXPANSION_FACTOR && !LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.lock();
         }
     }
 
-    /** Returns the length above which one source may exceed the memory limit. */
-    public long getMaxFittingSourceBytes() {
-        return memoryLimitBytes / MAX_EXPANSION_FACTOR;
+    /** Returns the length above which a further source may exceed the memory limit. It is not positive once that is reached. */
+    public long getMaxNextSourceBytes() {
+        return (memoryLimitBytes - estimateRequiredBytes()) / MAX_EXPANSION_FACTOR;
     }
 
     @Override
@@ -131,9 +131,14 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
         return totalSourceBytes;
     }
 
-    /** Returns the used fraction of the memory limit. Writing needs about as much memory again as collecting. */
+    /** Returns the used fraction of the memory limit. */
     public double getMemoryRatio() {
-        return (2.0 * buffers.getUsedBytes() + (double) FIELD_OVERHEAD_BYTES * fields.size()) / memoryLimitBytes;
+        return (double) estimateRequiredBytes() / memoryLimitBytes;
+    }
+
+    /** Writing needs about as much memory again as collecting. */
+    private long estimateRequiredBytes() {
+        return 2 * buffers.getUsedBytes() + (long) FIELD_OVERHEAD_BYTES * fields.size();
     }
 
     /** Writes the fields. Call it at most once. */

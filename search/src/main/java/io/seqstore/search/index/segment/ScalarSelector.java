@@ -18,7 +18,7 @@ import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
 
 /**
- * Tells from the index which of a document's scalars at one path a hashed field has. Release 0.4.0, whose segments remain in archives,
+ * Tells from the index which of a document's scalars at one path a hashed field has. Release 0.4.0, whose segments remain in use,
  * also hashed fields that refuse some of them, such as a string past {@code ignore_above} or the number beside a variant.
  */
 final class ScalarSelector {

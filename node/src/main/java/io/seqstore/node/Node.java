@@ -123,14 +123,6 @@ public final class Node implements AutoCloseable {
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
 
-        writeService = new WriteService(
-                peers,
-                shards.getLoops(),
-                shards.getLocalCopies(),
-                shards.getPressureMonitor(),
-                new BacklogCharges(peers, indexingService),
-                metricsRegistry);
-        controller.addListener(writeService::applyMetadata);
         blobStores = new BlobStores(settings, settings.get(SnapshotService.ALLOWED_ROOTS));
         archivedShards = new ArchivedShards(
                 settings,
@@ -140,6 +132,15 @@ public final class Node implements AutoCloseable {
         resources.push(archivedShards);
         archivedShards.registerMetrics(metricsRegistry);
         new ShardUploader(controller, shards.getLocalCopies(), indexingService, blobStores).registerHandler(peers);
+        writeService = new WriteService(
+                peers,
+                shards.getLoops(),
+                shards.getLocalCopies(),
+                shards.getPressureMonitor(),
+                new BacklogCharges(peers, indexingService),
+                archivedShards,
+                metricsRegistry);
+        controller.addListener(writeService::applyMetadata);
         getService = new GetService(
                 peers,
                 shards.getLoops(),

@@ -5,12 +5,17 @@ import static java.util.Objects.requireNonNull;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.RemoteFile;
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.Operation;
 import io.seqstore.common.batch.ReceivedCounts;
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
+import io.seqstore.replication.port.CopyStore;
+import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.port.FileCopyStream;
 import io.seqstore.storage.history.MetadataCache;
 import io.seqstore.storage.history.StableHistory;
+import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.io.CheckedFile;
 import io.seqstore.storage.io.CopyDirectory;
@@ -31,6 +36,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -124,6 +130,18 @@ public final class ArchivedHistory extends AbstractHistory implements RetainedHi
 
     public ReceivedCounts getReceivedCounts() {
         return descriptor.received();
+    }
+
+    /** See {@link CopyStore#findRequest}. */
+    public long findRequest(RequestId requestId) {
+        return callRead(history -> Optional.ofNullable(history.findValue(IdKey.ofRequest(requestId))))
+                .map(DocumentVersion::seqNo)
+                .orElse(Operation.NO_SEQ_NO);
+    }
+
+    /** See {@link CopyStore#getForgottenRequestMillis}. */
+    public long getForgottenRequestMillis() {
+        return content.getFiles().forgottenRequestMillis();
     }
 
     /** Reads everything, and verifies every checksum. */

@@ -5,6 +5,8 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.replication.retry.AttemptResult;
 import io.seqstore.replication.retry.WriteAttempt;
@@ -21,14 +23,22 @@ import org.jspecify.annotations.Nullable;
 
 /** Drives the retries of the shard requests that this node coordinates on one loop. Owned by that loop. */
 final class ShardRequestRunner {
+    private static final long ARCHIVE_RETRY_DELAY_MILLIS = 1000;
+
     private final Executor loop;
     private final Supplier<ClusterMetadata> metadata;
     private final AttemptSender primaries;
+    private final ArchivedWrites archivedWrites;
     private final WriteMetrics metrics;
     private final Set<PendingRequest> pendingRequests = new LinkedHashSet<>();
 
     ShardRequestRunner(
-            Executor loop, Supplier<ClusterMetadata> metadata, AttemptSender primaries, WriteMetrics metrics) {
+            Executor loop,
+            Supplier<ClusterMetadata> metadata,
+            AttemptSender primaries,
+            ArchivedWrites archivedWrites,
+            WriteMetrics metrics) {
+        this.archivedWrites = archivedWrites;
         this.loop = loop;
         this.metadata = metadata;
         this.primaries = primaries;
@@ -88,6 +98,9 @@ final class ShardRequestRunner {
         private String lastNodeName = "";
         private long lastAttemptStartNanos;
 
+        /** {@code Long.MAX_VALUE} while the archive is being read. */
+        private long nextArchiveReadMillis = Long.MIN_VALUE;
+
         PendingRequest(
                 ShardSelector selector,
                 long deadlineMillis,
@@ -115,16 +128,48 @@ final class ShardRequestRunner {
         }
 
         void advanceRetry() {
-            if (!retry.isDone()) {
-                boolean endsEarly =
-                        TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
-                                && cancellation.isCancelled(retry.mayHaveExecuted());
-                retry.advance(
-                        metadata.get().findShard(shardId), endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());
+            if (isFinished()) {
+                return;
             }
-            if (retry.isWaitingUnapplied() && request.hasOnlyGeneratedIds() && !request.hasRouting()) {
+            ClusterMetadata current = metadata.get();
+            ShardMetadata shard = current.findShard(shardId);
+            boolean endsEarly =
+                    TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos) >= WriteService.MIN_TIMEOUT_MILLIS
+                            && cancellation.isCancelled(retry.mayHaveExecuted());
+            retry.advance(shard, endsEarly ? deadlineMillis : ShardLoop.getMonotonicMillis());
+            if (isFinished()) {
+                return;
+            }
+            IndexMetadata index =
+                    shard == null || shard.primaryNode() != null ? null : current.findIndex(shardId.indexId());
+            if (shard != null && index != null && index.settings().getArchive() != null) {
+                resolveFromArchive(index, shard);
+            } else if (retry.isWaitingUnapplied() && request.hasOnlyGeneratedIds() && !request.hasRouting()) {
                 tryReroute();
             }
+        }
+
+        private boolean isFinished() {
+            return resultReceiver.get() == null;
+        }
+
+        /** The retry continues meanwhile, so the deadline and a late answer of the primary still end the request. */
+        private void resolveFromArchive(IndexMetadata index, ShardMetadata shard) {
+            if (ShardLoop.getMonotonicMillis() < nextArchiveReadMillis) {
+                return;
+            }
+            nextArchiveReadMillis = Long.MAX_VALUE;
+            var _ = archivedWrites
+                    .resolveRequest(index, shard, request, retry.mayHaveExecuted())
+                    .whenCompleteAsync(
+                            (results, failure) -> {
+                                nextArchiveReadMillis = ShardLoop.getMonotonicMillis() + ARCHIVE_RETRY_DELAY_MILLIS;
+                                if (failure == null && !isFinished()) {
+                                    getLoad().recordAbandonment();
+                                    finishRequest(new ShardResponse(shardId, request.getRequestId(), results, null));
+                                }
+                            },
+                            loop);
         }
 
         /** Moves the request to another shard, if one is available, instead of waiting for this one's primary. */

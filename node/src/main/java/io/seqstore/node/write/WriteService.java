@@ -8,6 +8,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.node.archive.ArchivedShards;
 import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.LocalCopy;
@@ -42,6 +43,7 @@ public final class WriteService {
             LocalCopies copies,
             PressureMonitor pressure,
             BacklogCharges charges,
+            ArchivedShards archives,
             PrometheusRegistry registry) {
         this.peers = peers;
         this.loops = loops;
@@ -56,7 +58,7 @@ public final class WriteService {
                 new WriteAdmission(
                         loops, pressure, charges, metrics, Runtime.getRuntime().maxMemory() / 16));
         writers = loops.getLoops().stream()
-                .map(loop -> new ShardWriter(loop, createRunner(loop, primaries), metrics))
+                .map(loop -> new ShardWriter(loop, createRunner(loop, primaries, ArchivedWrites.of(archives)), metrics))
                 .toList();
     }
 
@@ -113,8 +115,9 @@ public final class WriteService {
         }
     }
 
-    private ShardRequestRunner createRunner(ShardLoop loop, PrimaryClient primaries) {
-        ShardRequestRunner runner = new ShardRequestRunner(loop, peers::getMetadata, primaries, metrics);
+    private ShardRequestRunner createRunner(ShardLoop loop, PrimaryClient primaries, ArchivedWrites archivedWrites) {
+        ShardRequestRunner runner =
+                new ShardRequestRunner(loop, peers::getMetadata, primaries, archivedWrites, metrics);
         loop.addPoller(runner::advanceRetries, runner::hasPendingRequests);
         return runner;
     }

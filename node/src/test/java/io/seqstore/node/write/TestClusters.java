@@ -5,6 +5,7 @@ import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.InSyncCopy;
+import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MappingVersion;
@@ -13,6 +14,7 @@ import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.metadata.ShardMetadata;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
@@ -40,6 +42,27 @@ final class TestClusters {
                 .toList();
         return ClusterMetadata.EMPTY.applyDelta(new MetadataDelta(
                 0, 1, "uuid", nodes, List.of(), List.of(index), List.of(), shards, List.of(), List.of()));
+    }
+
+    /** Returns {@code metadata} after the switch of the index {@code logs} to an archive. */
+    static ClusterMetadata archiveIndex(ClusterMetadata metadata) {
+        IndexMetadata index = metadata.getIndex("logs");
+        Map<String, String> settings = new HashMap<>(index.settings().getValues());
+        settings.put(IndexArchive.SETTING_KEY, new IndexArchive("cold", "snapshot", true, List.of()).formatSetting());
+        return metadata.applyDelta(new MetadataDelta(
+                1,
+                2,
+                "uuid",
+                List.of(),
+                List.of(),
+                List.of(new IndexMetadata(
+                        1, "logs", 0, IndexSettings.parse(settings), List.of(new MappingVersion("{}", 1000)))),
+                List.of(),
+                index.getShardIds().stream()
+                        .map(ShardMetadata::createUnassigned)
+                        .toList(),
+                List.of(),
+                List.of()));
     }
 
     private static NodeMetadata createNode(String name) {

@@ -38,11 +38,11 @@ public final class AliasFence {
     }
 
     /** Returns the result of an item that was not applied, and whose coordinator must resolve its name again. */
-    static StoreException createRefusal() {
+    public static StoreException createRefusal() {
         return new StoreException(429, REFUSAL_TYPE, "an alias of the index has moved; retry");
     }
 
-    static boolean isStale(WriteRequest request, IndexMetadata index) {
+    public static boolean isStale(WriteRequest request, IndexMetadata index) {
         return request.getAliasEpoch() != WriteRequest.NO_ALIAS && request.getAliasEpoch() < getEpoch(index);
     }
 }

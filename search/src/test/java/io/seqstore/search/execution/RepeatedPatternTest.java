@@ -12,6 +12,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -76,6 +77,34 @@ class RepeatedPatternTest extends LocalSearchTestBase {
                             .getTotalHits())
                     .as(query)
                     .isEqualTo(names.stream().filter(regex.asMatchPredicate()).count());
+        }
+    }
+
+    /** Both keywords are hashed, and their terms are restored by the first patterns. */
+    @Test
+    void restoredFieldsOfOneSegmentShareNoTrigrams() throws IOException {
+        TestIndex shard = new TestIndex(directory, """
+                {"properties": {"field0": {"type": "keyword"}, "field1": {"type": "keyword"}}}""");
+        shards.add(shard);
+        for (int id = 0; id < 10_000; id++) {
+            List<String> terms = Stream.generate(() -> "%016x%016x".formatted(random.nextLong(), random.nextLong()))
+                    .limit(2)
+                    .toList();
+            termsById.put(id, terms);
+            shard.index(
+                    "id-" + id, "{\"field0\":\"%s\",\"field1\":\"%s\"}".formatted(terms.getFirst(), terms.getLast()));
+        }
+        for (int fieldIndex : List.of(0, 1)) {
+            for (int round = 0; round < 10; round++) {
+                String infix = termsById.get(round).get(fieldIndex).substring(4, 8);
+                String query = "{'wildcard':{'field%d':'*%s*'}}".formatted(fieldIndex, infix);
+                assertThat(runSearch("{'size':0,'track_total_hits':true,'query':" + query + "}")
+                                .getTotalHits())
+                        .as(query)
+                        .isEqualTo(termsById.values().stream()
+                                .filter(terms -> terms.get(fieldIndex).contains(infix))
+                                .count());
+            }
         }
     }
 

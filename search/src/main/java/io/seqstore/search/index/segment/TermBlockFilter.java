@@ -14,7 +14,8 @@ final class TermBlockFilter {
     /** A smaller dictionary is read in the time that analyzing a pattern takes. */
     private static final int MIN_TERM_COUNT = 2048;
 
-    private record Key(String field, boolean isRestored) implements SegmentCache.Key<TermTrigrams> {
+    /** Every restored field has the same name, and data of its own. */
+    private record Key(SegmentData data, String field) implements SegmentCache.Key<TermTrigrams> {
         @Override
         public Class<TermTrigrams> getValueClass() {
             return TermTrigrams.class;
@@ -44,7 +45,7 @@ final class TermBlockFilter {
         if (required == null || required.getFoldedBytes().length < TermTrigrams.LENGTH) {
             return null;
         }
-        Key key = new Key(field.name(), !data.equals(leaf.segment.data));
+        Key key = new Key(data, field.name());
         TermTrigrams trigrams = SegmentCache.findValue(leaf, key);
         if (trigrams == null) {
             trigrams = SegmentCache.loadIfRepeated(leaf, key, () -> new TermTrigrams(data, field));

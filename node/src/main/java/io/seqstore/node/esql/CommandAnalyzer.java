@@ -35,7 +35,8 @@ import org.jspecify.annotations.Nullable;
 /** Turns the commands of one query into steps and columns. Not thread-safe. */
 final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
     private static final int DEFAULT_ROW_COUNT = 1000;
-    private static final int MAX_ROW_COUNT = 10_000;
+    static final int MAX_ROW_COUNT = 10_000;
+    static final String TRUNCATION_WARNING = "A result has at most [" + MAX_ROW_COUNT + "] rows";
     private static final int MAX_GROUP_KEY_COUNT = 64;
 
     /** The last is a {@link Step.Limit}. */
@@ -190,8 +191,13 @@ final class CommandAnalyzer implements ExpressionAnalyzer.Scope {
             addLimit(DEFAULT_ROW_COUNT);
             return;
         }
-        if (steps.getLast() instanceof Step.Limit limit && limit.count() > MAX_ROW_COUNT) {
-            evaluation.addWarning("A result has at most [" + MAX_ROW_COUNT + "] rows");
+        if (!(steps.getLast() instanceof Step.Limit limit)) {
+            // The extra row tells the coordinator, which alone runs this step, that the result is cut.
+            addLimit(MAX_ROW_COUNT + 1);
+            return;
+        }
+        if (limit.count() > MAX_ROW_COUNT) {
+            evaluation.addWarning(TRUNCATION_WARNING);
         }
         addLimit(MAX_ROW_COUNT);
     }

@@ -17,9 +17,11 @@ import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
@@ -207,12 +209,18 @@ public final class EsqlQuery {
                 rows.add(cells);
             }
         });
+        // The evaluation drops warnings past its limit, which must not hide this one.
+        Set<String> warnings = new LinkedHashSet<>(evaluation.getWarnings());
+        if (rows.size() > CommandAnalyzer.MAX_ROW_COUNT) {
+            rows.removeLast();
+            warnings.add(CommandAnalyzer.TRUNCATION_WARNING);
+        }
         return new ResultTable(
                 plan.columns.entrySet().stream()
                         .map(column -> new ResultTable.Header(
                                 column.getKey(), column.getValue().type().getName()))
                         .toList(),
                 rows,
-                List.copyOf(evaluation.getWarnings()));
+                List.copyOf(warnings));
     }
 }

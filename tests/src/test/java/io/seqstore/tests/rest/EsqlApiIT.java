@@ -3,6 +3,7 @@ package io.seqstore.tests.rest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.tests.http.JsonResponse;
+import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,6 +71,30 @@ class EsqlApiIT extends SharedCluster {
                 .hasValue("299 seqstore \"No limit defined, adding default limit of [1000]\"");
         assertError(sendQuery("?format=arrow", query, ""), 400, "[arrow]");
         assertError(sendQuery("", query, ",'tables':{}"), 400, "tables");
+    }
+
+    @Test
+    void warnsWheneverItCutsAResult() {
+        addDocuments(
+                "cut",
+                IntStream.range(0, 10_001)
+                        .mapToObj("{'n':%d,'pair':[1,2]}"::formatted)
+                        .toArray(String[]::new));
+        for (String commands : List.of(
+                "LIMIT 20000",
+                "LIMIT 20000 | WHERE n >= 0",
+                "LIMIT 20000 | WHERE n >= 0 | SORT n",
+                "LIMIT 20000 | STATS COUNT(*) BY n",
+                "LIMIT 6000 | MV_EXPAND pair")) {
+            JsonResponse response = sendQuery("", "FROM cut | " + commands, "");
+            assertThat(response.requireSuccess().get("values")).as(commands).hasSize(10_000);
+            assertThat(response.headers().allValues("Warning"))
+                    .as(commands)
+                    .containsExactly("299 seqstore \"A result has at most [10000] rows\"");
+        }
+        JsonResponse complete = sendQuery("", "FROM cut | LIMIT 20000 | WHERE n >= 1", "");
+        assertThat(complete.requireSuccess().get("values")).hasSize(10_000);
+        assertThat(complete.headers().allValues("Warning")).isEmpty();
     }
 
     @Test

@@ -23,6 +23,7 @@ import io.seqstore.node.admin.ShardVerification;
 import io.seqstore.node.concurrent.Futures;
 import io.seqstore.node.read.Document;
 import io.seqstore.node.shard.LocalCopy;
+import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.transport.Disconnection;
@@ -58,18 +59,27 @@ class NodeTest {
     }
 
     @Test
-    void spreadsGeneratedIdsFromOneCoordinatorEvenly() {
+    void spreadsGeneratedIdsFromOneCoordinatorEvenly() throws InterruptedException {
         IndexMetadata index = cluster.createIndex("generated", 6);
         Map<ShardId, Integer> bulkCounts = new HashMap<>();
+        Map<ShardId, Integer> slowCounts = new HashMap<>();
         for (int round = 0; round < 240; round++) {
             BulkWrite bulk = new BulkWrite();
             IntStream.range(0, 100)
                     .forEach(value -> addItem(bulk, index, WriteItem.GENERATED, createSource(value, 700)));
+            long startMillis = ShardLoop.getMonotonicMillis();
             BulkResults results = executeBulk(node, bulk);
+            long elapsedMillis = ShardLoop.getMonotonicMillis() - startMillis;
 
             assertThat(results.hasFailures()).isFalse();
             assertThat(results.getShardIds()).hasSize(1);
-            results.getShardIds().forEach(shardId -> bulkCounts.merge(shardId, 1, Integer::sum));
+            ShardId shardId = results.getShardIds().iterator().next();
+            bulkCounts.merge(shardId, 1, Integer::sum);
+            // Consecutive responses above 100 ms start a backoff, in which the shard would lose its turns. This
+            // outlasts it.
+            int slowCount = elapsedMillis > 100 ? slowCounts.getOrDefault(shardId, 0) + 1 : 0;
+            slowCounts.put(shardId, slowCount);
+            Thread.sleep(slowCount > 1 ? Math.min(10_000, slowCount * elapsedMillis) + 1 : 0);
             assertSourceOnEveryCopy(index, results.getId(round % 100), createSource(round % 100, 700));
         }
         assertThat(bulkCounts.values())

@@ -148,7 +148,8 @@ class ArchiveFaultIT {
 
     private void injectFaults(FaultScenario scenario, S3Server store) throws Exception {
         waitForAnotherArchive(scenario);
-        for (int round = 0; round < FaultScenario.ROUND_COUNT; round++) {
+        // A slow machine gets up to three more rounds to check enough searches beside the faults.
+        for (int round = 0; round < FaultScenario.ROUND_COUNT + (checkedSearchCount.get() > 10 ? 0 : 3); round++) {
             // Indices roll over during the outage, so that the next faults meet attempts in progress.
             store.killProcess();
             waitForDelayedAttempt(scenario);

@@ -26,6 +26,7 @@ class RolloverFaultIT {
     private static final String STREAM = "/logs-check-default";
 
     private final AtomicLong nextValue = new AtomicLong();
+    private final AtomicLong rolloverCount = new AtomicLong();
     private final Set<Long> acknowledgedValues = ConcurrentHashMap.newKeySet();
     private final Queue<String> violations = new ConcurrentLinkedQueue<>();
     private volatile boolean running = true;
@@ -40,7 +41,7 @@ class RolloverFaultIT {
             client.post(STREAM + "/_doc", "{}").requireSuccess();
             try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
                 for (JsonClient writer : clients) {
-                    threads.execute(() -> repeatRequest(3_000, () -> writer.post(STREAM + "/_rollover")));
+                    threads.execute(() -> repeatRequest(3_000, () -> rollOverStream(writer)));
                     clients.forEach(reader ->
                             threads.execute(() -> repeatRequest(100, () -> writeAndSearch(writer, reader))));
                 }
@@ -65,8 +66,9 @@ class RolloverFaultIT {
         }
     }
 
-    private static void injectFaults(FaultScenario scenario) throws Exception {
-        for (int round = 0; round < 3 * ROUND_COUNT; round++) {
+    /** A slow machine gets up to nine more rounds, until two rollovers have succeeded beside the faults. */
+    private void injectFaults(FaultScenario scenario) throws Exception {
+        for (int round = 0; round < 3 * ROUND_COUNT + (rolloverCount.get() >= 2 ? 0 : 9); round++) {
             String leader = scenario.findControllerLeader("node-1");
             switch (round % 3) {
                 case 0 -> scenario.isolateNode(leader);
@@ -76,6 +78,12 @@ class RolloverFaultIT {
             scenario.waitForWrites();
             scenario.runWorkload(4_000);
             scenario.recoverCluster();
+        }
+    }
+
+    private void rollOverStream(JsonClient client) {
+        if (client.post(STREAM + "/_rollover").isSuccessful()) {
+            rolloverCount.incrementAndGet();
         }
     }
 

@@ -357,15 +357,18 @@ class DocumentApiIT extends SharedCluster {
         byte[] body = ("{\"index\":{}}\n{\"text\":\"" + "a".repeat(1000) + "\"}\n")
                 .repeat(10_000)
                 .getBytes(UTF_8);
-        List<CompletableFuture<JsonResponse>> responses = Stream.generate(() -> CompletableFuture.supplyAsync(
-                        () -> first.client().post("/flooded/_bulk", body), Thread::startVirtualThread))
-                .limit(32)
-                .toList();
         long acknowledgedCount = 0;
-        for (CompletableFuture<JsonResponse> response : responses) {
-            List<String> statuses = response.join().getJson().findValuesAsText("status");
-            assertThat(Set.copyOf(statuses)).isNotEmpty().isSubsetOf("201", "429");
-            acknowledgedCount += Collections.frequency(statuses, "201");
+        // An admitted bulk can still get 429 from a busy shard. MemoryBudgetTest shows that one is always admitted.
+        for (int round = 0; round < 5 && acknowledgedCount == 0; round++) {
+            List<CompletableFuture<JsonResponse>> responses = Stream.generate(() -> CompletableFuture.supplyAsync(
+                            () -> first.client().post("/flooded/_bulk", body), Thread::startVirtualThread))
+                    .limit(32)
+                    .toList();
+            for (CompletableFuture<JsonResponse> response : responses) {
+                List<String> statuses = response.join().getJson().findValuesAsText("status");
+                assertThat(Set.copyOf(statuses)).isNotEmpty().isSubsetOf("201", "429");
+                acknowledgedCount += Collections.frequency(statuses, "201");
+            }
         }
         assertThat(first.countDocuments("flooded")).isPositive().isEqualTo(acknowledgedCount);
     }

@@ -860,16 +860,18 @@ class ExternalClientsIT extends SharedCluster {
     @Test
     void winstonElasticsearchResendsStoredLinesWithAnInvalidOne() throws Exception {
         first.sendRequest("PUT /unconfigured-winston?wait_for_active_shards=all");
-        runLoggingScript("""
+        startProgram("env", "NODE_PATH=" + TOOLS + "/log-transports/node_modules", "node", "--eval", """
+            setInterval(() => {}, 1000); // The process must outlive the transport's retry.
             const { ElasticsearchTransport } = require("winston-elasticsearch");
             const transport = new ElasticsearchTransport({ clientOpts: { node: "%s" }, index: "unconfigured-winston", retryLimit: 2 });
             const logger = require("winston").createLogger({ transports: [transport] });
             logger.on("error", console.error);
             for (let number = 0; number < 20; number++) logger.info("short");
             logger.info("rejected", { nested: JSON.parse("[".repeat(1500) + "]".repeat(1500)) });
-            """.formatted(first.client().getBaseUrl()));
+            """.formatted(
+                        first.client().getBaseUrl()));
 
-        assertThat(second.countDocuments("unconfigured-winston")).isGreaterThan(20);
+        Polling.waitUntil("a line is stored twice", () -> second.countDocuments("unconfigured-winston") > 20);
     }
 
     private void runLoggingScript(String script) throws Exception {

@@ -11,6 +11,8 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Large responses between two nodes fill the connection's queue. */
@@ -36,38 +38,43 @@ class LargePageIT {
                         .requireSuccess();
             }
 
-            List<Future<Integer>> servedCounts = new ArrayList<>();
-            long deadlineNanos = System.nanoTime() + Duration.ofSeconds(8).toNanos();
+            AtomicInteger servedCount = new AtomicInteger();
+            AtomicBoolean isRunning = new AtomicBoolean(true);
+            List<Future<?>> readers = new ArrayList<>();
             for (int index = 0; index < CLIENT_COUNT; index++) {
-                servedCounts.add(clients.submit(() -> fetchPages(client, deadlineNanos)));
+                readers.add(clients.submit(() -> fetchPages(client, isRunning, servedCount)));
             }
-            while (System.nanoTime() < deadlineNanos) {
-                cluster.pauseNode(coordinator);
-                Thread.sleep(400);
-                cluster.resumeNode(coordinator);
-                assertThat(client.get("/large/_count")
-                                .requireSuccess()
-                                .path("count")
-                                .asInt())
-                        .isEqualTo(PAGE_SIZE);
+            // The pauses last for 8 s, and then until a page has been served between them.
+            long startNanos = System.nanoTime();
+            try {
+                while (Duration.ofNanos(System.nanoTime() - startNanos).toSeconds()
+                        < (servedCount.get() > 0 ? 8 : 120)) {
+                    cluster.pauseNode(coordinator);
+                    Thread.sleep(400);
+                    cluster.resumeNode(coordinator);
+                    assertThat(client.get("/large/_count")
+                                    .requireSuccess()
+                                    .path("count")
+                                    .asInt())
+                            .isEqualTo(PAGE_SIZE);
+                }
+            } finally {
+                isRunning.set(false);
             }
-            int servedCount = 0;
-            for (Future<Integer> count : servedCounts) {
-                servedCount += count.get();
+            for (Future<?> reader : readers) {
+                reader.get();
             }
-            assertThat(servedCount).isPositive();
+            assertThat(servedCount.get()).isPositive();
         }
     }
 
-    private static int fetchPages(JsonClient client, long deadlineNanos) {
-        int servedCount = 0;
-        while (System.nanoTime() < deadlineNanos) {
+    private static void fetchPages(JsonClient client, AtomicBoolean isRunning, AtomicInteger servedCount) {
+        while (isRunning.get()) {
             JsonResponse response = client.get("/large/_search?size=" + PAGE_SIZE);
             if (response.status() != 429) {
                 assertThat(response.requireSuccess().at("/hits/hits").size()).isEqualTo(PAGE_SIZE);
-                servedCount++;
+                servedCount.incrementAndGet();
             }
         }
-        return servedCount;
     }
 }

@@ -7,7 +7,10 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.injection.NodeFaults;
+import java.io.Closeable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +20,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What an operator sees of running and slow requests. */
 class TasksIT {
@@ -32,13 +36,18 @@ class TasksIT {
                             .collect(Collectors.joining(","))
                     + "}}}}";
 
+    private static NodeFaults faults;
     private static TestCluster cluster;
     private static JsonClient client;
     private static JsonClient operator;
 
     @BeforeAll
-    static void startCluster() throws Exception {
-        cluster = TestCluster.builder(3).withSetting("node.processors", "2").start();
+    static void startCluster(@TempDir Path directory) throws Exception {
+        faults = new NodeFaults(directory);
+        cluster = TestCluster.builder(3)
+                .withJvmOption(faults.installAgent())
+                .withSetting("node.processors", "2")
+                .start();
         client = cluster.getClient("node-1");
         operator = cluster.getClient("node-2");
         SampleLogs.createIndex(cluster, "large", "{\"number_of_shards\":6}", 0, 120_000);
@@ -124,14 +133,27 @@ class TasksIT {
     }
 
     @Test
-    void cancelledDeletionReportsWhatItDeleted() {
-        SampleLogs.createIndex(cluster, "deleted", "{}", 0, 20_000);
-        JsonNode result = cancelRequest(
-                "*byquery", "/deleted/_delete_by_query?scroll_size=1&refresh", "{\"query\":{\"match_all\":{}}}");
+    void cancelledDeletionReportsWhatItDeleted() throws IOException {
+        SampleLogs.createIndex(cluster, "deleted", "{}", 0, 100);
+        CompletableFuture<JsonResponse> response;
+        try (Closeable _ = faults.stallAtStage("delete_by_query.hits_deleted", "node-1")) {
+            response = CompletableFuture.supplyAsync(
+                    () -> client.post("/deleted/_delete_by_query?scroll_size=1&refresh&q=*:*", "{}"),
+                    Thread::startVirtualThread);
+            Polling.waitUntil("the first batch is deleted", () -> {
+                client.post("/deleted/_refresh").requireSuccess();
+                return SampleLogs.countDocuments(client, "/deleted/_count") == 99;
+            });
+            assertThat(operator.post("/_tasks/_cancel?actions=*byquery")
+                            .requireSuccess()
+                            .path("nodes")
+                            .has("node-1"))
+                    .isTrue();
+        }
+        JsonNode result = response.join().requireSuccess();
         assertThat(result.path("canceled").asText()).isEqualTo("by user request");
-        assertThat(SampleLogs.countDocuments(client, "/deleted/_count"))
-                .isPositive()
-                .isEqualTo(20_000 - result.path("deleted").asLong());
+        assertThat(result.path("deleted").asLong()).isOne();
+        assertThat(SampleLogs.countDocuments(client, "/deleted/_count")).isEqualTo(99);
     }
 
     @Test

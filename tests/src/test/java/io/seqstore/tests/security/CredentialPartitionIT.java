@@ -10,9 +10,8 @@ import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.Fault;
-import io.seqstore.tests.injection.FaultAgent;
+import io.seqstore.tests.injection.NodeFaults;
 import io.seqstore.tests.injection.ProxyNetwork;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -240,11 +239,8 @@ class CredentialPartitionIT {
 
     @Test
     void revocationEndsBackgroundWorkOnANodeWithOldMetadata(@TempDir Path directory) throws Exception {
-        Path agentJar = directory.resolve("agent.jar");
-        Path faultFile = directory.resolve("node-2.fault");
-        FaultAgent.writeJar(agentJar);
-        try (TestCluster cluster = createCluster(
-                        2, directory, "-javaagent:" + agentJar + "=" + directory.resolve("{node}.fault"));
+        NodeFaults faults = new NodeFaults(directory);
+        try (TestCluster cluster = createCluster(2, directory, faults.installAgent());
                 ProxyNetwork network = new ProxyNetwork(cluster.getNodes(), directory)) {
             SecuredClients clients = startWithUser(cluster, directory, "other");
             JsonClient admin = clients.connectAdmin("node-1");
@@ -252,8 +248,7 @@ class CredentialPartitionIT {
                     .requireSuccess();
             admin.post("/spared/_bulk?refresh=true", "{\"create\": {}}\n{}\n".repeat(10))
                     .requireSuccess();
-            FaultAgent.writeFault(faultFile, new Fault.StallAtStage("delete_by_query.hits_deleted"));
-            Polling.waitUntil("node-2 has the fault", () -> !Files.exists(faultFile));
+            faults.injectFault(new Fault.StallAtStage("delete_by_query.hits_deleted"), "node-2");
             String taskId = clients.connectUser("node-2", "deleter:password")
                     .post("/spared/_delete_by_query?scroll_size=1&wait_for_completion=false&q=*:*", "{}")
                     .requireSuccess()
@@ -264,7 +259,7 @@ class CredentialPartitionIT {
                     .forEach(name -> network.blockOneWay(name, "node-2"));
 
             admin.delete("/_security/user/deleter").requireSuccess();
-            FaultAgent.writeFault(faultFile, new Fault.None());
+            faults.injectFault(new Fault.None(), "node-2");
 
             assertThat(admin.get("/_tasks/" + taskId + "?wait_for_completion=true&timeout=2m")
                             .requireSuccess()

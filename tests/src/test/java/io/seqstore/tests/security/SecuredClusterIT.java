@@ -16,8 +16,10 @@ import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.injection.NodeFaults;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.Transport;
+import java.io.Closeable;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -52,6 +54,7 @@ class SecuredClusterIT {
 
     private static final String SUPERUSER = "{\"password\": \"password\", \"roles\": [\"superuser\"]}";
 
+    private static NodeFaults faults;
     private static TestCluster cluster;
     private static Path securityDirectory;
     private static HttpClient httpClient;
@@ -63,7 +66,9 @@ class SecuredClusterIT {
         securityDirectory = directory.resolve("security");
         assertThat(runSecurityInit(securityDirectory, "node-1", "node-2")).isZero();
         assertThat(runSecurityInit(securityDirectory, "node-3=127.0.0.1")).isZero();
+        faults = new NodeFaults(directory);
         cluster = TestCluster.builder(3)
+                .withJvmOption(faults.installAgent())
                 .withSetting("security.directory", securityDirectory + "/{node}")
                 .withSetting("indices.lifecycle.poll_interval", "230ms")
                 .withSetting("search.max_open_scroll_context", "20")
@@ -309,18 +314,22 @@ class SecuredClusterIT {
     }
 
     @Test
-    void revocationEndsADeletionInTheBackground() {
-        int documentCount = 20_000;
+    void revocationEndsADeletionInTheBackground() throws IOException {
+        int documentCount = 100;
         admin.post("/spared/_bulk?refresh=true", "{\"create\": {}}\n{}\n".repeat(documentCount))
                 .requireSuccess();
-        String taskId = createApiKey(
-                        "deleter", "1d", "{\"indices\": [{\"names\": [\"spared\"], \"privileges\": [\"all\"]}]}")
-                .post("/spared/_delete_by_query?scroll_size=1&wait_for_completion=false&q=*:*", "{}")
-                .requireSuccess()
-                .path("task")
-                .asText();
+        String taskId;
+        try (Closeable _ = faults.stallAtStage("delete_by_query.hits_deleted", "node-1")) {
+            taskId = createApiKey(
+                            "deleter", "1d", "{\"indices\": [{\"names\": [\"spared\"], \"privileges\": [\"all\"]}]}")
+                    .post("/spared/_delete_by_query?scroll_size=1&wait_for_completion=false&q=*:*", "{}")
+                    .requireSuccess()
+                    .path("task")
+                    .asText();
 
-        admin.send("DELETE", "/_security/api_key", "{\"name\": \"deleter\"}").requireSuccess();
+            admin.send("DELETE", "/_security/api_key", "{\"name\": \"deleter\"}")
+                    .requireSuccess();
+        }
 
         assertThat(admin.get("/_tasks/" + taskId + "?wait_for_completion=true&timeout=20s")
                         .text())
@@ -676,24 +685,28 @@ class SecuredClusterIT {
     }
 
     @Test
-    void tasksShowQueriesOnlyToAReaderOfAllIndices() {
-        String documents = "{\"create\": {}}\n{}\n".repeat(20_000);
+    void tasksShowQueriesOnlyToAReaderOfAllIndices() throws IOException {
+        String documents = "{\"create\": {}}\n{}\n".repeat(100);
         admin.post("/purged/_bulk?refresh=true", documents).requireSuccess();
         JsonClient monitor = createApiKey("monitor", "1d", "{\"cluster\": [\"monitor\"]}");
-        CompletableFuture<JsonResponse> deletion = CompletableFuture.supplyAsync(
-                () -> admin.post("/purged/_delete_by_query?scroll_size=1&q=-name:classified", "{}"),
-                Thread::startVirtualThread);
-        String path = "/_tasks?actions=*byquery&detailed";
-        Polling.waitUntil("the task is listed", () -> admin.get(path).text().contains("classified"));
+        CompletableFuture<JsonResponse> deletion;
+        try (Closeable _ = faults.stallAtStage("delete_by_query.hits_deleted", "node-1")) {
+            deletion = CompletableFuture.supplyAsync(
+                    () -> admin.post("/purged/_delete_by_query?scroll_size=1&q=-name:classified", "{}"),
+                    Thread::startVirtualThread);
+            String path = "/_tasks?actions=*byquery&detailed";
+            Polling.waitUntil("the task is listed", () -> admin.get(path).text().contains("classified"));
 
-        assertThat(monitor.get(path).text()).contains("_delete_by_query").doesNotContain("classified");
-        assertThat(createIndexKey("*", "all").get(path).status()).isEqualTo(403);
-        assertThat(monitor.post("/_tasks/_cancel?actions=*byquery").status()).isEqualTo(403);
-        assertThat(createApiKey("manager", "1d", "{\"cluster\": [\"manage\"]}")
-                        .post("/_tasks/_cancel?actions=*byquery")
-                        .text())
-                .contains("byquery")
-                .doesNotContain("classified");
+            assertThat(monitor.get(path).text()).contains("_delete_by_query").doesNotContain("classified");
+            assertThat(createIndexKey("*", "all").get(path).status()).isEqualTo(403);
+            assertThat(monitor.post("/_tasks/_cancel?actions=*byquery").status())
+                    .isEqualTo(403);
+            assertThat(createApiKey("manager", "1d", "{\"cluster\": [\"manage\"]}")
+                            .post("/_tasks/_cancel?actions=*byquery")
+                            .text())
+                    .contains("byquery")
+                    .doesNotContain("classified");
+        }
         assertThat(deletion.join().requireSuccess().has("canceled")).isTrue();
     }
 

@@ -43,7 +43,11 @@ public final class ArchiveKeys {
 
     /** Returns the names, within the directory, of the blobs that an upload has written. */
     public static List<String> listBlobNames(IndexArchive.Shard shard) {
-        return List.of(shard.blobId() + ".data", shard.blobId() + ".search");
+        return listBlobNames(shard.blobId());
+    }
+
+    static List<String> listBlobNames(UUID blobId) {
+        return List.of(blobId + ".data", blobId + ".search");
     }
 
     public static boolean isBlobName(String name) {

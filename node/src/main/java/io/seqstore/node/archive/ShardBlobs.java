@@ -30,9 +30,8 @@ public record ShardBlobs(BlobStore store, String snapshotName) {
 
     /** Uploads a shard, then reads all of it back. {@code files} and {@code view} must hold its final history, through {@code checkpoint}. */
     public IndexArchive.Shard uploadShard(
-            FileCopyStream files, SearchView view, long historyId, long checkpoint, int featureLevel)
+            UUID blobId, FileCopyStream files, SearchView view, long historyId, long checkpoint, int featureLevel)
             throws IOException {
-        UUID blobId = UUID.randomUUID();
         AtomicReference<ChunkedBlob> data = new AtomicReference<>();
         AtomicReference<byte[]> history = new AtomicReference<>();
         store.createBlob(ArchiveKeys.getDataKey(snapshotName, blobId), output -> {
@@ -80,6 +79,10 @@ public record ShardBlobs(BlobStore store, String snapshotName) {
         });
         verifyShard(requireNonNull(shard.get()));
         return requireNonNull(shard.get());
+    }
+
+    void deleteBlobs(UUID blobId) throws IOException {
+        store.deleteBlobs(ArchiveKeys.getDirectory(snapshotName), ArchiveKeys.listBlobNames(blobId));
     }
 
     /** Reads both blobs, and verifies every chunk, batch and id bucket. */

@@ -32,6 +32,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
@@ -130,6 +131,8 @@ public final class ShardUploader {
         (request.forcesMerge() ? indexing.forceMergeIndex(shardId) : indexing.flushIndex(shardId)).join();
         copy.store().compact();
         FaultPoints.hit("archive.before_upload");
+        ShardBlobs blobs = new ShardBlobs(store, upload.snapshotName);
+        UUID blobId = UUID.randomUUID();
         try (SearchView view = indexing.acquireView(shardId, checkpoint, /* searching= */ false)
                         .join();
                 FileCopyStream files = copy.store().openFileCopy()) {
@@ -138,8 +141,19 @@ public final class ShardUploader {
                         "the copy of shard " + shardId + " was replaced during its upload");
             }
 
-            return new ShardBlobs(store, upload.snapshotName)
-                    .uploadShard(files, view, copy.historyId(), checkpoint, FeatureLevels.getClusterLevel(metadata));
+            IndexArchive.Shard shard = blobs.uploadShard(
+                    blobId, files, view, copy.historyId(), checkpoint, FeatureLevels.getClusterLevel(metadata));
+            // A release that follows this check finds the blobs, and an earlier one may have missed them.
+            var _ = getRequest(controller.fetchLatestMetadata().join(), upload);
+            return shard;
+        } catch (IOException | RuntimeException failure) {
+            try {
+                // No other node has learned of blobId, so no description names it.
+                blobs.deleteBlobs(blobId);
+            } catch (IOException deletionFailure) {
+                failure.addSuppressed(deletionFailure);
+            }
+            throw failure;
         }
     }
 

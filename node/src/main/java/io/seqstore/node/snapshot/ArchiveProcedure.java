@@ -1,7 +1,5 @@
 package io.seqstore.node.snapshot;
 
-import static java.util.Objects.requireNonNull;
-
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ArchiveRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -11,8 +9,10 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.node.archive.ArchiveKeys;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
+import io.seqstore.node.catalog.lifecycle.ArchiveRelease;
 import io.seqstore.node.concurrent.Futures;
 import io.seqstore.node.fields.MappedFieldsReader;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.util.List;
@@ -46,10 +46,28 @@ final class ArchiveProcedure {
     private final long indexId;
     private final String nodeName;
     private final long incarnation;
-    private final Map<ShardId, IndexArchive.Shard> uploadedShards = new ConcurrentSkipListMap<>();
+    private @Nullable OwnAttempt ownAttempt;
 
-    /** The attempt that this object began. */
-    private ArchiveRequest.@Nullable Attempt ownAttempt;
+    /** An attempt that this object began, in one location. */
+    private static final class OwnAttempt {
+        final ArchiveRequest.Attempt attempt;
+        final String repositoryName;
+        final long locationVersion;
+        final Map<ShardId, IndexArchive.Shard> uploadedShards = new ConcurrentSkipListMap<>();
+
+        /** True from a write of the description until the next mark. No blob is deleted meanwhile. */
+        boolean mayBeComplete;
+
+        OwnAttempt(ArchiveRequest.Attempt attempt, String repositoryName, long locationVersion) {
+            this.attempt = attempt;
+            this.repositoryName = repositoryName;
+            this.locationVersion = locationVersion;
+        }
+
+        List<IndexArchive.Shard> listShards() {
+            return List.copyOf(uploadedShards.values());
+        }
+    }
 
     ArchiveProcedure(Ports ports, long indexId, String nodeName, long incarnation) {
         this.ports = ports;
@@ -75,73 +93,117 @@ final class ArchiveProcedure {
         if (index == null || request == null) {
             return false;
         }
+        // Before the repository is opened, so that any later move differs from it.
+        long locationVersion = RepositoryLocations.ENTRIES.getVersion(metadata, request.repositoryName());
         Repository repository = ports.openRepository(request.repositoryName());
         ArchiveRequest.Attempt attempt = request.attempt();
-        Snapshot described =
-                attempt == null ? null : new ArchiveSnapshot(repository, attempt.snapshotName()).findDescription();
-        List<IndexArchive.Shard> shards =
-                described == null ? List.of() : described.indices().getFirst().listArchivedShards();
-        if (attempt != null && described != null && ArchivePlanner.isCurrent(metadata, index, attempt, shards)) {
-            return switchIndex(attempt, shards);
+        OwnAttempt own = ownAttempt;
+        boolean canContinue = false;
+        if (attempt != null) {
+            ArchiveSnapshot target = new ArchiveSnapshot(repository, attempt.snapshotName());
+            Snapshot described = target.findDescriptionInAnyState();
+            if (described != null && described.outcome().state() == Snapshot.State.SUCCESS) {
+                List<IndexArchive.Shard> shards = described.indices().getFirst().listArchivedShards();
+                if (ArchivePlanner.isCurrent(metadata, index, attempt, shards) && target.containsShards(shards)) {
+                    return switchIndex(attempt, shards, locationVersion);
+                }
+            }
+            canContinue = (described == null || Repository.isInProgress(described))
+                    && attempt.mappingVersion() == index.getMappingVersion();
         }
-        if (attempt == null
-                || described != null
-                || !attempt.equals(ownAttempt)
-                || attempt.mappingVersion() != index.getMappingVersion()) {
+        if (!canContinue || own == null || !own.attempt.equals(attempt) || own.locationVersion != locationVersion) {
             ArchiveRequest.Attempt next = new ArchiveRequest.Attempt(
                     ArchiveKeys.createSnapshotName(index.name(), UUID.randomUUID()),
                     nodeName,
                     incarnation,
                     index.getMappingVersion());
-            ownAttempt = next;
-            uploadedShards.clear();
-            metadata = ports.commitPlan(
-                    indexId, planner -> ArchivePlanner.planAttempt(planner, indexId, attempt, shards, next));
+            own = new OwnAttempt(next, request.repositoryName(), locationVersion);
+            ownAttempt = own;
+            metadata =
+                    ports.commitPlan(indexId, planner -> ArchivePlanner.planAttempt(planner, indexId, attempt, next));
         }
-        return runAttempt(metadata, requireNonNull(ownAttempt), repository);
+        return findIndexOfAttempt(metadata, own.attempt) != null && runAttempt(metadata, own, repository);
     }
 
-    private boolean runAttempt(ClusterMetadata metadata, ArchiveRequest.Attempt attempt, Repository repository)
-            throws IOException {
-        IndexMetadata index = findIndexOfAttempt(metadata, attempt);
+    private boolean runAttempt(ClusterMetadata metadata, OwnAttempt own, Repository repository) throws IOException {
+        ArchiveSnapshot target = new ArchiveSnapshot(repository, own.attempt.snapshotName());
+        try {
+            uploadShards(metadata, own, target);
+            if (completeAttempt(own, target)) {
+                return true;
+            }
+        } catch (IOException | RuntimeException failure) {
+            try {
+                releaseIfAbandoned(own, repository);
+            } catch (IOException | RuntimeException releaseFailure) {
+                failure.addSuppressed(releaseFailure);
+            }
+            throw failure;
+        }
+        releaseIfAbandoned(own, repository);
+        return false;
+    }
+
+    private void uploadShards(ClusterMetadata metadata, OwnAttempt own, ArchiveSnapshot target) throws IOException {
+        target.createDirectory();
+        own.uploadedShards.values().retainAll(Set.copyOf(target.selectStoredShards(own.listShards())));
+        if (!own.mayBeComplete) {
+            target.deleteOtherBlobs(own.listShards());
+        }
+        Futures.collectResults(
+                        metadata.getIndex(indexId).getShardIds().stream()
+                                .filter(shardId -> !own.uploadedShards.containsKey(shardId))
+                                .toList(),
+                        shardId -> ports.uploadShard(metadata, shardId, target.name())
+                                .thenAccept(shard -> own.uploadedShards.put(shardId, shard))
+                                .thenApply(_ -> shardId))
+                .join();
+    }
+
+    private boolean completeAttempt(OwnAttempt own, ArchiveSnapshot target) throws IOException {
+        // The uploads have decided every field.
+        ClusterMetadata metadata = ports.fetchConfirmedMetadata();
+        IndexMetadata index = findIndexOfAttempt(metadata, own.attempt);
         if (index == null) {
             return false;
         }
-        ArchiveSnapshot target = new ArchiveSnapshot(repository, attempt.snapshotName());
-        pruneUploads(target);
-        Futures.collectResults(
-                        index.getShardIds().stream()
-                                .filter(shardId -> !uploadedShards.containsKey(shardId))
-                                .toList(),
-                        shardId -> ports.uploadShard(metadata, shardId, attempt.snapshotName())
-                                .thenAccept(shard -> uploadedShards.put(shardId, shard))
-                                .thenApply(_ -> shardId))
-                .join();
-        // The uploads have decided every field.
-        ClusterMetadata latest = ports.fetchConfirmedMetadata();
-        IndexMetadata latestIndex = findIndexOfAttempt(latest, attempt);
-        if (latestIndex == null) {
+        Snapshot started = Snapshot.describeIndices(
+                target.name(), metadata, List.of(index), ArchivePlanner.findGroups(metadata, index), Map.of());
+        target.markSnapshot(started);
+        own.mayBeComplete = false;
+        // A release that follows this check finds the mark.
+        if (findIndexOfAttempt(ports.fetchConfirmedMetadata(), own.attempt) == null) {
             return false;
         }
-        pruneUploads(target);
-        if (uploadedShards.size() < index.getShardCount()) {
-            throw new IOException("location [" + repository.getLocation()
+        List<IndexArchive.Shard> shards = own.listShards();
+        target.deleteOtherBlobs(shards);
+        if (!target.containsShards(shards)) {
+            throw new IOException("location [" + target.repository().getLocation()
                     + "] lacks uploaded blobs; it must be the same directory or bucket on every node");
         }
-        List<IndexArchive.Shard> shards = List.copyOf(uploadedShards.values());
-        target.completeSnapshot(describeSnapshot(latest, latestIndex, attempt.snapshotName(), shards));
-        return switchIndex(attempt, shards);
+        own.mayBeComplete = true;
+        target.completeSnapshot(describeSuccess(started, metadata, index, shards));
+        return switchIndex(own.attempt, shards, own.locationVersion);
     }
 
-    private void pruneUploads(ArchiveSnapshot target) throws IOException {
-        uploadedShards.values().retainAll(Set.copyOf(target.prepareDirectory(List.copyOf(uploadedShards.values()))));
+    /** The recorded release of an attempt can have preceded its last writes. */
+    private void releaseIfAbandoned(OwnAttempt own, Repository repository) throws IOException {
+        String name = own.attempt.snapshotName();
+        if (ArchivePlanner.listUsers(ports.fetchConfirmedMetadata(), (_, snapshotName) -> snapshotName.equals(name))
+                .isEmpty()) {
+            new ArchiveDeletion(repository, name, ports::fetchConfirmedMetadata)
+                    .releaseSnapshot(ArchiveRelease.ofAttempt(
+                            own.repositoryName, name, indexId, /* deletesSnapshot= */ false, null));
+        }
     }
 
-    private boolean switchIndex(ArchiveRequest.Attempt attempt, List<IndexArchive.Shard> shards) {
+    private boolean switchIndex(ArchiveRequest.Attempt attempt, List<IndexArchive.Shard> shards, long locationVersion) {
         IndexMetadata index = ports.commitPlan(
-                        indexId, planner -> ArchivePlanner.planSwitch(planner, indexId, attempt, shards))
+                        indexId,
+                        planner -> ArchivePlanner.planSwitch(planner, indexId, attempt, shards, locationVersion))
                 .findIndex(indexId);
-        return index != null && index.settings().getArchive() != null;
+        IndexArchive archive = index == null ? null : index.settings().getArchive();
+        return archive != null && archive.snapshotName().equals(attempt.snapshotName());
     }
 
     private @Nullable IndexMetadata findIndexOfAttempt(ClusterMetadata metadata, ArchiveRequest.Attempt attempt) {
@@ -150,17 +212,17 @@ final class ArchiveProcedure {
         return request != null && attempt.equals(request.attempt()) ? index : null;
     }
 
-    private static Snapshot describeSnapshot(
-            ClusterMetadata metadata, IndexMetadata index, String name, List<IndexArchive.Shard> shards) {
-        Snapshot started = Snapshot.describeIndices(
-                name, metadata, List.of(index), ArchivePlanner.findGroups(metadata, index), Map.of());
+    private static Snapshot describeSuccess(
+            Snapshot started, ClusterMetadata metadata, IndexMetadata index, List<IndexArchive.Shard> shards) {
         MappedFields fields = MappedFieldsReader.getCatalog(metadata, index);
         Snapshot.Index content = started.indices()
                 .getFirst()
                 .withContent(
                         shards.stream()
                                 .map(shard -> new Snapshot.Shard(
-                                        shard.historyId(), List.of(), new Snapshot.ArchivedShard(name, shard)))
+                                        shard.historyId(),
+                                        List.of(),
+                                        new Snapshot.ArchivedShard(started.name(), shard)))
                                 .toList(),
                         fields,
                         MappingHistory.listEarlierMappings(metadata, index.indexId(), fields.getMapping()));

@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,11 +39,14 @@ import org.apache.lucene.util.IORunnable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Runs an {@link ArchiveProcedure} for each index that has a request, and applies each {@link ArchiveRelease}. The choice of the node only saves work. Thread-safe. */
+/** Runs an {@link ArchiveProcedure} for each index that has a request, applies each {@link ArchiveRelease}, and pins each mount. The choice of the node only saves work. Thread-safe. */
 final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveService.class);
     private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
     private static final long MAX_RETRY_DELAY_SECONDS = 30;
+
+    /** A cluster with read-only access never succeeds. */
+    private static final long MAX_PIN_RETRY_DELAY_SECONDS = 600;
 
     /** Of each kind. Each data node also limits its uploads. */
     private static final int MAX_RUNNING_JOB_COUNT = 64;
@@ -53,8 +57,13 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
     private final IOFunction<String, Repository> repositoryOpener;
     private final JobSet<Long> uploads = new JobSet<>();
     private final JobSet<ArchiveRelease> releases = new JobSet<>();
+    private final JobSet<Mount> pins = new JobSet<>();
+    private final Set<Mount> pinnedMounts = ConcurrentHashMap.newKeySet();
     private final ScheduledExecutorService poller = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("archive-poll").factory());
+
+    /** A move of the repository gives an index another {@code locationVersion}. */
+    private record Mount(long indexId, String repositoryName, String snapshotName, long locationVersion) {}
 
     ArchiveService(Node node, Peers peers, Catalog catalog, IOFunction<String, Repository> repositoryOpener) {
         this.node = node;
@@ -72,7 +81,7 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
     private void startJobs() {
         ClusterMetadata metadata = node.getMetadata();
         boolean isLowest = node.isReady() && RepositoryNodes.isLowestDataNode(metadata, node.getName());
-        if (!isLowest && uploads.jobs.isEmpty() && releases.jobs.isEmpty()) {
+        if (!isLowest && uploads.jobs.isEmpty() && releases.jobs.isEmpty() && pins.jobs.isEmpty()) {
             return;
         }
         List<Long> indexIds = new ArrayList<>();
@@ -91,7 +100,63 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
                 release -> new Job(
                         "the release of snapshot [" + release.snapshotName() + "]",
                         () -> applyRelease(release),
-                        _ -> {}));
+                        _ -> {},
+                        MAX_RETRY_DELAY_SECONDS));
+        Set<Mount> mounts = isLowest ? listMounts(metadata) : Set.of();
+        pinnedMounts.retainAll(mounts);
+        pins.startJobs(
+                mounts.stream().filter(mount -> !pinnedMounts.contains(mount)).toList(),
+                mount -> new Job(
+                        "the pinning of snapshot [" + mount.snapshotName + "]",
+                        () -> pinMount(mount),
+                        _ -> {},
+                        MAX_PIN_RETRY_DELAY_SECONDS));
+    }
+
+    private static Set<Mount> listMounts(ClusterMetadata metadata) {
+        Set<Mount> mounts = new HashSet<>();
+        for (IndexMetadata index : metadata.getIndices()) {
+            IndexArchive archive = index.settings().getArchive();
+            if (archive != null && !archive.ownsSnapshot() && RestoreBlock.findSource(index) == null) {
+                mounts.add(new Mount(
+                        index.indexId(),
+                        archive.repositoryName(),
+                        archive.snapshotName(),
+                        RepositoryLocations.ENTRIES.getVersion(metadata, archive.repositoryName())));
+            }
+        }
+        return mounts;
+    }
+
+    /** A mount completes without its pin if the store denies the write, which may be temporary. */
+    private void pinMount(Mount mount) throws IOException {
+        ArchiveSnapshot snapshot = new ArchiveSnapshot(openRepository(mount.repositoryName), mount.snapshotName);
+        String clusterUuid = node.getMetadata().getClusterUuid();
+        if (!snapshot.tryCreatePin(clusterUuid, mount.indexId)) {
+            throw new IOException("the store denies the write, so other clusters can delete the snapshot");
+        }
+        // The release of the index can have preceded the write.
+        if (fetchConfirmedMetadata().findIndex(mount.indexId) == null) {
+            snapshot.deletePin(clusterUuid, mount.indexId);
+        }
+        pinnedMounts.add(mount);
+    }
+
+    /** Precedes a change of the registration, after which the releases cannot reach the store. A store that is gone must not prevent that change. */
+    void applyReleases(String repositoryName) {
+        try {
+            for (ArchiveRelease release :
+                    ArchiveRelease.ENTRIES.getValues(fetchConfirmedMetadata()).values()) {
+                if (release.repositoryName().equals(repositoryName)) {
+                    applyRelease(release);
+                }
+            }
+        } catch (IOException | StoreException failure) {
+            LOGGER.warn(
+                    "repository [{}] can keep the pins and archives of deleted indices: {}",
+                    repositoryName,
+                    failure.toString());
+        }
     }
 
     private Job createUpload(ClusterMetadata metadata, long indexId) {
@@ -105,14 +170,18 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
                         LOGGER.info("archived index [{}], and released its copies", indexName);
                     }
                 },
-                reason -> commitPlan(indexId, planner -> ArchivePlanner.planFailure(planner, indexId, reason)));
+                reason -> commitPlan(indexId, planner -> ArchivePlanner.planFailure(planner, indexId, reason)),
+                MAX_RETRY_DELAY_SECONDS);
     }
 
     /** The files of an unregistered repository stay as they are. */
     private void applyRelease(ArchiveRelease release) throws IOException {
         if (RepositoryLocations.ENTRIES.findValue(fetchConfirmedMetadata(), release.repositoryName()) != null) {
-            new ArchiveSnapshot(openRepository(release.repositoryName()), release.snapshotName())
-                    .releaseSnapshot(release, this::fetchConfirmedMetadata);
+            new ArchiveDeletion(
+                            openRepository(release.repositoryName()),
+                            release.snapshotName(),
+                            this::fetchConfirmedMetadata)
+                    .releaseSnapshot(release);
         }
         node.getController()
                 .executeTransaction(List.of(new MetadataChange.DeleteEntry(
@@ -166,11 +235,13 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
         private final String description;
         private final IORunnable work;
         private final Consumer<String> failureRecorder;
+        private final long maxDelaySeconds;
         private volatile boolean isRunning;
         private volatile int failureCount;
         private volatile long dueNanos = System.nanoTime();
 
-        Job(String description, IORunnable work, Consumer<String> failureRecorder) {
+        Job(String description, IORunnable work, Consumer<String> failureRecorder, long maxDelaySeconds) {
+            this.maxDelaySeconds = maxDelaySeconds;
             this.description = description;
             this.work = work;
             this.failureRecorder = failureRecorder;
@@ -186,7 +257,7 @@ final class ArchiveService implements ArchiveProcedure.Ports, AutoCloseable {
             } catch (StoreException failure) {
                 int count = failureCount + 1;
                 failureCount = count;
-                dueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.min(count, MAX_RETRY_DELAY_SECONDS));
+                dueNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(Math.min(count, maxDelaySeconds));
                 // A failover fails one try. Later reports follow at powers of two.
                 if (count > 1 && Integer.bitCount(count) == 1) {
                     reportFailure(failure.getReason());

@@ -1,22 +1,17 @@
 package io.seqstore.node.snapshot;
 
 import io.seqstore.common.StoreException;
-import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.node.archive.ArchiveKeys;
-import io.seqstore.node.catalog.lifecycle.ArchivePlanner;
-import io.seqstore.node.catalog.lifecycle.ArchiveRelease;
 import io.seqstore.node.snapshot.blob.BlobStore;
-import io.seqstore.node.snapshot.restore.RestorePlan;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.UUID;
-import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,56 +19,105 @@ import org.slf4j.LoggerFactory;
 /**
  * One archive in a repository: its description, its blobs, and a pin for each index that has mounted it. Blocks.
  *
- * <p>It takes no lock of the repository, so any number of archives are written at once. A mount commits its index, writes its pin, and then checks for
- * the marker of a deletion. A deletion writes its marker, and then checks for indices and pins. So at most one of them proceeds.
+ * <p>It takes no lock of the repository, so any number of archives are written at once. An attempt marks its snapshot as in progress, confirms
+ * that the metadata still has the attempt, and succeeds only by replacing that mark. An {@link ArchiveDeletion} follows the removal of the attempt,
+ * and replaces the mark before it deletes a blob. So no successful archive lacks a blob.
+ *
+ * <p>A mount commits its index, writes its pin, and then checks for the marker of a deletion. A deletion writes its marker, and then checks for
+ * indices and pins. So at most one of them proceeds.
  */
 public record ArchiveSnapshot(Repository repository, String name) {
+    static final String PIN_SUFFIX = ".mount";
+    static final String MARKER_SUFFIX = ".deletion";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(ArchiveSnapshot.class);
-    private static final String PIN_SUFFIX = ".mount";
-    private static final String MARKER_SUFFIX = ".deletion";
-    private static final String EXPIRY_NAME = "expired";
-    private static final String IN_USE_ERROR_TYPE = "snapshot_in_use_deletion_exception";
 
     /** Returns null unless the snapshot is complete. */
     @Nullable
     Snapshot findDescription() throws IOException {
+        Snapshot snapshot = findDescriptionInAnyState();
+        return snapshot != null && snapshot.outcome().state() == Snapshot.State.SUCCESS ? snapshot : null;
+    }
+
+    /** Returns null if two look-ups find none. */
+    @Nullable
+    Snapshot findDescriptionInAnyState() throws IOException {
+        for (int count = 0; count < 2; count++) {
+            try {
+                return repository.readListedSnapshot(name);
+            } catch (NoSuchFileException _) {
+                // One such answer can be false.
+            }
+        }
+        return null;
+    }
+
+    void createDirectory() throws IOException {
+        repository.runBlocking(() -> getStore().createDirectory(getDirectory()));
+    }
+
+    /** Returns those of {@code shards} whose blobs have their full size. It lists them again before it omits one. */
+    List<IndexArchive.Shard> selectStoredShards(List<IndexArchive.Shard> shards) throws IOException {
+        List<IndexArchive.Shard> stored = List.of();
+        for (int count = 0; count < 2 && stored.size() < shards.size(); count++) {
+            Map<String, Long> sizes = listSizes();
+            List<IndexArchive.Shard> earlier = stored;
+            stored = shards.stream()
+                    .filter(shard -> earlier.contains(shard) || isStored(shard, sizes))
+                    .toList();
+        }
+        return stored;
+    }
+
+    boolean containsShards(List<IndexArchive.Shard> shards) throws IOException {
+        return selectStoredShards(shards).size() == shards.size();
+    }
+
+    private static boolean isStored(IndexArchive.Shard shard, Map<String, Long> sizes) {
+        List<String> blobNames = ArchiveKeys.listBlobNames(shard);
+        return sizes.keySet().containsAll(blobNames)
+                && blobNames.stream()
+                                .mapToLong(blobName -> sizes.getOrDefault(blobName, 0L))
+                                .sum()
+                        == shard.sizeBytes();
+    }
+
+    private Map<String, Long> listSizes() throws IOException {
         try {
-            Snapshot snapshot = repository.readListedSnapshot(name);
-            return snapshot.outcome().state() == Snapshot.State.SUCCESS ? snapshot : null;
+            return repository.callBlocking(() -> getStore().listSizes(getDirectory(), ""));
         } catch (NoSuchFileException _) {
-            return null;
+            return Map.of();
         }
     }
 
-    /** Creates the directory, and deletes the blobs of failed uploads. Returns those of {@code uploaded} that still have both blobs. */
-    List<IndexArchive.Shard> prepareDirectory(List<IndexArchive.Shard> uploaded) throws IOException {
-        return repository.callBlocking(() -> {
-            getStore().createDirectory(getDirectory());
-            List<String> names = listNames();
-            Set<String> usedNames = uploaded.stream()
-                    .flatMap(shard -> ArchiveKeys.listBlobNames(shard).stream())
-                    .collect(Collectors.toSet());
-            getStore()
-                    .deleteBlobs(
-                            getDirectory(),
-                            names.stream()
-                                    .filter(blobName ->
-                                            ArchiveKeys.isBlobName(blobName) && !usedNames.contains(blobName))
-                                    .toList());
-            Set<String> presentNames = Set.copyOf(names);
-            return uploaded.stream()
-                    .filter(shard -> presentNames.containsAll(ArchiveKeys.listBlobNames(shard)))
-                    .toList();
+    /** Deletes the blobs of failed uploads. The caller must know that no description names them. */
+    void deleteOtherBlobs(List<IndexArchive.Shard> uploaded) throws IOException {
+        Set<String> usedNames = uploaded.stream()
+                .flatMap(shard -> ArchiveKeys.listBlobNames(shard).stream())
+                .collect(Collectors.toSet());
+        deleteBlobs(listSizes().keySet().stream()
+                .filter(blobName -> ArchiveKeys.isBlobName(blobName) && !usedNames.contains(blobName))
+                .toList());
+    }
+
+    /** Pins the snapshot for its index, and marks it as in progress. That fences the completion of an earlier mark. */
+    void markSnapshot(Snapshot started) throws IOException {
+        createEmptyBlob(
+                getPinName(started.clusterUuid(), started.indices().getFirst().indexId()));
+        updateDescription(content -> {
+            Snapshot current = repository.decodeDescription(name, content);
+            if (content != null && (current == null || !Repository.isInProgress(current))) {
+                throw new IOException("snapshot [" + name + "] has already ended");
+            }
+            return SnapshotFile.encodeSnapshot(started);
         });
     }
 
-    /** Pins the snapshot for its index, stores its description, and reads that back. */
+    /** Replaces the mark of {@link #markSnapshot}, unless another node has, and reads the description back. */
     void completeSnapshot(Snapshot snapshot) throws IOException {
-        repository.runBlocking(() -> {
-            writeEmptyBlob(getPinName(
-                    snapshot.clusterUuid(), snapshot.indices().getFirst().indexId()));
-            getStore().createSharedLock(Repository.getLockKey(name));
-            getStore().updateBlob(Repository.getSnapshotKey(name), _ -> SnapshotFile.encodeSnapshot(snapshot));
+        updateDescription(content -> {
+            repository.requireMark(snapshot, content);
+            return SnapshotFile.encodeSnapshot(snapshot);
         });
         Snapshot stored = findDescription();
         if (stored == null || !stored.uuid().equals(snapshot.uuid())) {
@@ -81,145 +125,83 @@ public record ArchiveSnapshot(Repository repository, String name) {
         }
     }
 
-    /** Call it once the index is in the metadata. Throws status 404 if a deletion has begun. */
-    public void pinSnapshot(String clusterUuid, long indexId) throws IOException {
+    private void updateDescription(IOFunction<byte @Nullable [], byte[]> updater) throws IOException {
         repository.runBlocking(() -> {
-            try {
-                writeEmptyBlob(getPinName(clusterUuid, indexId));
-            } catch (FileSystemException failure) {
-                LOGGER.warn(
-                        "other clusters can delete snapshot [{}], because its pin cannot be written: {}",
-                        name,
-                        failure.toString());
-            }
-            if (listNames().stream().anyMatch(blobName -> blobName.endsWith(MARKER_SUFFIX))
-                    || findDescription() == null) {
-                throw new StoreException(
-                        404,
-                        "snapshot_missing_exception",
-                        "snapshot [" + name + "] is being deleted; if that was interrupted, repeat it");
+            try (var _ = getStore().hasConditionalWrites() ? null : acquireExclusiveLock()) {
+                getStore().updateBlob(Repository.getSnapshotKey(name), updater);
             }
         });
     }
 
-    /** Removes the pin of an index that no longer uses the snapshot, and deletes the snapshot as {@code release} says. It can be repeated. */
-    void releaseSnapshot(ArchiveRelease release, Supplier<ClusterMetadata> confirmedMetadata) throws IOException {
-        repository.runBlocking(() -> {
-            String pinName = getPinName(confirmedMetadata.get().getClusterUuid(), release.indexId());
-            if (listNames().contains(pinName)) {
-                getStore().deleteBlobs(getDirectory(), List.of(pinName));
-            }
-            boolean isDescribed = getStore().findSize(Repository.getSnapshotKey(name)) >= 0;
-            if (!isDescribed) {
-                if (getStore().hasDirectory(getDirectory())) {
-                    deleteContent(confirmedMetadata, /* ignoresOtherClusters= */ false);
-                }
-            } else if (release.deletesSnapshot() && (release.ownsSnapshot() || isExpired())) {
-                expireSnapshot(confirmedMetadata);
-            }
-        });
-    }
-
-    /**
-     * Deletes the snapshot, or leaves that to the policy that deletes its last mount. A retry would instead delete it right after
-     * a client has deleted that mount in order to restore it.
-     */
-    private void expireSnapshot(Supplier<ClusterMetadata> confirmedMetadata) throws IOException {
-        // Before the check for mounts, so that one which is released meanwhile finds it.
-        getStore().createDirectory(getDirectory());
-        writeEmptyBlob(EXPIRY_NAME);
-        try {
-            deleteContent(confirmedMetadata, /* ignoresOtherClusters= */ false);
-        } catch (StoreException failure) {
-            if (!failure.getType().equals(IN_USE_ERROR_TYPE)) {
-                throw failure;
-            }
-            LOGGER.info("an expired archive is kept: {}", failure.getReason());
-        }
-    }
-
-    /** An interrupted deletion can have emptied the directory. */
-    private boolean isExpired() throws IOException {
-        List<String> names = listNames();
-        return names.isEmpty() || names.contains(EXPIRY_NAME);
-    }
-
-    /** Throws status 400 while an index needs the snapshot, and 503 while it is being restored. */
-    void deleteSnapshot(Supplier<ClusterMetadata> confirmedMetadata, boolean ignoresOtherClusters) throws IOException {
-        repository.runBlocking(() -> {
-            if (getStore().findSize(Repository.getSnapshotKey(name)) < 0) {
-                throw Repository.createMissingError(name);
-            }
-            deleteContent(confirmedMetadata, ignoresOtherClusters);
-        });
-    }
-
-    private void deleteContent(Supplier<ClusterMetadata> confirmedMetadata, boolean ignoresOtherClusters)
-            throws IOException {
-        // The first check keeps a refused deletion from failing a mount.
-        requireUnused(confirmedMetadata.get(), ignoresOtherClusters);
-        try (Closeable restoreExclusion = getStore().tryLockKey(Repository.getLockKey(name), /* isShared= */ false)) {
-            if (restoreExclusion == null) {
-                throw Repository.createRestoreConflict(name);
-            }
-            String markerName = UUID.randomUUID() + MARKER_SUFFIX;
-            getStore().createDirectory(getDirectory());
-            writeEmptyBlob(markerName);
-            try {
-                requireUnused(confirmedMetadata.get(), ignoresOtherClusters);
-            } catch (IOException | RuntimeException failure) {
-                getStore().deleteBlobs(getDirectory(), List.of(markerName));
-                throw failure;
-            }
-            if (findDescription() != null) {
-                Snapshot deleted = repository.describeDeletion(name);
-                getStore().updateBlob(Repository.getSnapshotKey(name), _ -> SnapshotFile.encodeSnapshot(deleted));
-            }
-            getStore().deleteBlobs(getDirectory(), listNames());
-            getStore().deleteDirectory(getDirectory());
-            repository.deleteDescription(name);
-        }
-    }
-
-    /** The metadata decides for this cluster, whose pins can outlive their indices. */
-    private void requireUnused(ClusterMetadata metadata, boolean ignoresOtherClusters) throws IOException {
-        List<String> users = ArchivePlanner.listUsers(metadata, (_, snapshotName) -> snapshotName.equals(name));
-        if (!users.isEmpty()) {
-            throw createInUseError("index [" + users.getFirst() + "]; delete that first");
-        }
-        Set<String> restoredUuids = RestorePlan.listRestoredUuids(metadata);
-        Snapshot snapshot = restoredUuids.isEmpty() ? null : findDescription();
-        if (snapshot != null && restoredUuids.contains(snapshot.uuid())) {
+    /** Excludes restores, and in a directory other writers of the description. Throws status 503 if one holds the lock. */
+    Closeable acquireExclusiveLock() throws IOException {
+        getStore().createSharedLock(Repository.getLockKey(name));
+        Closeable lock = getStore().tryLockKey(Repository.getLockKey(name), /* isShared= */ false);
+        if (lock == null) {
             throw Repository.createRestoreConflict(name);
         }
-        for (String blobName : ignoresOtherClusters ? List.<String>of() : listNames()) {
-            if (blobName.endsWith(PIN_SUFFIX) && !blobName.startsWith(metadata.getClusterUuid() + ".")) {
-                throw createInUseError(
-                        "an index of the cluster with uuid [" + blobName.substring(0, blobName.indexOf('.'))
-                                + "]; delete that first, or set accept_data_loss=true if the cluster no longer exists");
-            }
+        return lock;
+    }
+
+    /** Call it once the index is in the metadata. Throws status 404 if a deletion has begun, or a blob is missing. */
+    public void pinSnapshot(String clusterUuid, long indexId) throws IOException {
+        if (!tryCreatePin(clusterUuid, indexId)) {
+            LOGGER.warn("other clusters can delete snapshot [{}] for as long as the store refuses its pin", name);
+        }
+        boolean hasMarker = listNames().stream().anyMatch(blobName -> blobName.endsWith(MARKER_SUFFIX));
+        Snapshot snapshot = hasMarker ? null : findDescription();
+        if (snapshot == null) {
+            throw new StoreException(
+                    404,
+                    "snapshot_missing_exception",
+                    "snapshot [" + name + "] is being deleted; if that was interrupted, repeat it");
+        }
+        if (!containsShards(snapshot.indices().getFirst().listArchivedShards())) {
+            throw new StoreException(
+                    404,
+                    "snapshot_missing_exception",
+                    "location [" + repository.getLocation() + "] lacks blobs of snapshot [" + name + "]");
         }
     }
 
-    private StoreException createInUseError(String user) {
-        return new StoreException(400, IN_USE_ERROR_TYPE, "snapshot [" + name + "] is mounted by " + user);
+    /** Returns false if the access to the store is read-only. */
+    boolean tryCreatePin(String clusterUuid, long indexId) throws IOException {
+        return tryCreateEmptyBlob(getPinName(clusterUuid, indexId));
     }
 
-    private void writeEmptyBlob(String blobName) throws IOException {
-        if (getStore().findSize(getDirectory() + "/" + blobName) < 0) {
-            getStore().createBlob(getDirectory() + "/" + blobName, _ -> {});
+    /** Writes nothing if there is no such pin, so it also works in a read-only store. */
+    void deletePin(String clusterUuid, long indexId) throws IOException {
+        deleteBlobs(listNames().stream()
+                .filter(getPinName(clusterUuid, indexId)::equals)
+                .toList());
+    }
+
+    void createEmptyBlob(String blobName) throws IOException {
+        if (!tryCreateEmptyBlob(blobName)) {
+            throw new IOException(
+                    "location [" + repository.getLocation() + "] denies writes to [" + getDirectory() + "]");
         }
     }
 
-    private List<String> listNames() throws IOException {
-        return getStore().hasDirectory(getDirectory()) ? getStore().listNames(getDirectory()) : List.of();
+    private boolean tryCreateEmptyBlob(String blobName) throws IOException {
+        return repository.callBlocking(() -> getStore().tryCreateEmptyBlob(getDirectory() + "/" + blobName));
+    }
+
+    void deleteBlobs(List<String> blobNames) throws IOException {
+        if (!blobNames.isEmpty()) {
+            repository.runBlocking(() -> getStore().deleteBlobs(getDirectory(), blobNames));
+        }
+    }
+
+    List<String> listNames() throws IOException {
+        return List.copyOf(repository.callBlocking(() -> getStore().listNamesTwice(getDirectory())));
     }
 
     private static String getPinName(String clusterUuid, long indexId) {
         return clusterUuid + "." + indexId + PIN_SUFFIX;
     }
 
-    private String getDirectory() {
+    String getDirectory() {
         return ArchiveKeys.getDirectory(name);
     }
 

@@ -3,9 +3,13 @@ package io.seqstore.node.snapshot;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.node.archive.ArchiveKeys;
 import io.seqstore.node.snapshot.blob.BlobStore;
+import io.seqstore.node.snapshot.restore.RestorePlan;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -19,6 +23,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
@@ -37,9 +42,12 @@ import org.slf4j.LoggerFactory;
  *
  * <p>A stalled node can lose the lock of an S3 store unknowingly, and still no successful snapshot lacks a file. A snapshot is
  * marked as in progress before its lock is confirmed, and succeeds only by replacing that mark. A deletion lists its files,
- * replaces every such mark by a failure, and confirms its lock before it deletes them.
+ * replaces every such mark by a failure, and confirms its lock before it deletes them. It ends by a conditional write of a tombstone, because
+ * the delayed deletion of a key would remove a later snapshot of that name, and a deleted key does not refuse a delayed write on every server.
  */
 public final class Repository {
+    static final String DELETION_REASON = "its deletion is incomplete; if that was interrupted, repeat it";
+
     private static final Logger LOGGER = LoggerFactory.getLogger(Repository.class);
     private static final Pattern VALID_NAME = Pattern.compile("[a-z0-9][a-z0-9_.+-]{0,199}");
     private static final String SNAPSHOT_DIRECTORY = "snapshots";
@@ -144,8 +152,8 @@ public final class Repository {
                 if (nameFilter.test(name)) {
                     synchronized (monitors.listings) {
                         Snapshot snapshot = readListedSnapshot(name);
-                        consumer.accept(
-                                isInProgress(snapshot) ? callBlocking(() -> checkCoordinator(snapshot)) : snapshot);
+                        boolean needsLock = isInProgress(snapshot) && !ArchiveKeys.isArchiveName(name);
+                        consumer.accept(needsLock ? callBlocking(() -> checkCoordinator(snapshot)) : snapshot);
                     }
                 }
             } catch (NoSuchFileException deleted) {
@@ -169,8 +177,9 @@ public final class Repository {
     }
 
     private List<String> listDescriptions(String directory) throws IOException {
-        return callBlocking(() -> store.listNames(directory)).stream()
-                .filter(fileName -> fileName.endsWith(SNAPSHOT_SUFFIX))
+        return callBlocking(() -> store.listSizes(directory, SNAPSHOT_SUFFIX)).entrySet().stream()
+                .filter(file -> file.getValue() != SnapshotFile.TOMBSTONE_BYTES)
+                .map(Map.Entry::getKey)
                 .map(fileName -> fileName.substring(0, fileName.length() - SNAPSHOT_SUFFIX.length()))
                 .toList();
     }
@@ -189,19 +198,23 @@ public final class Repository {
     }
 
     /**
-     * Deletes the increments that no other snapshot needs, then the snapshot. The others come from a listing that shows this
-     * snapshot too, and each must be readable, so a failed look-up never passes for an empty repository.
+     * Deletes the increments that no other snapshot needs, then the snapshot. Each of the others must be readable.
      *
-     * @param restoredUuidsSupplier gives the snapshots whose restore in this cluster is incomplete
+     * @param ignoresOtherClusters whether it proceeds despite the {@link RestorePins} of other clusters
      * @param lockVerifier throws if the lock does not exclude other nodes
      */
-    void deleteSnapshot(String name, Supplier<Set<String>> restoredUuidsSupplier, IOConsumer<Repository> lockVerifier)
+    void deleteSnapshot(
+            String name,
+            Supplier<ClusterMetadata> confirmedMetadata,
+            boolean ignoresOtherClusters,
+            IOConsumer<Repository> lockVerifier)
             throws IOException {
         runBlocking(() -> {
             try (BlobStore.Lock lock = acquireLock();
                     var snapshotLock = store.tryLockKey(getLockKey(name), /* isShared= */ false)) {
-                Set<String> restoredUuids = restoredUuidsSupplier.get();
-                List<String> otherNames = new ArrayList<>(listSnapshotNames());
+                ClusterMetadata metadata = confirmedMetadata.get();
+                Set<String> restoredUuids = RestorePlan.listRestoredUuids(metadata);
+                Set<String> otherNames = listSnapshotNamesTwice();
                 if (!otherNames.remove(validateName(name))) {
                     throw createMissingError(name);
                 }
@@ -210,17 +223,45 @@ public final class Repository {
                                 && restoredUuids.contains(readSnapshot(name).uuid()))) {
                     throw createRestoreConflict(name);
                 }
+                RestorePins pins = new RestorePins(this, name);
+                if (!ignoresOtherClusters) {
+                    pins.requireNoOtherCluster(metadata.getClusterUuid());
+                }
                 verifyLock(lock, lockVerifier);
-                recordDeletion(name, lock);
+                boolean isKeyFinal = recordDeletion(name, lock);
                 deleteUnusedIncrements(otherNames, lock);
-                lock.confirmOwnership();
-                deleteDescription(name);
+                pins.deletePins();
+                if (!isKeyFinal && usesTombstones(metadata)) {
+                    replaceDescription(name, SnapshotFile.createTombstone(), lock);
+                } else {
+                    lock.confirmOwnership();
+                    deleteDescription(name);
+                }
             }
         });
     }
 
+    /** One listing can omit a snapshot, whose increments would then pass for unused. */
+    private Set<String> listSnapshotNamesTwice() throws IOException {
+        Set<String> names = new TreeSet<>(listSnapshotNames());
+        names.addAll(listSnapshotNames());
+        return names;
+    }
+
+    boolean usesTombstones(ClusterMetadata metadata) {
+        return store.hasConditionalWrites() && FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0);
+    }
+
     void deleteDescription(String name) throws IOException {
         store.deleteBlobs(getDescriptionDirectory(name), List.of(name + SNAPSHOT_SUFFIX, name + LOCK_SUFFIX));
+    }
+
+    /** The lock is confirmed after the condition of the write is read, so the write replaces nothing of a later holder. */
+    private void replaceDescription(String name, byte[] content, BlobStore.Lock lock) throws IOException {
+        store.updateBlob(getSnapshotKey(name), _ -> {
+            lock.confirmOwnership();
+            return content;
+        });
     }
 
     /** The safety of a lock that can expire does not rest on exclusion. */
@@ -230,26 +271,25 @@ public final class Repository {
         }
     }
 
-    /** Makes the snapshot unrestorable but keeps it listed, so that an interrupted deletion can be repeated. */
-    private void recordDeletion(String name, BlobStore.Lock lock) throws IOException {
+    /**
+     * Makes the snapshot unrestorable but keeps it listed, so that an interrupted deletion can be repeated. Returns whether its key
+     * gets no later write, because it has succeeded and has the random name of a policy.
+     */
+    private boolean recordDeletion(String name, BlobStore.Lock lock) throws IOException {
         try {
-            Snapshot deleted = describeDeletion(name);
-            store.updateBlob(getSnapshotKey(name), _ -> {
-                lock.confirmOwnership();
-                return SnapshotFile.encodeSnapshot(deleted);
-            });
+            Snapshot snapshot = readListedSnapshot(name);
+            replaceDescription(
+                    name, SnapshotFile.encodeSnapshot(snapshot.withoutContent().withFailure(DELETION_REASON)), lock);
+            return snapshot.policyRun() != null && snapshot.outcome().state() == Snapshot.State.SUCCESS;
         } catch (IOException failure) {
-            // A deletion must also work in a full repository.
+            if (lock.canExpire()) {
+                throw failure;
+            }
+            // A deletion must also work in a full directory.
             LOGGER.warn("cannot record the deletion of snapshot [{}]: {}", name, failure.toString());
-            lock.confirmOwnership();
             store.deleteBlobs(SNAPSHOT_DIRECTORY, List.of(name + SNAPSHOT_SUFFIX));
+            return false;
         }
-    }
-
-    Snapshot describeDeletion(String name) throws IOException {
-        return readListedSnapshot(name)
-                .withoutContent()
-                .withFailure("its deletion is incomplete; if that was interrupted, repeat it");
     }
 
     /** Keeps {@code snapshot} from being deleted, by any cluster, until the result is closed or the process ends. */
@@ -281,8 +321,11 @@ public final class Repository {
     void beginSnapshot(Snapshot snapshot, BlobStore.Lock lock) throws IOException {
         runBlocking(() -> {
             store.createSharedLock(getLockKey(snapshot.name()));
+            // Without a condition on the write, one false look-up would overwrite a snapshot.
+            boolean isListed =
+                    !store.hasConditionalWrites() && listSnapshotNames().contains(snapshot.name());
             store.updateBlob(getSnapshotKey(snapshot.name()), content -> {
-                if (content != null) {
+                if (isListed || (content != null && !SnapshotFile.isTombstone(content))) {
                     throw new StoreException(
                             400,
                             "snapshot_name_already_in_use_exception",
@@ -296,21 +339,33 @@ public final class Repository {
 
     /** Replaces the mark of {@link #beginSnapshot}, unless another node has. */
     void endSnapshot(Snapshot ended, BlobStore.Lock lock) throws IOException {
-        String key = getSnapshotKey(ended.name());
-        runBlocking(() -> store.updateBlob(key, content -> {
-            Snapshot current = content == null ? null : SnapshotFile.decodeSnapshot(content, describeKey(key));
-            if (current == null || !isInProgress(current) || !current.uuid().equals(ended.uuid())) {
-                throw new IOException("another node has ended or deleted snapshot [" + ended.name() + "]");
-            }
+        runBlocking(() -> store.updateBlob(getSnapshotKey(ended.name()), content -> {
+            requireMark(ended, content);
             lock.confirmOwnership();
             return SnapshotFile.encodeSnapshot(ended);
         }));
     }
 
+    /** Throws unless {@code content} marks {@code snapshot} as in progress. */
+    void requireMark(Snapshot snapshot, byte @Nullable [] content) throws IOException {
+        Snapshot current = decodeDescription(snapshot.name(), content);
+        if (current == null || !isInProgress(current) || !current.uuid().equals(snapshot.uuid())) {
+            throw new IOException("another node has ended or deleted snapshot [" + snapshot.name() + "]");
+        }
+    }
+
+    /** Returns null if {@code content} is null or a tombstone. */
+    @Nullable
+    Snapshot decodeDescription(String name, byte @Nullable [] content) throws IOException {
+        return content == null || SnapshotFile.isTombstone(content)
+                ? null
+                : SnapshotFile.decodeSnapshot(content, describeKey(getSnapshotKey(name)));
+    }
+
     /** Marks {@code snapshot} as failed, after freeing its space: a full repository could not store the description. */
     void recordFailure(Snapshot snapshot, String reason, BlobStore.Lock lock, IOConsumer<Repository> lockVerifier)
             throws IOException {
-        List<String> otherNames = new ArrayList<>(listSnapshotNames());
+        Set<String> otherNames = listSnapshotNamesTwice();
         if (otherNames.remove(snapshot.name())) {
             try {
                 runBlocking(() -> {
@@ -324,7 +379,7 @@ public final class Repository {
     }
 
     /** Deletes nothing if one of {@code snapshotNames} has a corrupt description. */
-    private void deleteUnusedIncrements(List<String> snapshotNames, BlobStore.Lock lock) throws IOException {
+    private void deleteUnusedIncrements(Set<String> snapshotNames, BlobStore.Lock lock) throws IOException {
         Set<String> unusedNames = new HashSet<>(store.listNames(INCREMENT_DIRECTORY));
         unusedNames.removeIf(name -> !name.endsWith(INCREMENT_SUFFIX));
         try {
@@ -405,7 +460,7 @@ public final class Repository {
         }
     }
 
-    private static Snapshot describeFailure(String name, String reason) {
+    static Snapshot describeFailure(String name, String reason) {
         return new Snapshot(
                 name,
                 "",
@@ -429,7 +484,11 @@ public final class Repository {
 
     private Snapshot readSnapshotFile(String name) throws IOException {
         String key = getSnapshotKey(name);
-        return SnapshotFile.decodeSnapshot(callBlocking(() -> store.readBlob(key)), describeKey(key));
+        Snapshot snapshot = decodeDescription(name, callBlocking(() -> store.readBlob(key)));
+        if (snapshot == null) {
+            throw new NoSuchFileException(describeKey(key).toString());
+        }
+        return snapshot;
     }
 
     /** Returns whether this node sees every file of {@code shard} at its full size.  */
@@ -473,7 +532,7 @@ public final class Repository {
         return new StoreException(404, "snapshot_missing_exception", "snapshot [" + name + "] is missing");
     }
 
-    private static boolean isInProgress(Snapshot snapshot) {
+    static boolean isInProgress(Snapshot snapshot) {
         return snapshot.outcome().state() == Snapshot.State.IN_PROGRESS;
     }
 

@@ -1,5 +1,7 @@
 package io.seqstore.node.snapshot;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.seqstore.common.Json;
@@ -11,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.file.Path;
+import java.util.UUID;
 
 /**
  * The encoding of a {@link Snapshot}. Its JSON repeats the mapping of every index, so it exists only in compressed form;
@@ -18,7 +21,21 @@ import java.nio.file.Path;
  * refuses unknown JSON keys.
  */
 final class SnapshotFile {
+    private static final String TOMBSTONE_PREFIX = "deleted snapshot ";
+
+    /** Less than the size of any description, so that a listing identifies tombstones. */
+    static final int TOMBSTONE_BYTES = createTombstone().length;
+
     private SnapshotFile() {}
+
+    /** Returns a unique replacement for the description of a deleted snapshot. Writing it needs feature level 4. */
+    static byte[] createTombstone() {
+        return (TOMBSTONE_PREFIX + UUID.randomUUID()).getBytes(UTF_8);
+    }
+
+    static boolean isTombstone(byte[] content) {
+        return content.length == TOMBSTONE_BYTES && new String(content, UTF_8).startsWith(TOMBSTONE_PREFIX);
+    }
 
     static byte[] encodeSnapshot(Snapshot snapshot) throws IOException {
         byte[] description = compressJson(snapshot.withEarlierMappings());

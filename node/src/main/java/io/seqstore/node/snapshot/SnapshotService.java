@@ -45,6 +45,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -116,16 +117,24 @@ public final class SnapshotService implements AutoCloseable {
             repository.verifyId(id);
             return;
         }
-        storeRegistration(
-                name,
-                location,
-                repository.createDirectories() || isBucket || repository.hasId()
-                        ? identities.createIdentity(repository)
-                        : null);
+        RepositoryIdentities.Identity identity = repository.createDirectories() || isBucket || repository.hasId()
+                ? identities.createIdentity(repository)
+                : null;
+        RepositoryMove move = new RepositoryMove(name, repository);
+        if (identity != null && identity.id().equals(id)) {
+            // Outside the transaction, which then checks only the archives that have completed meanwhile.
+            move.requireArchives(current);
+        }
+        storeRegistration(name, location, identity, move::requireArchives);
     }
 
+    /** @param contentVerifier throws if {@code location} lacks an archive that the metadata names */
     private void storeRegistration(
-            String name, @Nullable String location, RepositoryIdentities.@Nullable Identity identity) {
+            String name,
+            @Nullable String location,
+            RepositoryIdentities.@Nullable Identity identity,
+            Consumer<ClusterMetadata> contentVerifier) {
+        archives.applyReleases(name);
         metadataAccess.commitChanges(metadata -> {
             String previousId = RepositoryIdentities.findId(metadata, name);
             boolean keepsContent = previousId == null
@@ -142,6 +151,9 @@ public final class SnapshotService implements AutoCloseable {
                                 + users.getFirst()
                                 + "]; until they are deleted, it can only move to a location with the same repository.id");
             }
+            if (!Objects.equals(location, LOCATIONS.findValue(metadata, name))) {
+                contentVerifier.accept(metadata);
+            }
             return identity == null && previousId == null
                     ? List.of(LOCATIONS.createChange(metadata, name, location))
                     : List.of(
@@ -153,7 +165,7 @@ public final class SnapshotService implements AutoCloseable {
     /** Leaves the files of the repository as they are. */
     public void unregisterRepository(String name) {
         fetchLocation(name);
-        storeRegistration(name, null, null);
+        storeRegistration(name, null, null, _ -> {});
     }
 
     public Map<String, String> fetchLocations() {
@@ -189,22 +201,18 @@ public final class SnapshotService implements AutoCloseable {
     /**
      * Needs a controller quorum, because stale metadata can name a former repository or lack a restore.
      *
-     * @param ignoresOtherClusters whether an archive is deleted although another cluster has mounted it
+     * @param ignoresOtherClusters whether the snapshot is deleted although another cluster has pinned it
      */
     public void deleteSnapshot(String repositoryName, String name, boolean ignoresOtherClusters) throws IOException {
         metadataAccess.fetchConfirmedMetadata().join();
+        Repository repository = openRepository(repositoryName);
+        Supplier<ClusterMetadata> confirmedMetadata =
+                () -> closure.waitForResult(metadataAccess.fetchConfirmedMetadata());
         if (ArchiveKeys.isArchiveName(name)) {
-            new ArchiveSnapshot(openRepository(repositoryName), name)
-                    .deleteSnapshot(
-                            () -> closure.waitForResult(metadataAccess.fetchConfirmedMetadata()), ignoresOtherClusters);
-            return;
+            new ArchiveDeletion(repository, name, confirmedMetadata).deleteSnapshot(ignoresOtherClusters);
+        } else {
+            repository.deleteSnapshot(name, confirmedMetadata, ignoresOtherClusters, identities::verifyExclusion);
         }
-        openRepository(repositoryName)
-                .deleteSnapshot(
-                        name,
-                        () -> RestorePlan.listRestoredUuids(
-                                closure.waitForResult(metadataAccess.fetchConfirmedMetadata())),
-                        identities::verifyExclusion);
     }
 
     /** @param authorizer throws for an index that the caller may not read, which a wildcard must not omit silently */

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
-import io.seqstore.tests.harness.KnownBug;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.Fault;
@@ -135,10 +134,9 @@ class ArchiveFaultIT {
             Polling.waitUntil(
                     "the archive is deleted",
                     () -> store.listObjects("archives/" + snapshots.getFirst()).isEmpty());
-            List<String> remainingKeys = listKeys(store);
-            KnownBug.expectFailure(
-                    "blobs of an abandoned upload",
-                    () -> assertThat(remainingKeys).isEmpty());
+            Polling.waitUntil(
+                    "the blobs of the abandoned upload are deleted",
+                    () -> listKeys(store).isEmpty());
         }
     }
 
@@ -199,7 +197,7 @@ class ArchiveFaultIT {
         Polling.waitUntil(
                 "the archives are deleted",
                 () -> listIndices(client).size() == 1
-                        && store.listObjects("archives/").isEmpty());
+                        && store.listObjectsWithoutTombstones("archives/").isEmpty());
         assertThat(store.listObjects("increments/")).hasSizeGreaterThanOrEqualTo(indexCount - 1);
     }
 

@@ -47,8 +47,83 @@ class RepositoryLockIT {
 
             assertThat(client.delete(REPOSITORY + "/first").text()).contains("is being restored");
             client.put(REPOSITORY + "/second" + WAIT, null).requireSuccess();
+            assertThat(client.delete(REPOSITORY + "/first?accept_data_loss=true")
+                            .status())
+                    .isEqualTo(503);
+
             target.killNodes("node-1");
-            client.delete(REPOSITORY + "/first").requireSuccess();
+            assertThat(client.delete(REPOSITORY + "/first").text()).contains("is being restored by the cluster");
+            client.delete(REPOSITORY + "/first?accept_data_loss=true").requireSuccess();
+            assertThat(sharedDirectory.resolve("cluster/restores")).isEmptyDirectory();
+        }
+    }
+
+    /** The restore waits for its shard, because the only node of its cluster is drained. */
+    @Test
+    void abandonedRestoreDeletesItsPinAfterARestart() throws Exception {
+        try (TestCluster cluster = startCluster(1)) {
+            cluster.getClient().put("/logs/_doc/1", "{}").requireSuccess();
+            cluster.getClient().put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
+            cluster.getClient().delete("/logs").requireSuccess();
+            cluster.getClient().put("/_cluster/drain/node-1", null).requireSuccess();
+            cluster.getClient().post(REPOSITORY + "/first/_restore").requireSuccess();
+            cluster.killNodes("node-1");
+            assertThat(listFiles("restores", "")).hasSize(1);
+            cluster.startNodes("node-1");
+
+            waitUntil(
+                    "the index is deleted",
+                    () -> cluster.getClient().delete("/logs").isSuccessful());
+
+            waitUntil("the pin is deleted", () -> listFiles("restores", "").isEmpty());
+        }
+    }
+
+    @Test
+    void mountIsPinnedUntilItIsDeleted() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withSetting("path.repo", sharedDirectory.toString())
+                .withSetting("indices.lifecycle.poll_interval", "300ms")
+                .start()) {
+            JsonClient client = cluster.getClient();
+            registerRepository(client);
+            client.put("/logs/_doc/1", "{}").requireSuccess();
+            client.put("/_ilm/policy/archive", """
+                            {"policy":{"phases":{"cold":{"actions":{"searchable_snapshot":{"snapshot_repository":"backups"}}}}}}""").requireSuccess();
+            client.put("/logs/_settings", Map.of("index.lifecycle.name", "archive"))
+                    .requireSuccess();
+            waitUntil(
+                    "the index is archived",
+                    () -> client.get("/logs/_settings").text().contains("snapshot_name"));
+            String name = client.get("/logs/_settings")
+                    .requireSuccess()
+                    .findValuesAsText("snapshot_name")
+                    .getFirst();
+            String directory = "archives/" + name;
+            client.delete("/logs").requireSuccess();
+            waitUntil(
+                    "the pin of the owner is deleted",
+                    () -> listFiles(directory, ".mount").isEmpty());
+
+            Path path = sharedDirectory.resolve("cluster").resolve(directory);
+            Path hiddenPath = Files.move(path, sharedDirectory.resolve("hidden"));
+            assertThat(client.post(REPOSITORY + "/" + name + "/_mount" + WAIT, Map.of("index", "logs"))
+                            .status())
+                    .isEqualTo(503);
+            Files.move(hiddenPath, path);
+            waitUntil("the mount has resumed", () -> client.get("/logs/_doc/1").isSuccessful());
+
+            // As if the store had denied the write.
+            cluster.killNodes("node-1");
+            Files.delete(path.resolve(listFiles(directory, ".mount").getFirst()));
+            cluster.startNodes("node-1");
+            waitUntil(
+                    "the pin is written again",
+                    () -> !listFiles(directory, ".mount").isEmpty());
+
+            cluster.getClient().delete("/logs").requireSuccess();
+            cluster.getClient().delete(REPOSITORY).requireSuccess();
+            assertThat(listFiles(directory, ".mount")).isEmpty();
         }
     }
 
@@ -232,6 +307,16 @@ class RepositoryLockIT {
                 .requireSuccess()
                 .at("/snapshots/0/state")
                 .asText();
+    }
+
+    private List<String> listFiles(String directory, String suffix) {
+        return Stream.of(sharedDirectory
+                        .resolve("cluster")
+                        .resolve(directory)
+                        .toFile()
+                        .list())
+                .filter(name -> name.endsWith(suffix))
+                .toList();
     }
 
     private Path findIncrement() throws IOException {

@@ -188,7 +188,12 @@ class S3RepositoryIT {
                     () -> source.getClient().delete(REPOSITORY + "/first").requireSuccess());
             assertThat(server.listObjects("cluster one/"))
                     .extracting(object -> object.key())
-                    .containsExactly("cluster one/lock", "cluster one/repository.id");
+                    .containsExactly(
+                            "cluster one/lock", "cluster one/repository.id", "cluster one/snapshots/first.snapshot");
+            assertThat(server.listObjectsWithoutTombstones("cluster one/snapshots/"))
+                    .isEmpty();
+            assertThat(source.getClient().get(REPOSITORY + "/first").status()).isEqualTo(404);
+            source.getClient().put(REPOSITORY + "/first" + WAIT, null).requireSuccess();
         }
     }
 

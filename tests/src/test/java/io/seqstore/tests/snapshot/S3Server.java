@@ -23,6 +23,7 @@ import software.amazon.awssdk.services.s3.model.S3Object;
 public final class S3Server implements AutoCloseable {
     public static final String BUCKET = "backups";
 
+    private static final int TOMBSTONE_BYTES = 53;
     private static final String ACCESS_KEY = "test-access-key";
     static final String SECRET_KEY = "test-secret-key";
 
@@ -104,6 +105,13 @@ public final class S3Server implements AutoCloseable {
     public List<S3Object> listObjects(String prefix) {
         return client.listObjectsV2(request -> request.bucket(BUCKET).prefix(prefix))
                 .contents();
+    }
+
+    /** A tombstone replaces the description of a deleted snapshot, and has only a fixed text and a random id. */
+    public List<S3Object> listObjectsWithoutTombstones(String prefix) {
+        return listObjects(prefix).stream()
+                .filter(object -> !object.key().endsWith(".snapshot") || object.size() != TOMBSTONE_BYTES)
+                .toList();
     }
 
     void replaceObject(String key, byte[] content) {

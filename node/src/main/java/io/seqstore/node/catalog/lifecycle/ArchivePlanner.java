@@ -87,22 +87,17 @@ public final class ArchivePlanner {
         IndexMetadata index = planner.getMetadata().findIndex(indexId);
         if (index != null && isRequestObsolete(planner.getMetadata(), index)) {
             // After a loss of metadata, a complete snapshot can be the only copy.
-            releaseAttempt(planner, index, /* deletesSnapshot= */ false);
+            releaseAttempt(planner, index, /* deletesSnapshot= */ false, null);
             planner.addChange(
                     new MetadataChange.UpdateSettings(indexId, Map.of(), List.of(ArchiveRequest.SETTING_KEY)));
         }
     }
 
-    /**
-     * Replaces the attempt {@code expected}, which has no usable snapshot, or begins the first if that is null.
-     *
-     * @param describedShards of the snapshot of {@code expected}, or empty unless that is complete
-     */
+    /** Replaces the attempt {@code expected}, which has no usable snapshot, or begins the first if that is null. */
     public static void planAttempt(
             IndexPlanner planner,
             long indexId,
             ArchiveRequest.@Nullable Attempt expected,
-            List<IndexArchive.Shard> describedShards,
             ArchiveRequest.Attempt next) {
         IndexMetadata index = planner.getMetadata().findIndex(indexId);
         ArchiveRequest request = index == null ? null : index.settings().getArchiveRequest();
@@ -110,11 +105,7 @@ public final class ArchivePlanner {
                 && request != null
                 && Objects.equals(request.attempt(), expected)
                 && RestoreBlock.findSource(index) == null) {
-            // The snapshot of a replaced history can be the only copy of acknowledged writes.
-            releaseAttempt(
-                    planner,
-                    index,
-                    describedShards.isEmpty() || hasSameHistories(planner.getMetadata(), index, describedShards));
+            releaseAttempt(planner, index, /* deletesSnapshot= */ false, listHistoryIds(planner.getMetadata(), index));
             putRequest(planner, index, request.withAttempt(next));
         }
     }
@@ -130,9 +121,17 @@ public final class ArchivePlanner {
         }
     }
 
-    /** Makes the verified {@code shards} of {@code attempt} the content of the index, which releases its copies. */
+    /**
+     * Makes the verified {@code shards} of {@code attempt} the content of the index, which releases its copies.
+     *
+     * @param locationVersion of the entry of the location in which {@code shards} were verified
+     */
     public static void planSwitch(
-            IndexPlanner planner, long indexId, ArchiveRequest.Attempt attempt, List<IndexArchive.Shard> shards) {
+            IndexPlanner planner,
+            long indexId,
+            ArchiveRequest.Attempt attempt,
+            List<IndexArchive.Shard> shards,
+            long locationVersion) {
         ClusterMetadata metadata = planner.getMetadata();
         IndexMetadata index = metadata.findIndex(indexId);
         ArchiveRequest request = index == null ? null : index.settings().getArchiveRequest();
@@ -140,6 +139,7 @@ public final class ArchivePlanner {
                 && request != null
                 && attempt.equals(request.attempt())
                 && isCurrent(metadata, index, attempt, shards)
+                && RepositoryLocations.ENTRIES.getVersion(metadata, request.repositoryName()) == locationVersion
                 && !isRequestObsolete(metadata, index)) {
             IndexArchive archive = new IndexArchive(
                     request.repositoryName(), attempt.snapshotName(), /* ownsSnapshot= */ true, shards);
@@ -161,17 +161,16 @@ public final class ArchivePlanner {
 
     private static boolean hasSameHistories(
             ClusterMetadata metadata, IndexMetadata index, List<IndexArchive.Shard> shards) {
-        return shards.stream()
-                .map(IndexArchive.Shard::historyId)
-                .toList()
-                .equals(metadata.getShards(index).stream()
-                        .map(ShardMetadata::historyId)
-                        .toList());
+        return shards.stream().map(IndexArchive.Shard::historyId).toList().equals(listHistoryIds(metadata, index));
+    }
+
+    private static List<Long> listHistoryIds(ClusterMetadata metadata, IndexMetadata index) {
+        return metadata.getShards(index).stream().map(ShardMetadata::historyId).toList();
     }
 
     /** Is part of every deletion of an index. */
     public static void planRelease(IndexPlanner planner, IndexMetadata index, boolean deletesArchive) {
-        releaseAttempt(planner, index, deletesArchive);
+        releaseAttempt(planner, index, deletesArchive, null);
         IndexArchive archive = index.settings().getArchive();
         if (archive != null) {
             planner.addChange(new ArchiveRelease(
@@ -179,7 +178,9 @@ public final class ArchivePlanner {
                             archive.snapshotName(),
                             index.indexId(),
                             deletesArchive,
-                            archive.ownsSnapshot())
+                            archive.ownsSnapshot(),
+                            /* isArchived= */ true,
+                            null)
                     .createChange());
         }
     }
@@ -208,15 +209,19 @@ public final class ArchivePlanner {
         return IndexGroup.findGroups(metadata, index.name());
     }
 
-    private static void releaseAttempt(IndexPlanner planner, IndexMetadata index, boolean deletesSnapshot) {
+    private static void releaseAttempt(
+            IndexPlanner planner,
+            IndexMetadata index,
+            boolean deletesSnapshot,
+            @Nullable List<Long> retainedHistoryIds) {
         ArchiveRequest request = index.settings().getArchiveRequest();
         if (request != null && request.attempt() != null) {
-            planner.addChange(new ArchiveRelease(
+            planner.addChange(ArchiveRelease.ofAttempt(
                             request.repositoryName(),
                             request.attempt().snapshotName(),
                             index.indexId(),
                             deletesSnapshot,
-                            /* ownsSnapshot= */ true)
+                            retainedHistoryIds)
                     .createChange());
         }
     }

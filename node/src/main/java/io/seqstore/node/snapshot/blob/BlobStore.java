@@ -3,16 +3,21 @@ package io.seqstore.node.snapshot.blob;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.nio.file.FileSystemException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.NoSuchFileException;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Blobs with keys of the form {@code directory/name}, which every node can reach. A blob is absent only if the store says
- * so, by a {@link NoSuchFileException}, and a read-only store throws another {@link FileSystemException}. Thread-safe.
+ * so, by a {@link NoSuchFileException}, and a read-only store throws {@link AccessDeniedException} for a new blob. Either answer can be false, and
+ * a listing can omit names, so no caller deletes data because of one such answer. Thread-safe.
  *
  * <p>Every method blocks, on a hung mount without a limit, so call it on a platform thread that serves only this store. A
  * store does not know whether it is the registered one: {@code Repository} checks that.
@@ -39,6 +44,22 @@ public interface BlobStore {
     /** Returns the names in alphabetical order. Throws unless {@link #hasDirectory} holds. */
     List<String> listNames(String directory) throws IOException;
 
+    /** As {@link #listNames}, for the names with {@code suffix}, each with the result of {@link #findSize}. */
+    SortedMap<String, Long> listSizes(String directory, String suffix) throws IOException;
+
+    /** Returns the names in either of two listings, so that one short listing hides nothing. An absent directory is empty. */
+    default SortedSet<String> listNamesTwice(String directory) throws IOException {
+        SortedSet<String> names = new TreeSet<>();
+        for (int count = 0; count < 2; count++) {
+            try {
+                names.addAll(listNames(directory));
+            } catch (NoSuchFileException _) {
+                // Only a file system has directories.
+            }
+        }
+        return names;
+    }
+
     /** Returns -1 if the blob is absent. */
     long findSize(String key) throws IOException;
 
@@ -51,9 +72,31 @@ public interface BlobStore {
     /** Durably creates a blob of any size, under a key that was never used. */
     void createBlob(String key, IOConsumer<OutputStream> contentWriter) throws IOException;
 
+    /** Creates an empty blob unless it exists. Returns false if access is denied twice, as to a read-only store. */
+    default boolean tryCreateEmptyBlob(String key) throws IOException {
+        for (int count = 0; count < 2; count++) {
+            try {
+                if (findSize(key) < 0) {
+                    createBlob(key, _ -> {});
+                }
+                return true;
+            } catch (FileAlreadyExistsException _) {
+                return true;
+            } catch (AccessDeniedException _) {
+                // Credentials and permissions can be changing.
+            }
+        }
+        return false;
+    }
+
     /**
-     * Atomically and durably replaces a small blob. The caller holds a lock, and the call fails if the holder of a later
-     * one changes the blob meanwhile.
+     * Returns true if locks can expire, and {@link #updateBlob} fails after a concurrent change instead. Some servers do not count a deletion
+     * as a change, and {@link #deleteBlobs} has no condition.
+     */
+    boolean hasConditionalWrites();
+
+    /**
+     * Atomically and durably replaces a small blob. The caller holds a lock, unless the store {@link #hasConditionalWrites}.
      *
      * @param updater receives the content, or null if the blob is absent
      */

@@ -74,7 +74,11 @@ public final class BlobStores {
                     .forcePathStyle(settings.get(S3_PATH_STYLE))
                     .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
                     .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-                    .overrideConfiguration(configuration -> configuration.apiCallAttemptTimeout(S3_ATTEMPT_TIMEOUT))
+                    .overrideConfiguration(configuration -> configuration
+                            .apiCallAttemptTimeout(S3_ATTEMPT_TIMEOUT)
+                            // Amazon sends this 409 when conditional writes overlap, and applies neither.
+                            .retryStrategy(strategy -> strategy.retryOnException(
+                                    failure -> S3BlobStore.hasErrorCode(failure, "ConditionalRequestConflict"))))
                     .addPlugin(LegacyMd5Plugin.create());
             String endpoint = settings.get(S3_ENDPOINT);
             s3Client = (endpoint.isEmpty() ? builder : builder.endpointOverride(URI.create(endpoint))).build();

@@ -13,12 +13,16 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.AccessMode;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
@@ -67,6 +71,17 @@ record DirectoryBlobStore(Path root) implements BlobStore {
     }
 
     @Override
+    public SortedMap<String, Long> listSizes(String directory, String suffix) throws IOException {
+        SortedMap<String, Long> sizes = new TreeMap<>();
+        for (String name : listNames(directory)) {
+            if (name.endsWith(suffix)) {
+                sizes.put(name, findSize(directory + "/" + name));
+            }
+        }
+        return sizes;
+    }
+
+    @Override
     public long findSize(String key) throws IOException {
         BasicFileAttributes attributes = FileLookups.findAttributes(root.resolve(key));
         return attributes == null ? -1 : attributes.size();
@@ -87,13 +102,26 @@ record DirectoryBlobStore(Path root) implements BlobStore {
     @Override
     public void createBlob(String key, IOConsumer<OutputStream> contentWriter) throws IOException {
         Path path = root.resolve(key);
+        Path directory = requireNonNull(path.getParent());
         try (FileChannel channel = FileChannel.open(path, StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE)) {
             OutputStream output = new BufferedOutputStream(Channels.newOutputStream(channel), BUFFER_BYTES);
             contentWriter.accept(output);
             output.flush();
             channel.force(false);
+        } catch (FileSystemException failure) {
+            // A read-only mount or export and a full disk throw the same class.
+            if (Files.getFileStore(directory).isReadOnly()) {
+                throw new AccessDeniedException(path.toString(), null, failure.getReason());
+            }
+            directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
+            throw failure;
         }
-        DISK.syncDirectory(requireNonNull(path.getParent()));
+        DISK.syncDirectory(directory);
+    }
+
+    @Override
+    public boolean hasConditionalWrites() {
+        return false;
     }
 
     @Override

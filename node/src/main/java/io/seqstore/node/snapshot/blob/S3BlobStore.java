@@ -3,13 +3,18 @@ package io.seqstore.node.snapshot.blob;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.AccessDeniedException;
 import java.nio.file.NoSuchFileException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
@@ -17,10 +22,12 @@ import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOFunction;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.core.ResponseBytes;
+import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -41,12 +48,19 @@ record S3BlobStore(S3Client client, S3Location location) implements BlobStore {
             return request.get();
         } catch (NoSuchKeyException _) {
             throw new NoSuchFileException(location + "/" + key);
-        } catch (SdkException e) {
-            if (e instanceof S3Exception refusal && refusal.statusCode() == 403) {
+        } catch (SdkException | UncheckedIOException e) {
+            // Unknown and expired credentials also get 403, and say nothing about permissions.
+            if (hasErrorCode(e, "AccessDenied")) {
                 throw new AccessDeniedException(location + "/" + key, null, e.getMessage());
             }
             throw new IOException("a request for [" + key + "] in " + location + " failed: " + e.getMessage(), e);
         }
+    }
+
+    static boolean hasErrorCode(Throwable failure, String errorCode) {
+        return failure instanceof S3Exception refusal
+                && refusal.awsErrorDetails() != null
+                && errorCode.equals(refusal.awsErrorDetails().errorCode());
     }
 
     @Override
@@ -73,27 +87,50 @@ record S3BlobStore(S3Client client, S3Location location) implements BlobStore {
 
     @Override
     public List<String> listNames(String directory) throws IOException {
+        return List.copyOf(listSizes(directory, "").keySet());
+    }
+
+    @Override
+    public SortedMap<String, Long> listSizes(String directory, String suffix) throws IOException {
         String prefix = location.resolveKey(directory + "/");
-        return sendRequest(
-                directory,
-                () -> client
-                        .listObjectsV2Paginator(request ->
-                                request.bucket(location.bucket()).prefix(prefix).delimiter("/"))
-                        .contents()
-                        .stream()
-                        .map(object -> object.key().substring(prefix.length()))
-                        .sorted()
-                        .toList());
+        return sendRequest(directory, () -> {
+            SortedMap<String, Long> sizes = new TreeMap<>();
+            for (ListObjectsV2Response page : client.listObjectsV2Paginator(
+                    request -> request.bucket(location.bucket()).prefix(prefix).delimiter("/"))) {
+                requireComplete(isComplete(page));
+                page.contents().stream()
+                        .filter(object -> object.key().endsWith(suffix))
+                        .forEach(object -> sizes.put(object.key().substring(prefix.length()), object.size()));
+            }
+            return sizes;
+        });
+    }
+
+    private static boolean isComplete(ListObjectsV2Response page) {
+        return page.isTruncated() != null
+                && (!page.isTruncated()
+                        || !Objects.toString(page.nextContinuationToken(), "").isEmpty())
+                && Objects.requireNonNullElse(page.keyCount(), 0)
+                        <= page.contents().size() + page.commonPrefixes().size();
+    }
+
+    /** The client takes a response with status 200 that ends within its headers for one with an empty body. */
+    private static void requireComplete(boolean isComplete) {
+        if (!isComplete) {
+            throw SdkClientException.create("the response is incomplete");
+        }
     }
 
     @Override
     public long findSize(String key) throws IOException {
         try {
-            return sendRequest(
-                            key,
-                            () -> client.headObject(
-                                    request -> request.bucket(location.bucket()).key(location.resolveKey(key))))
-                    .contentLength();
+            return sendRequest(key, () -> {
+                Long sizeBytes = client.headObject(
+                                request -> request.bucket(location.bucket()).key(location.resolveKey(key)))
+                        .contentLength();
+                requireComplete(sizeBytes != null);
+                return sizeBytes;
+            });
         } catch (NoSuchFileException _) {
             return -1;
         }
@@ -126,6 +163,11 @@ record S3BlobStore(S3Client client, S3Location location) implements BlobStore {
             contentWriter.accept(upload);
             upload.complete();
         }
+    }
+
+    @Override
+    public boolean hasConditionalWrites() {
+        return true;
     }
 
     @Override
@@ -179,22 +221,33 @@ record S3BlobStore(S3Client client, S3Location location) implements BlobStore {
         if (isShared) {
             return acquireReaderLock(key);
         }
-        List<String> names = listNames(key);
-        for (String name : names) {
-            if (S3Lock.isHeld(findObject(key + "/" + name))) {
+        List<String> endedNames = new ArrayList<>();
+        for (String name : listNamesTwice(key)) {
+            SmallObject lockObject = findObject(key + "/" + name);
+            // A listed lock is absent only after a concurrent deletion, or a false answer.
+            if (lockObject == null || S3Lock.isHeld(lockObject)) {
                 return null;
             }
+            endedNames.add(name);
         }
-        deleteBlobs(key, names);
+        deleteBlobs(key, endedNames);
         return () -> {};
     }
 
-    private @Nullable Closeable acquireReaderLock(String directory) throws IOException {
-        try {
-            return S3Lock.tryAcquire(this, directory + "/" + UUID.randomUUID());
-        } catch (AccessDeniedException _) {
-            return () -> {};
+    /** Access counts as read-only after two denials. */
+    private Closeable acquireReaderLock(String directory) throws IOException {
+        for (int count = 0; count < 2; count++) {
+            try {
+                S3Lock lock = S3Lock.tryAcquire(this, directory + "/" + UUID.randomUUID());
+                if (lock == null) {
+                    throw new IOException("the server of " + location + " refused a new lock in [" + directory + "]");
+                }
+                return lock;
+            } catch (AccessDeniedException _) {
+                // Credentials and permissions can be changing.
+            }
         }
+        return () -> {};
     }
 
     @Nullable
@@ -237,15 +290,26 @@ record S3BlobStore(S3Client client, S3Location location) implements BlobStore {
             }
             // The client repeats a request whose response was lost, and the repetition conflicts with it.
             SmallObject actual = findObject(key);
-            return actual != null && Arrays.equals(actual.content, content) ? actual.entityTag : null;
+            if (actual != null && Arrays.equals(actual.content, content)) {
+                return actual.entityTag;
+            }
+            if (refusal.statusCode() == 409 && Objects.equals(actual == null ? null : actual.entityTag, expectedTag)) {
+                // The condition still holds, so the holder of a lock has not lost it.
+                throw e;
+            }
+            return null;
         }
     }
 
     private ResponseBytes<GetObjectResponse> fetchObject(String key, @Nullable String range) throws IOException {
-        return sendRequest(
-                key,
-                () -> client.getObjectAsBytes(request -> request.bucket(location.bucket())
-                        .key(location.resolveKey(key))
-                        .range(range)));
+        return sendRequest(key, () -> {
+            ResponseBytes<GetObjectResponse> bytes =
+                    client.getObjectAsBytes(request -> request.bucket(location.bucket())
+                            .key(location.resolveKey(key))
+                            .range(range));
+            requireComplete(bytes.asByteArrayUnsafe().length > 0
+                    || Objects.equals(bytes.response().contentLength(), 0L));
+            return bytes;
+        });
     }
 }

@@ -15,7 +15,7 @@ import io.seqstore.node.snapshot.MappingHistory;
 import io.seqstore.node.snapshot.Repository;
 import io.seqstore.node.snapshot.ShardTasks;
 import io.seqstore.node.snapshot.Snapshot;
-import io.seqstore.node.snapshot.SnapshotService;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -139,11 +139,12 @@ record IndexRestore(Catalog catalog, SearchService searchService, ShardTasks tas
             current = catalog.getMetadataAccess()
                     .commitChanges(metadata -> MappingHistory.planExactVersion(source, metadata, target.indexId()));
         }
-        String clusterUuid = current.getClusterUuid();
-        SnapshotService.callRepository(() -> {
-            snapshot.pinSnapshot(clusterUuid, target.indexId());
-            return true;
-        });
+        try {
+            snapshot.pinSnapshot(current.getClusterUuid(), target.indexId());
+        } catch (IOException failure) {
+            // With this status, the mount resumes by itself.
+            throw new StoreException(503, "repository_exception", failure.toString(), failure);
+        }
     }
 
     /** One at a time, so that each index can share the field set of an earlier one. */

@@ -3,8 +3,10 @@ package io.seqstore.node.snapshot.restore;
 import static io.seqstore.node.snapshot.SnapshotService.callRepository;
 
 import io.seqstore.common.PeriodicTasks;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.node.Node;
 import io.seqstore.node.catalog.Catalog;
@@ -12,8 +14,10 @@ import io.seqstore.node.catalog.transaction.MetadataAccess;
 import io.seqstore.node.concurrent.Futures;
 import io.seqstore.node.snapshot.NodeClosure;
 import io.seqstore.node.snapshot.Repository;
+import io.seqstore.node.snapshot.RestorePins;
 import io.seqstore.node.snapshot.ShardTasks;
 import io.seqstore.node.snapshot.SnapshotService;
+import io.seqstore.node.snapshot.blob.RepositoryLocations;
 import java.io.Closeable;
 import java.io.IOException;
 import java.time.Duration;
@@ -29,6 +33,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.lucene.util.IOFunction;
+import org.apache.lucene.util.IOUtils;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +53,10 @@ public final class RestoreCoordinator implements AutoCloseable {
     private final NodeClosure closure;
     private final IOFunction<String, Repository> repositoryOpener;
     private final Set<String> runningIds = ConcurrentHashMap.newKeySet();
+
+    /** By restore id. A lock stays between the runs of its restore, until the entry is gone. */
+    private final Map<String, Closeable> locks = new ConcurrentHashMap<>();
+
     private final Map<String, String> loggedDelayReasons = new ConcurrentHashMap<>();
     private final ScheduledExecutorService scheduler = Executors.newSingleThreadScheduledExecutor(
             Thread.ofVirtual().name("restore-poll").factory());
@@ -83,39 +93,50 @@ public final class RestoreCoordinator implements AutoCloseable {
 
     private CompletableFuture<?> startRun(String id, RestoreEntry entry, Repository repository, RestorePlan plan)
             throws IOException {
-        Closeable lock = repository.acquireRestoreLock(plan.snapshot());
+        closeLock(locks.put(id, repository.acquireRestoreLock(plan.snapshot())));
         IndexRestore restore = new IndexRestore(catalog, node.getSearchService(), tasks, plan);
-        ClusterMetadata metadata;
-        try {
-            metadata = closure.callAction(() -> entry.isCreating()
-                    ? createMetadata(id, entry, restore)
-                    : metadataAccess.fetchConfirmedMetadata().join());
-        } catch (RuntimeException failure) {
-            lock.close();
-            throw failure;
-        }
-        return runAsync(() -> callRepository(() -> {
-            try (lock) {
-                return closure.callAction(() -> fillIndices(id, repository, restore, metadata));
-            }
-        }));
+        RestorePins pins = new RestorePins(repository, plan.snapshot().name());
+        ClusterMetadata metadata = closure.callAction(() -> entry.isCreating()
+                ? createMetadata(id, entry, restore, pins)
+                : metadataAccess.fetchConfirmedMetadata().join());
+        createPin(id, pins, metadata);
+        return runAsync(() -> callRepository(() -> closure.callAction(() -> fillIndices(id, pins, restore, metadata))));
     }
 
-    private ClusterMetadata createMetadata(String id, RestoreEntry entry, IndexRestore restore) {
+    /**
+     * Follows the entry, which records that the pin must be deleted. A node of release 0.4.0 would remove only the entry. A read-only
+     * or full store can still be restored from, so a failure leaves the pin to the next run.
+     */
+    private static void createPin(String id, RestorePins pins, ClusterMetadata metadata) {
+        try {
+            if (usesPins(metadata) && !pins.tryCreatePin(metadata.getClusterUuid(), id)) {
+                LOGGER.info(
+                        "the restore of snapshot [{}] has no pin, because the store denies the write",
+                        pins.snapshotName());
+            }
+        } catch (IOException failure) {
+            LOGGER.warn("the restore of snapshot [{}] has no pin: {}", pins.snapshotName(), failure.toString());
+        }
+    }
+
+    private static boolean usesPins(ClusterMetadata metadata) {
+        return FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0);
+    }
+
+    private ClusterMetadata createMetadata(String id, RestoreEntry entry, IndexRestore restore, RestorePins pins) {
         try {
             return restore.createMetadata((planner, isComplete) -> planner.addChange(RestoreEntry.ENTRIES.createChange(
                     planner.getMetadata(), id, new RestoreEntry(entry.request(), node.getName(), !isComplete))));
         } catch (RuntimeException failure) {
             if (!isTransient(failure)) {
-                removeEntry(id);
+                endRestore(id, pins);
             }
             throw failure;
         }
     }
 
     /** The entry stays only if a repetition can help, which it cannot with a corrupt snapshot. */
-    private List<Boolean> fillIndices(
-            String id, Repository repository, IndexRestore restore, ClusterMetadata metadata) {
+    private List<Boolean> fillIndices(String id, RestorePins pins, IndexRestore restore, ClusterMetadata metadata) {
         RestorePlan plan = restore.plan();
         List<CompletableFuture<Boolean>> results = new ArrayList<>();
         plan.selectIndices().forEach((name, source) -> {
@@ -124,21 +145,27 @@ public final class RestoreCoordinator implements AutoCloseable {
                 results.add(SnapshotService.runInBackground(
                         "restore of index [" + name + "] from snapshot ["
                                 + plan.snapshot().name() + "]",
-                        () -> restore.restoreIndex(repository, source, target)));
+                        () -> restore.restoreIndex(pins.repository(), source, target)));
             }
         });
         List<Boolean> needsRetry = Futures.collectResults(
                         results, result -> result.handle((_, failure) -> failure != null && isTransient(failure)))
                 .join();
         if (!needsRetry.contains(true)) {
-            removeEntry(id);
+            endRestore(id, pins);
         }
         return Futures.collectResults(results, Function.identity()).join();
     }
 
     private void resumeRestores() {
+        // Before the metadata is read, because a restore runs until its entry is there.
+        List<String> idleIds =
+                locks.keySet().stream().filter(id -> !runningIds.contains(id)).toList();
         ClusterMetadata metadata = metadataAccess.getMetadata();
         Map<String, RestoreEntry> entries = RestoreEntry.ENTRIES.getValues(metadata);
+        idleIds.stream()
+                .filter(id -> !entries.containsKey(id))
+                .forEach(id -> Thread.startVirtualThread(() -> closeLock(locks.remove(id))));
         loggedDelayReasons.keySet().retainAll(entries.keySet());
         entries.forEach((id, entry) -> {
             if (entry.isAssignedTo(metadata, node.getName()) && runningIds.add(id)) {
@@ -167,6 +194,17 @@ public final class RestoreCoordinator implements AutoCloseable {
         if (entry == null) {
             return CompletableFuture.completedFuture(null);
         }
+        if (!entry.hasIncompleteIndex(metadata)) {
+            closeLock(locks.remove(id));
+            boolean mayHavePin = usesPins(metadata)
+                    && RepositoryLocations.ENTRIES.findValue(metadata, request.repositoryName()) != null;
+            endRestore(
+                    id,
+                    mayHavePin
+                            ? new RestorePins(repositoryOpener.apply(request.repositoryName()), request.snapshotName())
+                            : null);
+            return CompletableFuture.completedFuture(null);
+        }
         Repository repository = repositoryOpener.apply(request.repositoryName());
         // The global state was committed before the entry.
         return startRun(
@@ -174,11 +212,23 @@ public final class RestoreCoordinator implements AutoCloseable {
     }
 
     /** A failure leaves the entry to the next poll. */
-    private void removeEntry(String id) {
+    private void endRestore(String id, @Nullable RestorePins pins) {
         try {
+            if (pins != null && usesPins(metadataAccess.getMetadata())) {
+                pins.deletePin(id);
+            }
             metadataAccess.commitChanges(metadata -> RestoreEntry.planRemoval(metadata, id));
-        } catch (RuntimeException failure) {
+        } catch (IOException | RuntimeException failure) {
             LOGGER.debug("the entry of restore [{}] was not removed", id, failure);
+        }
+        closeLock(locks.remove(id));
+    }
+
+    private static void closeLock(@Nullable Closeable lock) {
+        try {
+            IOUtils.close(lock);
+        } catch (IOException failure) {
+            LOGGER.warn("cannot release the lock of a restore: {}", failure.toString());
         }
     }
 
@@ -194,5 +244,7 @@ public final class RestoreCoordinator implements AutoCloseable {
     @Override
     public void close() {
         scheduler.shutdownNow();
+        // A hung store must not delay the shutdown.
+        locks.keySet().forEach(id -> Thread.startVirtualThread(() -> closeLock(locks.remove(id))));
     }
 }

@@ -27,16 +27,17 @@ record RestoreEntry(RestoreRequest request, String coordinatorName, boolean isCr
         return RepositoryNodes.isLowestDataNode(metadata, nodeName);
     }
 
-    /** Makes {@code nodeName} the coordinator, or removes the entry if its snapshot has no incomplete index. */
+    boolean hasIncompleteIndex(ClusterMetadata metadata) {
+        return RestorePlan.listRestoredUuids(metadata).contains(request.snapshotUuid());
+    }
+
+    /** Makes {@code nodeName} the coordinator. */
     static List<MetadataChange> planAdoption(ClusterMetadata metadata, String id, String nodeName) {
         RestoreEntry entry = ENTRIES.findValue(metadata, id);
-        if (entry == null) {
-            return List.of();
-        }
-        RestoreEntry adopted = RestorePlan.listRestoredUuids(metadata).contains(entry.request.snapshotUuid())
-                ? new RestoreEntry(entry.request, nodeName, entry.isCreating)
-                : null;
-        return entry.equals(adopted) ? List.of() : List.of(ENTRIES.createChange(metadata, id, adopted));
+        return entry == null || entry.coordinatorName.equals(nodeName)
+                ? List.of()
+                : List.of(ENTRIES.createChange(
+                        metadata, id, new RestoreEntry(entry.request, nodeName, entry.isCreating)));
     }
 
     static List<MetadataChange> planRemoval(ClusterMetadata metadata, String id) {

@@ -420,9 +420,13 @@ final class ModelStream {
                         TimeBounds.ALL,
                         false))
                 .toList();
-        commitPlan(
-                planner -> ArchivePlanner.planAttempt(planner, index.indexId(), request.attempt(), List.of(), attempt));
-        commitPlan(planner -> ArchivePlanner.planSwitch(planner, index.indexId(), attempt, shards));
+        commitPlan(planner -> ArchivePlanner.planAttempt(planner, index.indexId(), request.attempt(), attempt));
+        commitPlan(planner -> ArchivePlanner.planSwitch(
+                planner,
+                index.indexId(),
+                attempt,
+                shards,
+                RepositoryLocations.ENTRIES.getVersion(planner.getMetadata(), request.repositoryName())));
         if (getMetadata().getIndex(index.indexId()).settings().getArchive() != null) {
             Index content = checker.indices.get(index.indexId());
             content.archivedLines = List.copyOf(content.lines);

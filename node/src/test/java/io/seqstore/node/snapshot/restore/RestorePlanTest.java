@@ -101,9 +101,11 @@ class RestorePlanTest {
                 .isEqualTo(new RestoreEntry(entry.request(), "n", false));
         assertThat(RestoreEntry.planAdoption(target.getMetadata(), RESTORE_ID, "n"))
                 .isEmpty();
+        assertThat(entry.hasIncompleteIndex(target.getMetadata())).isTrue();
 
         completeIndex(plan, "a");
-        commitChanges(RestoreEntry.planAdoption(target.getMetadata(), RESTORE_ID, "n"));
+        assertThat(entry.hasIncompleteIndex(target.getMetadata())).isFalse();
+        commitChanges(RestoreEntry.planRemoval(target.getMetadata(), RESTORE_ID));
         assertThat(RestoreEntry.ENTRIES.getValues(target.getMetadata())).isEmpty();
     }
 

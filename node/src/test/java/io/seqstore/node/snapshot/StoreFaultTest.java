@@ -1,0 +1,366 @@
+package io.seqstore.node.snapshot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.seqstore.common.Release;
+import io.seqstore.common.metadata.IndexArchive;
+import io.seqstore.node.archive.ArchiveKeys;
+import io.seqstore.node.snapshot.blob.BlobStore;
+import io.seqstore.node.snapshot.blob.FaultyStore;
+import io.seqstore.node.snapshot.blob.FaultyStore.Fault;
+import io.seqstore.node.snapshot.blob.FaultyStore.Kind;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.apache.lucene.util.IOConsumer;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The store fails, gives a false answer or pauses at each call in turn. No completed snapshot may vanish unless its deletion was requested, and each
+ * snapshot with state {@code SUCCESS} must have all files that its restore reads.
+ */
+class StoreFaultTest {
+    private static final IOConsumer<Scenario> NO_WORK = _ -> {};
+
+    @TempDir
+    Path directory;
+
+    private int scenarioCount;
+
+    @ParameterizedTest
+    @EnumSource
+    void deletionKeepsOtherSnapshotsAndALaterOneOfItsName(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> List.of("a", "b", "c", "d").forEach(scenario::takeSnapshot),
+                scenario -> scenario.deleteSnapshot("a"),
+                scenario -> {
+                    boolean hasBegun = scenario.listSuccesses().size() < 4;
+                    scenario.deleteSnapshot("a");
+                    scenario.takeSnapshot("a");
+                    if (!hasBegun) {
+                        // The paused request has had no effect yet, so it can count as a deletion of the later
+                        // snapshot.
+                        scenario.requiredUuids.remove("a");
+                    }
+                },
+                NO_WORK);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void snapshotSucceedsOnlyWithItsFiles(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> scenario.takeSnapshot("a"),
+                scenario -> scenario.takeSnapshot("b"),
+                scenario -> List.of("a", "b").forEach(scenario::deleteSnapshot),
+                NO_WORK);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void snapshotReplacesNoneOfItsName(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> scenario.takeSnapshot("a"),
+                scenario -> assertThat(scenario.takeSnapshot("a")).isFalse(),
+                NO_WORK,
+                NO_WORK);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void snapshotStaysWhileAnotherClusterHasPinnedItsRestore(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> {
+                    scenario.takeSnapshot("a");
+                    new RestorePins(scenario.repository, "a").tryCreatePin("elsewhere", "restore");
+                },
+                scenario -> assertThat(scenario.tryDeleteSnapshot("a")).isFalse(),
+                NO_WORK,
+                scenario -> {
+                    scenario.checkSnapshots();
+                    new RestorePins(scenario.repository, "a").deletePin("restore");
+                    assertThat(scenario.deleteSnapshot("a")).isTrue();
+                    assertThat(scenario.repository.listAllNames()).isEmpty();
+                });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void abandonedAttemptCompletesOnlyWithItsBlobs(Kind kind) throws IOException {
+        for (int level : List.of(Release.FEATURE_LEVEL_0_4_0, Release.FEATURE_LEVEL_0_5_0)) {
+            injectEachFault(
+                    kind,
+                    level,
+                    NO_WORK,
+                    scenario -> scenario.model.completeArchive(),
+                    scenario -> {
+                        scenario.model.completeArchive();
+                        scenario.model.tryApplyReleases();
+                    },
+                    scenario -> assertThat(scenario.listBlobs()).hasSize(2 * ArchiveModel.SHARD_COUNT));
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void uploadOfADeletedIndexLeavesACompleteArchiveOrNoBlob(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                NO_WORK,
+                scenario -> scenario.model.completeArchive(),
+                scenario -> {
+                    scenario.model.deleteIndex();
+                    scenario.model.tryApplyReleases();
+                },
+                scenario -> assertThat(scenario.listBlobs())
+                        .hasSize(scenario.listSuccesses().size() * 2 * ArchiveModel.SHARD_COUNT));
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void archiveStaysWhenAClientDeletesItsIndex(Kind kind) throws IOException {
+        checkThatReleasesKeepTheArchive(kind, model -> {
+            model.completeArchive();
+            model.deleteIndex();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void archiveStaysWhenAClientDeletesItsIndexBeforeTheSwitch(Kind kind) throws IOException {
+        checkThatReleasesKeepTheArchive(kind, model -> {
+            model.describeSnapshotOfAnotherHistory();
+            model.deleteIndex();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void archiveStaysWhenAPolicyDeletesItsMount(Kind kind) throws IOException {
+        checkThatReleasesKeepTheArchive(kind, model -> {
+            model.completeArchive();
+            IndexArchive archive = model.findIndex().settings().getArchive();
+            model.deleteIndex();
+            model.applyReleases();
+            model.mountArchive(archive);
+            model.expireIndex();
+        });
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void archiveOfAnotherHistoryStaysWhenTheUploadIsRepeated(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> {
+                    scenario.model.describeSnapshotOfAnotherHistory();
+                    scenario.requireAllSuccesses();
+                },
+                scenario -> {
+                    scenario.model.completeArchive();
+                    scenario.model.tryApplyReleases();
+                },
+                NO_WORK,
+                NO_WORK);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void archiveStaysOnceAnotherClusterHasMountedIt(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> {
+                    scenario.model.completeArchive();
+                    scenario.requireAllSuccesses();
+                },
+                scenario -> {
+                    scenario.model.mountElsewhere();
+                    if (scenario.model.isMountedElsewhere) {
+                        scenario.model.expireIndex();
+                        scenario.model.tryApplyReleases();
+                    }
+                },
+                NO_WORK,
+                NO_WORK);
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void expiredArchiveIsDeletedUnlessAMountPrecedesThat(Kind kind) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> {
+                    scenario.model.completeArchive();
+                    scenario.model.expireIndex();
+                },
+                scenario -> scenario.model.tryApplyReleases(),
+                scenario -> scenario.model.mountElsewhere(),
+                scenario -> assertThat(scenario.listBlobs().isEmpty()).isNotEqualTo(scenario.model.isMountedElsewhere));
+    }
+
+    private void checkThatReleasesKeepTheArchive(Kind kind, IOConsumer<ArchiveModel> setup) throws IOException {
+        injectEachFault(
+                kind,
+                scenario -> {
+                    setup.accept(scenario.model);
+                    scenario.requireAllSuccesses();
+                },
+                scenario -> scenario.model.tryApplyReleases(),
+                scenario -> scenario.model.tryApplyReleases(),
+                scenario -> assertThat(scenario.model.listFiles()).noneMatch(name -> name.endsWith(".mount")));
+    }
+
+    private void injectEachFault(
+            Kind kind,
+            IOConsumer<Scenario> setup,
+            IOConsumer<Scenario> work,
+            IOConsumer<Scenario> workDuringPause,
+            IOConsumer<Scenario> check)
+            throws IOException {
+        injectEachFault(kind, Release.FEATURE_LEVEL_0_5_0, setup, work, workDuringPause, check);
+    }
+
+    private void injectEachFault(
+            Kind kind,
+            int featureLevel,
+            IOConsumer<Scenario> setup,
+            IOConsumer<Scenario> work,
+            IOConsumer<Scenario> workDuringPause,
+            IOConsumer<Scenario> check)
+            throws IOException {
+        int faultCount = 0;
+        for (Fault fault : Fault.values()) {
+            for (int step = 0; ; step++, faultCount++) {
+                Scenario scenario = new Scenario(
+                        new ArchiveModel(kind, directory.resolve("store-" + scenarioCount++), featureLevel));
+                FaultyStore faults = scenario.model.faults;
+                setup.accept(scenario);
+                faults.scheduleFault(
+                        fault,
+                        step,
+                        () -> SnapshotService.callRepository(() -> {
+                            workDuringPause.accept(scenario);
+                            return true;
+                        }));
+                try {
+                    work.accept(scenario);
+                    boolean isLastStep = faults.cancelFault();
+                    scenario.checkSnapshots();
+                    faults.expireLocks();
+                    scenario.model.applyReleases();
+                    check.accept(scenario);
+                    scenario.checkSnapshots();
+                    if (isLastStep) {
+                        break;
+                    }
+                } catch (AssertionError failure) {
+                    throw new AssertionError("fault=" + fault + " step=" + step + ": " + failure.getMessage(), failure);
+                }
+            }
+        }
+        assertThat(faultCount).isGreaterThan(10);
+    }
+
+    private static final class Scenario {
+        final ArchiveModel model;
+        final Repository repository;
+
+        /** By name, the uuid of each snapshot that has completed, and whose deletion has not been requested since. */
+        final Map<String, String> requiredUuids = new HashMap<>();
+
+        Scenario(ArchiveModel model) throws IOException {
+            this.model = model;
+            repository = model.repository;
+            repository.createDirectories();
+        }
+
+        /** Follows {@link SnapshotService#startSnapshot}, and reuses the first increment of the other snapshots. */
+        boolean takeSnapshot(String name) {
+            return model.runTolerantly(() -> {
+                try (BlobStore.Lock lock = repository.acquireLock()) {
+                    List<Snapshot.Increment> increments = new ArrayList<>();
+                    for (String otherName : repository.listSnapshotNames()) {
+                        repository.readEndedSnapshot(otherName, lock).listIncrements().stream()
+                                .limit(1 - increments.size())
+                                .forEach(increments::add);
+                    }
+                    Snapshot started =
+                            Snapshot.describeIndices(name, model.catalog.getMetadata(), List.of(), Map.of(), Map.of());
+                    repository.beginSnapshot(started, lock);
+                    UUID fileId = UUID.randomUUID();
+                    try {
+                        repository.getStore().createBlob(Repository.getIncrementKey(fileId), output -> output.write(1));
+                    } catch (IOException failure) {
+                        repository.recordFailure(started, failure.toString(), lock, _ -> {});
+                        throw failure;
+                    }
+                    increments.add(new Snapshot.Increment(fileId, 0, 0, 1, 0, null));
+                    Snapshot.Index index = new Snapshot.Index(
+                            "logs", 1, Map.of(), "{}", List.of(), List.of(new Snapshot.Shard(1, increments, null)));
+                    // Before the write, because a deletion can follow that during a pause.
+                    requiredUuids.put(name, started.uuid());
+                    try {
+                        repository.endSnapshot(started.withSuccess(List.of(index), List.of()), lock);
+                    } catch (IOException | RuntimeException failure) {
+                        requiredUuids.remove(name);
+                        throw failure;
+                    }
+                    return true;
+                }
+            });
+        }
+
+        boolean deleteSnapshot(String name) {
+            requiredUuids.remove(name);
+            return tryDeleteSnapshot(name);
+        }
+
+        boolean tryDeleteSnapshot(String name) {
+            return model.runTolerantly(() -> {
+                repository.deleteSnapshot(name, model.catalog::getMetadata, /* ignoresOtherClusters= */ false, _ -> {});
+                return true;
+            });
+        }
+
+        void requireAllSuccesses() throws IOException {
+            listSuccesses().forEach(snapshot -> requiredUuids.put(snapshot.name(), snapshot.uuid()));
+            assertThat(requiredUuids).isNotEmpty();
+        }
+
+        List<Snapshot> listSuccesses() throws IOException {
+            List<Snapshot> snapshots = new ArrayList<>();
+            repository.visitSnapshots(_ -> true, snapshots::add);
+            snapshots.removeIf(snapshot -> snapshot.outcome().state() != Snapshot.State.SUCCESS);
+            return snapshots;
+        }
+
+        List<String> listBlobs() {
+            return model.listFiles().stream().filter(ArchiveKeys::isBlobName).toList();
+        }
+
+        void checkSnapshots() throws IOException {
+            List<Snapshot> successes = listSuccesses();
+            assertThat(successes.stream().map(Snapshot::uuid)).containsAll(requiredUuids.values());
+            List<String> fileNames = new ArrayList<>();
+            for (Snapshot snapshot : successes) {
+                snapshot.listIncrements().forEach(increment -> fileNames.add(increment.fileId() + ".batches"));
+                snapshot.indices()
+                        .getFirst()
+                        .listArchivedShards()
+                        .forEach(shard -> fileNames.addAll(ArchiveKeys.listBlobNames(shard)));
+            }
+            assertThat(model.listFiles()).containsAll(fileNames);
+            model.checkArchive();
+        }
+    }
+}

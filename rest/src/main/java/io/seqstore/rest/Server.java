@@ -148,7 +148,7 @@ public final class Server implements AutoCloseable {
                 metadataAccess,
                 () -> waitForMembership(JOIN_TIMEOUT));
         health.register(router);
-        FeatureLevelEndpoints.register(router, node.getController());
+        FeatureLevelEndpoints.register(router, node.getController(), metadataAccess);
         AllocationEndpoints.register(router, node.getController(), node.getAdminService(), certificates);
         new WriteEndpoints(
                         catalog,

@@ -22,7 +22,7 @@ public final class DataStreamMembers {
     /** The data stream to which an index was added, or {@link #NO_STREAM} after its removal. The group still decides on membership. */
     public static final String STREAM_KEY = "index.lifecycle.data_stream";
 
-    private static final String NO_STREAM = "_none";
+    public static final String NO_STREAM = "_none";
 
     /** Added indices come first. The name of any other has its creation date and its generation. */
     public static final Comparator<IndexGroup.Member> ORDER = Comparator.comparing(

@@ -207,6 +207,15 @@ public final class RolloverPlanner {
         return group;
     }
 
+    /** Suspends the age of an index that has rolled over, if a shard has since turned out to be isolated. */
+    static void planUnconfirmedDate(IndexPlanner planner, long indexId) {
+        IndexMetadata index = planner.getMetadata().findIndex(indexId);
+        if (index != null && LifecyclePlanner.hasIsolatedShard(planner.getMetadata(), index)) {
+            planner.addChange(new MetadataChange.UpdateSettings(
+                    indexId, Map.of(LifecyclePolicy.UNCONFIRMED_DATE_KEY, "true"), List.of()));
+        }
+    }
+
     static void planSwitch(IndexPlanner planner, Request request, IndexMetadata source, String successorName) {
         String groupName = request.groupName();
         IndexGroup group = requireWriteIndex(planner, groupName, source);

@@ -27,6 +27,9 @@ public final class RolloverService {
     private static final Duration POLICY_SHARD_START_TIMEOUT = Duration.ofSeconds(30);
     private static final Logger LOGGER = LoggerFactory.getLogger(RolloverService.class);
 
+    /** Covers the detection of an absent primary, and its failover. */
+    private static final Duration CONFIRMATION_TIMEOUT = Duration.ofSeconds(10);
+
     private final Catalog catalog;
     private final AdminService admin;
 
@@ -111,7 +114,25 @@ public final class RolloverService {
             precondition.accept(planner.getMetadata());
             RolloverPlanner.planSwitch(planner, request, source, successorName);
         });
+        Thread.startVirtualThread(() -> confirmRollover(request.groupName, source));
         return new Result(source.name(), successorName, true, evaluation.results());
+    }
+
+    /** A primary that was cut off just before the switch still accepts writes, so the age of {@code source} must not start yet. */
+    private void confirmRollover(String groupName, IndexMetadata source) {
+        try {
+            if (!catalog.getMetadataAccess().waitForPrimaries(source.getShardIds(), CONFIRMATION_TIMEOUT)) {
+                catalog.commitGroupPlan(
+                        groupName,
+                        /* acceptsDataLoss= */ false,
+                        planner -> RolloverPlanner.planUnconfirmedDate(planner, source.indexId()));
+            }
+        } catch (RuntimeException failure) {
+            LOGGER.warn(
+                    "cannot record that a primary of index [{}] may not know of its rollover: {}",
+                    source.name(),
+                    StoreException.from(failure).getReason());
+        }
     }
 
     /** Blocks. */

@@ -12,6 +12,7 @@ import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.MetadataEntry;
+import io.seqstore.node.catalog.DataStreamMembers;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.lifecycle.DataStreamLifecycle;
@@ -336,6 +337,10 @@ public record RestorePlan(
         if (!targetName.equals(index.name())) {
             if (isBackingIndex(index.name()) && !isBackingIndex(targetName)) {
                 settings.remove(IndexSettings.HIDDEN.key());
+                if (!DataStreamLifecycle.prefersPolicy(settings)) {
+                    // The copy has no retention, and its policy must not replace that.
+                    settings.put(DataStreamMembers.STREAM_KEY, DataStreamMembers.NO_STREAM);
+                }
             }
             // A rollover would derive the next name from the original one.
             settings.remove(IndexPlanner.PROVIDED_NAME_KEY);

@@ -12,7 +12,8 @@ import io.seqstore.node.catalog.lifecycle.ExpiryChecker.Policy;
 import io.seqstore.node.catalog.lifecycle.ExpiryChecker.Retention;
 import io.seqstore.node.catalog.lifecycle.ModelStream.Template;
 import io.seqstore.node.catalog.name.IndexGroup;
-import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.node.snapshot.restore.IndexRenaming;
+import io.seqstore.node.snapshot.restore.ModelRestore;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -105,12 +106,13 @@ class ExpiryPlannerTest {
         assertThat(stream.writeToStream(0)).isFalse();
     }
 
-    @Test
-    void ageStartsOnceIsolatedPrimariesKnowOfTheRollover() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void ageStartsOnceIsolatedPrimariesKnowOfTheRollover(boolean isDetectedFirst) {
         stream.putPolicy(POLICY, DELETING);
         createStream();
-        stream.setIsolated(true);
-        IndexMetadata index = stream.rollOverStream();
+        stream.setIsolated(isDetectedFirst);
+        IndexMetadata index = isDetectedFirst ? stream.rollOverStream() : stream.rollOverDuringIsolation();
         stream.advanceDays(3);
         stream.runPoll();
         stream.advanceDays(3);
@@ -202,10 +204,51 @@ class ExpiryPlannerTest {
     }
 
     @Test
+    void restoreKeepsARetentionThatGrewBetweenItsTransactions() {
+        stream.putTemplate(new Template(null, /* prefersPolicy= */ true, new Retention(true, 1)));
+        createStream();
+        stream.rollOverStream();
+        ModelStream.Backup backup = takeSnapshotWithLaterIndex();
+        stream.beginRestore(backup, List.of(0));
+        stream.advanceRestore();
+        stream.beginRestore(backup, List.of(1, 2));
+        stream.advanceRestore();
+
+        stream.setRetention(ONE_YEAR);
+        stream.advanceRestore();
+
+        assertThat(stream.listMembers()).hasSize(2);
+        assertThat(DataStreamLifecycle.findLifecycle(stream.getMetadata(), ModelStream.NAME)
+                        .retention())
+                .isEqualTo("365d");
+    }
+
+    /** Deletes all indices afterwards. The snapshot ends with a plain index, so a restore creates the stream's indices first. */
+    private ModelStream.Backup takeSnapshotWithLaterIndex() {
+        stream.createPlainIndex("later");
+        ModelStream.Backup backup = stream.takeSnapshot();
+        stream.deleteAllIndices();
+        return backup;
+    }
+
+    @Test
+    void renamedCopyOfABackingIndexRevivesNoPolicy() {
+        stream.putTemplate(new Template(POLICY, /* prefersPolicy= */ false, ONE_YEAR));
+        createOverdueIndex(DELETING);
+        ModelRestore restore = new ModelRestore(
+                stream.catalog, stream.takeSnapshot().snapshot(), List.of(0), new IndexRenaming(".+", "copy"));
+        restore.createNextIndex();
+        restore.completeIndices();
+        stream.advanceDays(3);
+
+        assertKept(stream.getMetadata().getIndex("copy"));
+    }
+
+    @Test
     void addedIndexTakesThePolicyOfItsStream() {
         stream.putPolicy(POLICY, DELETING);
         createStream();
-        stream.catalog.commitPlan(null, planner -> planner.createIndex("added", IndexDefinition.EMPTY, _ -> true));
+        stream.createPlainIndex("added");
         stream.catalog.commitPlan(null, planner -> DataStreamMembers.planAddition(planner, ModelStream.NAME, "added"));
         stream.advanceDays(3);
 

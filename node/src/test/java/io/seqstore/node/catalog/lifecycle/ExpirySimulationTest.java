@@ -53,6 +53,7 @@ class ExpirySimulationTest {
         SET_SKIP(1),
         CREATE_STREAM(1),
         ROLL_OVER(5),
+        ROLL_OVER_DURING_ISOLATION(1),
         REMOVE_MEMBER(1),
         WRITE_TO_STREAM(10),
         WRITE_TO_INDEX(6),
@@ -127,13 +128,14 @@ class ExpirySimulationTest {
                 case ADVANCE_RESTORE -> runIf(stream.isRestoring(), stream::advanceRestore);
                 case SET_RETENTION -> runIf(exists, () -> stream.setRetention(createRetention()));
                 case ROLL_OVER -> runIf(exists, stream::rollOverStream);
+                case ROLL_OVER_DURING_ISOLATION -> runIf(exists, stream::rollOverDuringIsolation);
                 case COMMIT_STEP ->
                     runIf(
                             !plannedSteps.isEmpty(),
                             () -> plannedSteps
                                     .remove(random.nextInt(plannedSteps.size()))
                                     .run());
-                case RUN_POLL -> stream.runPoll();
+                case RUN_POLL -> stream.listIndices().forEach(this::runStepsAroundWrite);
                 default -> runIf(index != null, () -> applyIndexOperation(operation, index));
             }
         }
@@ -152,6 +154,12 @@ class ExpirySimulationTest {
                 case PLAN_STEPS -> plannedSteps.addAll(stream.planSteps(index));
                 default -> throw new IllegalArgumentException("operation=" + operation + " takes no index");
             }
+        }
+
+        private void runStepsAroundWrite(IndexMetadata index) {
+            List<Runnable> commits = stream.planSteps(index);
+            runIf(random.nextInt(4) == 0, () -> stream.writeToIndex(index, 0));
+            commits.forEach(Runnable::run);
         }
 
         private static void runIf(boolean isPossible, Runnable action) {

@@ -22,9 +22,11 @@ import io.seqstore.node.catalog.lifecycle.ExpiryChecker.Line;
 import io.seqstore.node.catalog.lifecycle.ExpiryChecker.Policy;
 import io.seqstore.node.catalog.lifecycle.ExpiryChecker.Retention;
 import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.catalog.template.Templates;
 import io.seqstore.node.snapshot.Snapshot;
 import io.seqstore.node.snapshot.blob.RepositoryLocations;
+import io.seqstore.node.snapshot.restore.IndexRenaming;
 import io.seqstore.node.snapshot.restore.ModelRestore;
 import io.seqstore.replication.primary.AliasFence;
 import java.time.Duration;
@@ -210,6 +212,11 @@ final class ModelStream {
         addWriteIndex();
     }
 
+    void createPlainIndex(String name) {
+        commitPlan(planner -> planner.createIndex(name, IndexDefinition.EMPTY, _ -> true));
+        checker.indices.put(getMetadata().getIndex(name).indexId(), new Index(null, /* prefersPolicy= */ true));
+    }
+
     /** Returns the previous write index. */
     IndexMetadata rollOverStream() {
         IndexMetadata source = Catalog.findWriteIndex(getMetadata(), NAME);
@@ -248,6 +255,17 @@ final class ModelStream {
 
     void refreshCoordinator() {
         coordinatorMetadata = getMetadata();
+    }
+
+    /** The controllers notice only after the switch that the primaries are cut off. Returns the previous write index. */
+    IndexMetadata rollOverDuringIsolation() {
+        requirePrimaries();
+        ClusterMetadata lastKnown = getMetadata();
+        IndexMetadata source = rollOverStream();
+        isolatedMetadata = lastKnown;
+        catalog.setNodeReachable(false);
+        commitPlan(planner -> RolloverPlanner.planUnconfirmedDate(planner, source.indexId()));
+        return source;
     }
 
     void setIsolated(boolean isIsolated) {
@@ -350,7 +368,7 @@ final class ModelStream {
     }
 
     void beginRestore(Backup backup, List<Integer> indexNumbers) {
-        restore = new Restore(new ModelRestore(catalog, backup.snapshot, indexNumbers), backup);
+        restore = new Restore(new ModelRestore(catalog, backup.snapshot, indexNumbers, IndexRenaming.NONE), backup);
     }
 
     /** Creates one index. After the last, the restore completes. After a refusal, it deletes its indices. */

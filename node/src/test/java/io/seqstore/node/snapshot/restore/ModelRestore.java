@@ -11,14 +11,14 @@ public final class ModelRestore {
     private final ModelCatalog catalog;
     private final RestorePlan plan;
 
-    public ModelRestore(ModelCatalog catalog, Snapshot snapshot, List<Integer> indexNumbers) {
+    public ModelRestore(ModelCatalog catalog, Snapshot snapshot, List<Integer> indexNumbers, IndexRenaming renaming) {
         this.catalog = catalog;
         plan = new RestoreRequest(
                         "repository",
                         snapshot.name(),
                         snapshot.uuid(),
                         indexNumbers,
-                        IndexRenaming.NONE,
+                        renaming,
                         /* includeAliases= */ true,
                         null,
                         null)

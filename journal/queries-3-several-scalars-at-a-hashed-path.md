@@ -9,6 +9,7 @@ So did that of `a.b` if a source also had an object at the keyword `a`, which is
 Nodes and archives keep the segments of 0.4.0, which also hashed keywords beside a value past `ignore_above`. So the reader must choose: `ScalarSelector` takes the scalar that the postings and hashes of the document support.
 
 **Cost.** Such paths keep their terms. The reader looks up the tokens only of documents with several scalars.
-In a segment of 0.4.0, the index cannot tell two strings apart that have the same postings and whose other tokens are all hashed within 128 documents; the reader then takes the one with more tokens.
+On a tie it reads their groups too: the first version, tried on files of 0.4.0, chose an ignored string that a neighbor had indexed. Two strings with the same postings
+remain indistinguishable in such a segment if neighbors have all hashed tokens of both.
 
 **Test.** `SeveralScalarsTest`.

@@ -45,6 +45,8 @@ class SeveralScalarsTest extends LocalSearchTestBase {
     @ValueSource(
             strings = {
                 "{'a.b':[5,VALUE]}",
+                "{'a':{'b':'user u1001 71001 requested a page'},'a.b':VALUE}",
+                "{'a.b':VALUE,'a':{'b':'user u1001 71001 requested a page'}}",
                 "{'a.b':[VALUE,true,2.5]}",
                 "{'a.b':[71001,'',VALUE,'']}",
                 "{'a.b':['u1001 71001',VALUE,VALUE]}",

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.KeywordHashes;
+import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.TermCursor;
 import io.seqstore.search.index.format.TokenHashes;
 import io.seqstore.search.mapping.NumericStrings;
@@ -12,10 +13,15 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.lucene.index.PostingsEnum;
 import org.apache.lucene.util.BytesRef;
+import org.apache.lucene.util.IntsRef;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Tells from the index which of a document's scalars at one path a hashed field has. Release 0.4.0, whose segments remain in use,
@@ -24,54 +30,62 @@ import org.apache.lucene.util.BytesRef;
 final class ScalarSelector {
     private record Token(BytesRef term, int position) {}
 
-    /**
-     * How well the index supports the scalar at {@code index}.
-     *
-     * @param isPossible whether the document has a posting, or its group a hash, for each token
-     */
-    private record Evidence(int index, boolean isPossible, int postingCount, boolean isNumber, int tokenCount) {}
+    /** A keyword or token, and the ascending documents of the groups that have its hash. */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record HashedTerm(BytesRef term, int[] documents) {}
 
-    /** Only the indexed scalar accounts for all postings of its document. A hash can be that of a neighbor, and no variant takes a number as text. */
-    private static final Comparator<Evidence> STRENGTH = Comparator.comparing(Evidence::isPossible)
-            .thenComparingInt(Evidence::postingCount)
-            .thenComparing(evidence -> !evidence.isNumber)
-            .thenComparingInt(Evidence::tokenCount);
+    /** What the index has of the scalar at {@code index}. */
+    private record Evidence(int index, int postingCount, List<HashedTerm> hashedTerms, boolean isNumber) {}
 
     private final SourceColumn column;
     private final int document;
 
+    /** Null for a keyword with hashes of its own. */
+    private final @Nullable FieldEntry text;
+
     ScalarSelector(SourceColumn column, int document) {
         this.column = column;
         this.document = document;
+        FieldEntry field = column.field;
+        text = field.hasTextParent() ? column.getTextParent() : field.hashes() == null ? field : null;
     }
 
-    /** Returns the index of the field's value among the {@code values} in {@code [start, end)}. */
+    /**
+     * Returns the index of the field's value among the {@code values} in {@code [start, end)}. Only that scalar accounts for all postings
+     * of its document, and for the hashes that no neighbor accounts for. A number is the least likely to be in a variant for strings.
+     */
     int selectScalar(ValueList values, int start, int end) {
+        Set<BytesRef> distinctValues = new HashSet<>();
         return IntStream.range(start, end)
+                .filter(index -> distinctValues.add(values.getValue(index)))
                 .mapToObj(index -> collectEvidence(index, values.getValue(index)))
-                .max(STRENGTH)
-                .orElseThrow()
+                .filter(Objects::nonNull)
+                .max(Comparator.comparingInt(Evidence::postingCount)
+                        .thenComparingLong(evidence -> evidence.hashedTerms.stream()
+                                .filter(hashed -> !occursInNeighbor(hashed))
+                                .count())
+                        .thenComparing(evidence -> !evidence.isNumber)
+                        .thenComparingInt(evidence -> evidence.hashedTerms.size()))
+                .orElseThrow(() -> new IllegalStateException("the index has none of the scalars of document=" + document
+                        + " at path=" + column.field.getSourcePath()))
                 .index;
     }
 
-    private Evidence collectEvidence(int index, BytesRef value) {
-        FieldEntry field = column.field;
-        boolean isNumber = NumericStrings.isDecimal(new String(value.bytes, value.offset, value.length, UTF_8));
-        if (field.hashes() != null && !field.hasTextParent()) {
-            int[] candidates = new KeywordHashes(column.leaf.segment.data, field).findCandidates(value);
-            return new Evidence(index, Arrays.binarySearch(candidates, document) >= 0, 0, isNumber, 0);
-        }
-        FieldEntry text = field.hasTextParent() ? column.getTextParent() : field;
-        List<Token> tokens = listTokens(value);
-        int postingCount = 0;
+    /** Returns null if the index lacks a part of {@code value}. */
+    private @Nullable Evidence collectEvidence(int index, BytesRef value) {
+        List<Token> tokens = text == null ? List.of(new Token(value, 0)) : listTokens(value);
+        List<HashedTerm> hashedTerms = new ArrayList<>();
         for (Token token : tokens) {
-            if (hasPosting(text, token)) {
-                postingCount++;
-            } else if (!hasHash(text, token.term)) {
-                return new Evidence(index, false, postingCount, isNumber, tokens.size());
+            if (text == null || !hasPosting(text, token)) {
+                int[] candidates = findCandidates(token.term);
+                if (Arrays.binarySearch(candidates, document) < 0) {
+                    return null;
+                }
+                hashedTerms.add(new HashedTerm(token.term, candidates));
             }
         }
-        return new Evidence(index, true, postingCount, isNumber, tokens.size());
+        boolean isNumber = NumericStrings.isDecimal(new String(value.bytes, value.offset, value.length, UTF_8));
+        return new Evidence(index, tokens.size() - hashedTerms.size(), hashedTerms, isNumber);
     }
 
     private boolean hasPosting(FieldEntry text, Token token) {
@@ -94,12 +108,33 @@ final class ScalarSelector {
         }
     }
 
-    private boolean hasHash(FieldEntry text, BytesRef term) {
-        if (text.hashedTokens() == null) {
-            return false;
+    private int[] findCandidates(BytesRef term) {
+        SegmentData data = column.leaf.segment.data;
+        if (text == null) {
+            return new KeywordHashes(data, column.field).findCandidates(term);
         }
-        TokenHashes hashes = new TokenHashes(column.leaf.segment.data, text);
-        return Arrays.binarySearch(hashes.listDocuments(hashes.findGroups(term)), document) >= 0;
+        TokenHashes hashes = text.hashedTokens() == null ? null : new TokenHashes(data, text);
+        return hashes == null ? IntsRef.EMPTY_INTS : hashes.listDocuments(hashes.findGroups(term));
+    }
+
+    /** It reads the sources of whole groups, so it only breaks ties. */
+    private boolean occursInNeighbor(HashedTerm hashed) {
+        long[] seqNos = column.leaf.readSeqNos(Arrays.stream(hashed.documents)
+                .filter(other -> other != document)
+                .toArray());
+        SourcePathReader sources = column.openSources();
+        for (int start = 0; start < seqNos.length; ) {
+            start = sources.readValues(seqNos, start);
+            for (int index = 0; index < sources.values.count; index++) {
+                BytesRef value = sources.values.getValue(index);
+                if (text == null
+                        ? value.bytesEquals(hashed.term)
+                        : listTokens(value).stream().anyMatch(token -> token.term.bytesEquals(hashed.term))) {
+                    return true;
+                }
+            }
+        }
+        return false;
     }
 
     private static List<Token> listTokens(BytesRef value) {

@@ -68,7 +68,7 @@ final class SourceColumn {
             return;
         }
         if (sources == null) {
-            sources = new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
+            sources = openSources();
         }
         long[] seqNos = leaf.readSeqNos(documents);
         for (int start = 0, end; start < documents.length; start = end) {
@@ -77,6 +77,10 @@ final class SourceColumn {
             selectValues(sources.values, documents, start, end);
             consumer.accept(sources.values);
         }
+    }
+
+    SourcePathReader openSources() {
+        return new SourcePathReader(leaf.segment.directory.getSources(), field.getSourcePath());
     }
 
     private int[] selectDocuments(int[] candidates) {

@@ -40,9 +40,11 @@ final class BuildBuffers {
     }
 
     /** Creates buffers that hold only the arrays that they use, until {@link #releaseSharedArrays}. */
-    static BuildBuffers createShared() {
-        return new BuildBuffers(
+    static BuildBuffers createShared(long memoryLimitBytes) {
+        BuildBuffers buffers = new BuildBuffers(
                 SharedArrays.BYTES::acquireArray, SharedArrays.INTS::acquireArray, SharedArrays.LONGS::acquireArray);
+        buffers.memoryLimitBytes = memoryLimitBytes;
+        return buffers;
     }
 
     /** Free arrays are dropped where an allocation would take the buffers past {@code memoryLimitBytes}. */
@@ -72,6 +74,12 @@ final class BuildBuffers {
         bytes.pinArrays(SharedArrays.BYTES::releaseArray);
         ints.pinArrays(SharedArrays.INTS::releaseArray);
         longs.pinArrays(SharedArrays.LONGS::releaseArray);
+    }
+
+    /** Passes on the arrays that no capture has. */
+    void releaseUnpinnedArrays() {
+        List.of(bytes, ints, longs).forEach(pool -> pool.releaseAll(Long.MAX_VALUE));
+        pinArrays();
     }
 
     void releaseSharedArrays() {

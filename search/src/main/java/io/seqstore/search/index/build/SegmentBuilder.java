@@ -35,6 +35,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     private final long memoryLimitBytes;
     private int documentCount;
     private long totalSourceBytes;
+    private boolean isWritten;
 
     public SegmentBuilder(long memoryLimitBytes) {
         this(memoryLimitBytes, false);
@@ -43,7 +44,8 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     private SegmentBuilder(long memoryLimitBytes, boolean readable) {
         this.memoryLimitBytes = memoryLimitBytes;
         this.readable = readable;
-        buffers = readable ? BuildBuffers.createShared() : BuildBuffers.acquireBuffers(memoryLimitBytes);
+        buffers =
+                readable ? BuildBuffers.createShared(memoryLimitBytes) : BuildBuffers.acquireBuffers(memoryLimitBytes);
     }
 
     /**
@@ -143,6 +145,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     /** Writes the fields. Call it at most once. */
     public void writeFields(SegmentWriter writer) throws IOException {
+        isWritten = true;
         fields.forEach((name, field) -> {
             if (field instanceof KeywordFieldBuilder keyword) {
                 keyword.hasTextParent = hasTextParent(name, keyword);
@@ -171,6 +174,10 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     public void close() {
         if (!readable) {
             buffers.releaseAll();
+        } else if (isWritten) {
+            // Views keep this builder reachable, and no budget counts what the writing allocated.
+            fields.clear();
+            buffers.releaseUnpinnedArrays();
         }
         if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.unlock();

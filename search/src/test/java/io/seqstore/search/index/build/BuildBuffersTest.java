@@ -1,7 +1,14 @@
 package io.seqstore.search.index.build;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.search.index.document.DocumentSink;
+import io.seqstore.search.index.format.SegmentWriter;
+import io.seqstore.search.mapping.MappedFields;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.Arrays;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,5 +50,24 @@ class BuildBuffersTest {
         buffers.longs.acquireArray(MEMORY_LIMIT_BYTES / 2 / Long.BYTES);
 
         assertThat(buffers.bytes.acquireArray(array.length)).isSameAs(array);
+    }
+
+    /** A view can retain a written tail for long, and only its collected arrays are counted. */
+    @Test
+    void aWrittenTailKeepsOnlyItsCapturedArrays() throws IOException {
+        SegmentBuilder builder = SegmentBuilder.createReadable(64 << 20);
+        long capturedBytes;
+        try (builder) {
+            DocumentSink.BytesConsumer texts = builder.getBytesConsumer(MappedFields.createTextField("message", true));
+            for (int number = 0; number < 10_000; number++) {
+                byte[] text = ("token" + number).getBytes(UTF_8);
+                texts.accept(Arrays.copyOf(text, text.length + DocumentSink.PADDING_BYTES), 0, text.length);
+                builder.finishDocument();
+            }
+            var _ = builder.captureFields();
+            capturedBytes = builder.getUsedBytes();
+            builder.writeFields(new SegmentWriter(OutputStream.nullOutputStream()));
+        }
+        assertThat(builder.getUsedBytes() + builder.buffers.getFreeBytes()).isLessThanOrEqualTo(capturedBytes);
     }
 }

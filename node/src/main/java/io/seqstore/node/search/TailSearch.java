@@ -17,11 +17,13 @@ import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.query.TailQuery;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.TypedValue;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -36,8 +38,18 @@ public final class TailSearch {
     private final boolean isFirstPage;
     private final ClusterMetadata metadata;
 
-    /** @param hits as JSON objects, oldest first */
-    public record Page(List<BytesRef> hits, String cursor, boolean hasMore) {}
+    public record TimedHit(@Nullable TypedValue time, BytesRef json) {}
+
+    /**
+     * @param hits oldest first
+     * @param hasMore whether the page is full, or ends a round that later operations follow
+     */
+    public record Page(List<TimedHit> hits, String cursor, boolean hasMore) {
+        /** @param next the page after this one's cursor */
+        public Page appendPage(Page next) {
+            return new Page(sortByTime(Stream.concat(hits.stream(), next.hits.stream())), next.cursor, next.hasMore);
+        }
+    }
 
     /** @param metadata read before the search, so that no view is of an earlier history */
     public TailSearch(@Nullable String cursorText, ClusterMetadata metadata) {
@@ -103,16 +115,16 @@ public final class TailSearch {
                 isTruncated || cursor.excludesOperations(viewEnds));
     }
 
-    private List<BytesRef> orderByTime(List<Hit> hits, List<BytesRef> renderedHits) {
-        return isFirstPage
-                ? renderedHits.reversed()
-                : IntStream.range(0, hits.size())
-                        .boxed()
-                        .sorted(Comparator.comparing(
-                                index -> hits.get(index).sortValues()[1],
-                                Comparator.nullsLast(Comparator.naturalOrder())))
-                        .map(renderedHits::get)
-                        .toList();
+    private List<TimedHit> orderByTime(List<Hit> hits, List<BytesRef> renderedHits) {
+        Stream<TimedHit> timedHits = IntStream.range(0, hits.size())
+                .mapToObj(index ->
+                        new TimedHit(hits.get(index).sortValues()[isFirstPage ? 0 : 1], renderedHits.get(index)));
+        return isFirstPage ? timedHits.toList().reversed() : sortByTime(timedHits);
+    }
+
+    private static List<TimedHit> sortByTime(Stream<TimedHit> hits) {
+        return hits.sorted(Comparator.comparing(TimedHit::time, Comparator.nullsLast(Comparator.naturalOrder())))
+                .toList();
     }
 
     private void requireSameHistory(ShardId shardId, ClusterMetadata currentMetadata) {

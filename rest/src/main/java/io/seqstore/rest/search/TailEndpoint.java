@@ -22,7 +22,6 @@ import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import org.apache.lucene.util.BytesRef;
 
 /** {@code POST /TARGET/_tail}. */
 record TailEndpoint(SearchService service, Catalog catalog) {
@@ -55,21 +54,29 @@ record TailEndpoint(SearchService service, Catalog catalog) {
         }
         SEARCH_KEYS.forEach(fields::ignoreKeys);
         fields.rejectUnreadKeys();
-        ObjectNode options = body.deepCopy().retain(SEARCH_KEYS).put("size", size);
+        ObjectNode options = body.deepCopy().retain(SEARCH_KEYS);
         long deadlineNanos = System.nanoTime() + (cursor == null ? 0 : wait.toNanos());
         while (true) {
             try (SearchTask task = SearchEndpoints.createTask(service, request)) {
                 task.checkActive();
-                TailSearch tail = new TailSearch(cursor, getMetadata());
-                SearchResult result = new SearchTargets(catalog, request)
-                        .executeSearch(service, tail.createBody(options, timeField), null, task);
-                TailSearch.Page page = tail.createPage(result, size, getMetadata());
-                if (!page.hits().isEmpty() || (!page.hasMore() && System.nanoTime() - deadlineNanos >= 0)) {
+                TailSearch.Page page = null;
+                SearchResult result;
+                // Only a full page may have has_more, so the next round fills the last page of a backlog.
+                do {
+                    int remainingSize = size - (page == null ? 0 : page.hits().size());
+                    TailSearch tail = new TailSearch(cursor, getMetadata());
+                    result = new SearchTargets(catalog, request)
+                            .executeSearch(
+                                    service,
+                                    tail.createBody(options.put("size", remainingSize), timeField),
+                                    null,
+                                    task);
+                    TailSearch.Page part = tail.createPage(result, remainingSize, getMetadata());
+                    page = page == null ? part : page.appendPage(part);
+                    cursor = page.cursor();
+                } while (page.hasMore() && page.hits().size() < size);
+                if (!page.hits().isEmpty() || System.nanoTime() - deadlineNanos >= 0) {
                     return SearchEndpoints.createResponse(service, request, renderPage(page, result, task));
-                }
-                cursor = page.cursor();
-                if (page.hasMore()) {
-                    continue;
                 }
             }
             Thread.sleep(Duration.ofNanos(Math.clamp(deadlineNanos - System.nanoTime(), 0, POLL_INTERVAL.toNanos())));
@@ -84,8 +91,8 @@ record TailEndpoint(SearchService service, Catalog catalog) {
     private static byte[] renderPage(TailSearch.Page page, SearchResult result, SearchTask task) throws IOException {
         return RawJson.renderObject(task, generator -> {
             generator.writeArrayFieldStart("hits");
-            for (BytesRef hit : page.hits()) {
-                RawJson.writeValue(generator, hit);
+            for (TailSearch.TimedHit hit : page.hits()) {
+                RawJson.writeValue(generator, hit.json());
             }
             generator.writeEndArray();
             generator.writeStringField("cursor", page.cursor());

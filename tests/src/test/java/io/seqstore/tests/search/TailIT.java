@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -107,6 +108,30 @@ class TailIT {
         writeLine(client, 1, "error");
         assertThat(listNumbers(client.post("/errors/_tail", body).requireSuccess()))
                 .containsExactly(1, 5);
+    }
+
+    @Test
+    void fillsThePageThatEndsABacklogWithLaterLines() {
+        JsonClient client = cluster.getClient();
+        client.put("/filled", "{\"settings\":{\"number_of_shards\":1}}").requireSuccess();
+        String start = startTail("filled").get("cursor");
+        IntConsumer writeLine = second -> client.post(
+                        "/filled/_doc?refresh=true",
+                        Map.of("@timestamp", 1_800_000_000_000L + 1000 * second, "number", second))
+                .requireSuccess();
+        IntStream.of(1, 2, 3, 9).forEach(writeLine);
+        JsonNode first =
+                client.post("/filled/_tail", Map.of("cursor", start, "size", 3)).requireSuccess();
+        IntStream.of(5, 4, 6).forEach(writeLine);
+
+        JsonNode second = client.post("/filled/_tail", Map.of("cursor", first.required("cursor"), "size", 3))
+                .requireSuccess();
+        JsonNode third = client.post("/filled/_tail", Map.of("cursor", second.required("cursor"), "size", 3))
+                .requireSuccess();
+
+        assertThat(List.of(first, second, third))
+                .map(page -> listNumbers(page) + " " + page.required("has_more"))
+                .containsExactly("[1, 2, 3] true", "[4, 5, 9] true", "[6] false");
     }
 
     @Test

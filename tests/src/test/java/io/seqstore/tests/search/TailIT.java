@@ -117,7 +117,7 @@ class TailIT {
         String start = startTail("filled").get("cursor");
         IntConsumer writeLine = second -> client.post(
                         "/filled/_doc?refresh=true",
-                        Map.of("@timestamp", 1_800_000_000_000L + 1000 * second, "number", second))
+                        Map.of("@timestamp", 1_800_000_000_000L + 1000L * second, "number", second))
                 .requireSuccess();
         IntStream.of(1, 2, 3, 9).forEach(writeLine);
         JsonNode first =

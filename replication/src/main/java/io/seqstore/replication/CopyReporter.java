@@ -19,10 +19,18 @@ final class CopyReporter {
     /** Reports a copy that has not failed, once its content is durable. */
     void reportOpenCopy(ShardMetadata shard, OpenCopy copy) {
         CopyLog log = copy.getContext().getLog();
-        if (!copy.isPromotable(shard)) {
+        boolean promotable = copy.isPromotable(shard);
+        // After a loss of metadata, files that were rebuilt or joined a later history can be the most advanced.
+        boolean mayBeAhead =
+                log.getHistoryId() >= shard.historyId() && log.getContent().reconciledTerm() > 0;
+        if (!promotable && !mayBeAhead) {
             submitIfChanged(shard, CopyReport.Condition.LOST, log.getTerm(), CopyContent.EMPTY);
         } else if (!log.hasPendingSync() && !copy.isInstalling()) {
-            submitIfChanged(shard, CopyReport.Condition.USABLE, log.getTerm(), log.getContent());
+            submitIfChanged(
+                    shard,
+                    promotable ? CopyReport.Condition.USABLE : CopyReport.Condition.LOST,
+                    log.getTerm(),
+                    log.getContent());
         }
     }
 

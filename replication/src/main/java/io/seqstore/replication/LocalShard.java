@@ -9,7 +9,6 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.CopyExecutor;
 import io.seqstore.replication.copy.HostContext;
-import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
@@ -209,11 +208,6 @@ final class LocalShard implements CopyExecutor {
     }
 
     void flush() {
-        if (state instanceof Failed failed
-                && failed.corrupt()
-                && isForcedPrimary(failed.copy().getContext().getLog())) {
-            discardFiles("the copy is corrupt");
-        }
         if (state instanceof Open open
                 && open.copy().isReceivingFiles()
                 && host.isAtFloodStage(host.getConfig().nodeName())
@@ -320,14 +314,6 @@ final class LocalShard implements CopyExecutor {
                                     message.sessionId(),
                                     new ToPrimary.CopyFailed(failed.corrupt(), failed.reason())));
         }
-    }
-
-    /** Returns whether an operator has accepted data loss to promote this copy, which no other primary could rebuild. */
-    private boolean isForcedPrimary(CopyLog log) {
-        HostConfig config = host.getConfig();
-        return shard != null
-                && shard.historyId() > log.getHistoryId()
-                && shard.isPrimary(config.nodeName(), config.incarnation());
     }
 
     private void discardFiles(String reason) {

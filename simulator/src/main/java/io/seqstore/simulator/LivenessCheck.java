@@ -8,7 +8,6 @@ import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PromotionAdvisor;
-import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.check.ShardModel;
@@ -144,9 +143,7 @@ final class LivenessCheck {
             }
         }
         if (!cluster.getChecker().hasSurvivingCopy(shard)) {
-            cluster.getController()
-                    .commitCommand(
-                            new Command.PromoteStaleCopy(shardId, shard.historyId(), selectPromotionTarget(shard)));
+            cluster.forcePromotion(shardId, selectPromotionTarget(shard));
         } else {
             cluster.getChecker()
                     .findUnprovableSurvivor(shard)
@@ -168,8 +165,7 @@ final class LivenessCheck {
     /** The new history is compared with no earlier write, so the copy is checked first. */
     private void acceptUnprovenCopy(ShardMetadata shard, String nodeName) {
         cluster.getChecker().checkHoldsAcknowledged(shard.shardId(), nodeName);
-        cluster.getController()
-                .commitCommand(new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName))
+        cluster.forcePromotion(shard.shardId(), nodeName)
                 .ifPresent(_ -> cluster.getCoverage().countState(Coverage.State.UNPROVEN_COPY_ACCEPTED));
     }
 }

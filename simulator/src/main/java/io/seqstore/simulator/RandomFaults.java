@@ -236,7 +236,7 @@ final class RandomFaults {
                 // A command that commits later could find the stopped nodes running again.
                 if (controller.hasQuorum() && shard.findInSyncCopy(name) == null && shard.primaryTerm() > 0) {
                     shard.inSyncCopies().forEach(member -> stopAsOperator(cluster.getNode(member.nodeName())));
-                    controller.commitCommand(new Command.PromoteStaleCopy(shardId, shard.historyId(), name));
+                    cluster.forcePromotion(shardId, name);
                 }
             }
             case HANDOFF ->

@@ -13,7 +13,7 @@ import io.seqstore.common.wire.WireWriter;
  *     set, its admission or a restart clears the flag.
  * @param outOfSyncSinceMillis controller time at which the copy left the in-sync set or was assigned; 0 while in sync
  * @param mayHaveMissedWrites the shard was writable at some time since the copy left the in-sync set, or the
- *     copy is new, has failed or is on a replaced disk
+ *     copy is new, has failed or is on a replaced disk. It is set on a usable candidate only after a loss of metadata.
  * @param mayBeEmpty the copy has not been in sync since it was assigned or since its disk was replaced
  * @param extra the copy substitutes for an absent one or has been moved, and is the first to go when the absent copies return
  * @param indexBehind the copy is new, restarted or was out of sync, and its node has not reported since that its search index

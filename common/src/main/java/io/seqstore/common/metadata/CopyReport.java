@@ -27,7 +27,10 @@ public record CopyReport(
         USABLE,
         /** The files may be intact, but cannot be used until the node restarts. The content is empty if it is unknown. */
         FAILED,
-        /** The files are missing or corrupt, were recreated since the copy's admission, or belong to another history. */
+        /**
+         * The files are missing or corrupt, were recreated since the copy's admission, or belong to another history. The content is empty,
+         * unless they are readable and have been reconciled in this history or a later one.
+         */
         LOST
     }
 

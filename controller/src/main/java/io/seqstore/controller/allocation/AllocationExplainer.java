@@ -64,6 +64,8 @@ public final class AllocationExplainer {
             return "has stable operations that every candidate lacks" + nodeState;
         } else if (copy.failed()) {
             return "the copy is missing, corrupt, on a failed disk or too large for its disk" + nodeState;
+        } else if (metadata.isCopyPromotable(shard, copy) && copy.mayHaveMissedWrites()) {
+            return "may lack writes that were acknowledged during the lost changes of the metadata" + nodeState;
         } else if (metadata.isCopyPromotable(shard, copy)) {
             return (shard.findEligibleCopy(copy.nodeName()) == null ? "" : "eligible: ")
                     + "holds every acknowledged write"

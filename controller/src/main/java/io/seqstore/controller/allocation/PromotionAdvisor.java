@@ -2,6 +2,7 @@ package io.seqstore.controller.allocation;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DiskConfirmation;
@@ -13,18 +14,36 @@ import java.util.function.Predicate;
 public final class PromotionAdvisor {
     private final ClusterMetadata metadata;
     private final ShardMetadata shard;
+    private final boolean metadataLost;
 
     public PromotionAdvisor(ClusterMetadata metadata, ShardMetadata shard) {
+        this(metadata, shard, false);
+    }
+
+    /** @param metadataLost the shard has had no primary since a loss of metadata. The metadata shows that only if a candidate is usable. */
+    public PromotionAdvisor(ClusterMetadata metadata, ShardMetadata shard, boolean metadataLost) {
         this.metadata = metadata;
         this.shard = shard;
+        this.metadataLost = metadataLost
+                || (shard.primaryNode() == null
+                        && shard.assignedCopies().stream()
+                                .anyMatch(
+                                        copy -> copy.mayHaveMissedWrites() && metadata.isCopyPromotable(shard, copy)));
     }
 
     /** Returns whether promoting {@code copy} could lose an acknowledged write, provided that its disk is no undetected image. */
     public boolean mayLackAcknowledgedWrites(AssignedCopy copy) {
         return shard.conflictNode() != null
+                || metadataLost
                 || (shard.findCandidate(copy.nodeName()) == null
                         ? copy.mayHaveMissedWrites() || copy.mayBeEmpty()
                         : !metadata.isCopyPromotable(shard, copy));
+    }
+
+    /** Returns whether the node has a copy for which {@link #mayLackAcknowledgedWrites} is false. */
+    boolean isCompleteCopy(String nodeName) {
+        AssignedCopy copy = shard.findAssignedCopy(nodeName);
+        return copy != null && !mayLackAcknowledgedWrites(copy);
     }
 
     /**
@@ -35,7 +54,7 @@ public final class PromotionAdvisor {
         AssignedCopy copy = shard.findAssignedCopy(nodeName);
         return copy != null
                 && shard.primaryNode() == null
-                && shard.conflictNode() == null
+                && !mayLackAcknowledgedWrites(copy)
                 && listRunningCandidates().equals(List.of(nodeName))
                 && !metadata.isCopyProven(shard, copy)
                 && !metadata.isConfirmedSoleCandidate(shard, nodeName);
@@ -43,20 +62,36 @@ public final class PromotionAdvisor {
 
     /**
      * Returns the other nodes whose copies hold acknowledged writes that a forced promotion of {@code nodeName} may lose. An
-     * operator who promotes a stale copy has thereby declared the absent in-sync copies lost.
+     * operator who promotes a stale copy has thereby declared the absent in-sync copies lost. After a loss of metadata, any absent copy
+     * may hold the most. {@link PromotionInspector} compares the running ones.
      *
      * @param empty whether the shard is to start without documents
      */
     public List<String> findBypassedNodes(String nodeName, boolean empty) {
         AssignedCopy target = shard.findAssignedCopy(nodeName);
-        if (!empty && isUnprovenLastCopy(nodeName)) {
+        if (metadataLost) {
+            return listNodes(copy -> !copy.equals(target) && !isRunning(copy));
+        } else if (!empty && isUnprovenLastCopy(nodeName)) {
             return listNodes(copy -> !copy.equals(target) && metadata.isCopyPromotable(shard, copy));
-        } else if (!empty && target != null && !mayLackAcknowledgedWrites(target)) {
+        } else if (!empty && isCompleteCopy(nodeName)) {
             return List.of();
         }
         return listNodes(copy -> !copy.equals(target)
                 && !mayLackAcknowledgedWrites(copy)
                 && (empty || isRunning(copy) || shard.findInSyncCopy(copy.nodeName()) == null));
+    }
+
+    /** Throws status 400 unless {@code lostNodes} contains all of {@link #findBypassedNodes}. */
+    public void requireLostNodes(String nodeName, boolean empty, List<String> lostNodes) {
+        List<String> bypassedNodes = findBypassedNodes(nodeName, empty).stream()
+                .filter(name -> !lostNodes.contains(name))
+                .toList();
+        if (!bypassedNodes.isEmpty()) {
+            throw StoreException.ofIllegalArgument(
+                    "the promotion would overwrite the " + (metadataLost ? "possibly " : "") + "complete copies of "
+                            + metadata.describeShard(shard.shardId()) + " on the nodes " + bypassedNodes
+                            + "; start those nodes and see _cluster/allocation/explain, or, if their disks are gone, name them in [lost_nodes] or with promote-stale --lost-node");
+        }
     }
 
     /** The shard has had a primary, and has no started one. */
@@ -73,6 +108,9 @@ public final class PromotionAdvisor {
         List<String> runningCandidates = listRunningCandidates();
         if (runningCandidates.size() == 1 && isUnprovenLastCopy(runningCandidates.getFirst())) {
             return explainUnprovenCopy(runningCandidates.getFirst());
+        } else if (!runningCandidates.isEmpty() && metadataLost) {
+            return "after the loss of metadata, any assigned copy may hold the most, so all are compared"
+                    + explainWait();
         } else if (!runningCandidates.isEmpty()) {
             return "the copies on the nodes " + runningCandidates
                     + " are candidates. Unless a disk is proven to be current, as after a clean shutdown"

@@ -14,6 +14,7 @@ import io.seqstore.common.metadata.NodeState;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** An input of {@link Planner}. Applying a command twice in a row has the effect of applying it once. */
 public sealed interface Command {
@@ -58,7 +59,12 @@ public sealed interface Command {
             case 10 -> new RemoveNode(reader.readString());
             case 11 -> new MoveCopy(reader.readShardId(), reader.readString(), reader.readString());
             case 12 -> new MovePrimary(reader.readShardId(), reader.readString());
-            case 13 -> new PromoteStaleCopy(reader.readShardId(), reader.readVarLong(), reader.readString());
+            case 13 ->
+                new PromoteStaleCopy(
+                        reader.readShardId(),
+                        reader.readVarLong(),
+                        reader.readString(),
+                        reader.hasRemaining() ? PromotionConditions.readFrom(reader) : null);
             case 14 -> new AcceptMetadataLoss(reader.readLong());
             case 15 -> new SetLinksImpaired(reader.readString(), reader.readBoolean());
             case 16 -> new FinalizeFeatureLevel(reader.readVarInt());
@@ -310,11 +316,26 @@ public sealed interface Command {
         }
     }
 
-    /** Ends history {@code historyId} and starts a new one from whatever {@code nodeName} holds. May lose data. */
-    record PromoteStaleCopy(ShardId shardId, long historyId, String nodeName) implements Command {
+    /**
+     * Ends history {@code historyId} and starts a new one from whatever {@code nodeName} holds. May lose data.
+     *
+     * @param conditions null from the releases before 0.5.0
+     */
+    record PromoteStaleCopy(
+            ShardId shardId,
+            long historyId,
+            String nodeName,
+            @Nullable PromotionConditions conditions) implements Command {
+        public PromoteStaleCopy(ShardId shardId, long historyId, String nodeName) {
+            this(shardId, historyId, nodeName, null);
+        }
+
         @Override
         public void writeFields(WireWriter writer) {
             writer.writeByte(13).writeShardId(shardId).writeVarLong(historyId).writeString(nodeName);
+            if (conditions != null) {
+                conditions.writeTo(writer);
+            }
         }
     }
 }

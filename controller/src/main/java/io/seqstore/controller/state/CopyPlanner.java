@@ -37,7 +37,7 @@ final class CopyPlanner {
             updated = retireSurplusCopies(updateRelocations(shard), settings, pending, nowMillis);
             updated = assignMissingCopies(updated, settings, pending, nowMillis);
         }
-        return updateSyncStates(updated, settings, nowMillis);
+        return updateSyncStates(updated, settings, pending.isMetadataLost(), nowMillis);
     }
 
     ShardMetadata assignCopy(ShardMetadata shard, String nodeName, long replacedCopyId) {
@@ -206,8 +206,10 @@ final class CopyPlanner {
         return copy.outOfSyncSinceMillis() == 0 ? Math.max(1, nowMillis) : copy.outOfSyncSinceMillis();
     }
 
-    private ShardMetadata updateSyncStates(ShardMetadata shard, IndexSettings settings, long nowMillis) {
-        boolean writable = shard.permitsWrites(settings.getMinInSyncCopies());
+    /** With {@code metadataLost}, the shard may have been writable without any one of its copies. */
+    private ShardMetadata updateSyncStates(
+            ShardMetadata shard, IndexSettings settings, boolean metadataLost, long nowMillis) {
+        boolean writable = metadataLost || shard.permitsWrites(settings.getMinInSyncCopies());
         boolean hasSurplus = shard.assignedCopies().size() > settings.getCopyCount();
         boolean tracksIndices =
                 shard.primaryTerm() > 0 && FeatureLevels.hasLevel(editor.getMetadata(), Release.FEATURE_LEVEL_0_4_0);
@@ -221,7 +223,8 @@ final class CopyPlanner {
                     && (shard.primaryNode() != null || shard.primaryTerm() == 0)
                     && copy.outOfSyncSinceMillis() != 0;
             AssignedCopy updated = shard.findCandidate(copy.nodeName()) != null
-                    ? copy.withSyncState(sinceMillis, !promotable).withMayBeEmpty(copy.mayBeEmpty() && !promotable)
+                    ? copy.withSyncState(sinceMillis, metadataLost || !promotable)
+                            .withMayBeEmpty(copy.mayBeEmpty() && !promotable)
                     : copy.withFailed(rebuildFailed).withSyncState(sinceMillis, writable || copy.mayHaveMissedWrites());
             boolean catchingUp = tracksIndices
                     && !shard.isInSync(copy.nodeName(), getNode(copy).incarnation());

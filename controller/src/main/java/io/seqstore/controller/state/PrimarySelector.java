@@ -166,7 +166,7 @@ final class PrimarySelector {
                         < shard.assignedCopies().size()) {
             return shard.withHandoffNode(null);
         }
-        List<CopyReport> reports = listUsableReports(shard.assignedCopies(), pending).stream()
+        List<CopyReport> reports = streamReports(shard.assignedCopies(), pending)
                 .filter(report ->
                         candidateReports.contains(report) || report.content().reconciledTerm() > 0)
                 .toList();
@@ -179,7 +179,11 @@ final class PrimarySelector {
                 || candidateReports.size() < shard.assignedCopies().size()) {
             // The most advanced copy may be gone, so this is the forced promotion of a stale copy.
             cleared = startNextHistory(cleared, pending);
-            completeReports = List.of(selectBestReport(shard, completeReports));
+            CopyReport bestReport = selectBestReport(shard, completeReports);
+            completeReports = List.of(bestReport);
+            // A candidate that the lost changes rebuilt has been marked as failed.
+            cleared = cleared.withAssignedCopy(requireNonNull(shard.findAssignedCopy(bestReport.nodeName()))
+                    .withFailed(false));
         }
         pending.clearMetadataLost();
         return promoteAmong(cleared, completeReports);

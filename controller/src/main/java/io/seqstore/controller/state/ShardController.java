@@ -158,7 +158,9 @@ final class ShardController {
         }
         requireCondition(
                 shard.historyId() == command.historyId(), shard, "no longer has historyId=" + command.historyId());
-        boolean unproven = new PromotionAdvisor(metadata, shard).isUnprovenLastCopy(command.nodeName());
+        PendingShard pending = getPendingShard(shard.shardId());
+        PromotionAdvisor advisor = new PromotionAdvisor(metadata, shard, pending.isMetadataLost());
+        boolean unproven = advisor.isUnprovenLastCopy(command.nodeName());
         for (AssignedCopy copy : shard.assignedCopies()) {
             requireCondition(
                     shard.conflictNode() != null
@@ -170,10 +172,23 @@ final class ShardController {
         }
         NodeMetadata node = getLiveDataNode(command.nodeName());
         AssignedCopy copy = shard.findAssignedCopy(node.name());
-        ShardMetadata updated = copy == null
-                ? copyPlanner.assignCopy(shard, node.name(), 0)
+        PromotionConditions conditions = command.conditions();
+        boolean discardsCopy = false;
+        if (conditions != null) {
+            advisor.requireLostNodes(node.name(), conditions.empty(), conditions.lostNodes());
+            boolean inspected = copy != null && copy.copyId() == conditions.copyId();
+            requireCondition(
+                    node.incarnation() == conditions.incarnation() && (inspected || conditions.empty()),
+                    shard,
+                    "has changed on node [" + node.name() + "] since its copy was checked; repeat the command");
+            discardsCopy = conditions.empty() && inspected;
+        }
+        // A node gives up its files only for a new copyId, so one that finds them corrupt leaves the shard without a
+        // primary.
+        ShardMetadata updated = copy == null || discardsCopy
+                ? copyPlanner.assignCopy(
+                        discardsCopy ? CopyPlanner.unassignCopy(shard, node.name()) : shard, node.name(), 0)
                 : shard.withAssignedCopy(AssignedCopy.of(copy.copyId(), node.name()));
-        PendingShard pending = getPendingShard(shard.shardId());
         updated = PrimarySelector.startNextHistory(updated, pending);
         pending.clearMetadataLost();
         pending.endWait();

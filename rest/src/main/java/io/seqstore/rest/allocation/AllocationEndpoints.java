@@ -99,7 +99,7 @@ public final class AllocationEndpoints {
         ObjectNode body = request.parseJsonBody();
         return controller
                 .fetchLatestMetadata()
-                .thenCompose(metadata -> RerouteParser.parseCommand(admin, metadata, body))
+                .thenCompose(_ -> RerouteParser.parseCommand(admin, controller::getMetadata, body))
                 .thenCompose(command -> request.getAuthorizer().executeCommand(controller, command))
                 .thenApply(metadata -> RestResponse.ofAcknowledged());
     }

@@ -3,7 +3,6 @@ package io.seqstore.rest.allocation;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.Json;
-import io.seqstore.common.RangeSet;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterHealth;
@@ -14,6 +13,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.NodeSelector;
 import io.seqstore.controller.allocation.PromotionAdvisor;
+import io.seqstore.controller.allocation.PromotionInspector;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.node.admin.CopyStatistics;
 import io.seqstore.replication.port.CopyStatus;
@@ -87,14 +87,10 @@ final class ExplanationRenderer {
         return body;
     }
 
-    /** Lists the operations above the copy's global checkpoint that a forced promotion keeps, because no rollback of them is recorded. */
     private static void renderUnstableRanges(ArrayNode ranges, ShardMetadata shard, CopyStatus status) {
-        RangeSet keptSlots = RangeSet.copyOf(status.heldSlots());
-        if (shard.historySummary().historyId() == status.historyId()) {
-            shard.historySummary().voidedSlots().forEachRange(keptSlots::removeRange);
-        }
-        keptSlots.forEachRange(
-                (from, to) -> ranges.addObject().put("from_seq_no", from).put("to_seq_no", to));
+        PromotionInspector.findKeptUnstableSlots(shard, status)
+                .forEachRange((from, to) ->
+                        ranges.addObject().put("from_seq_no", from).put("to_seq_no", to));
     }
 
     private static ShardMetadata findLeastHealthyShard(ClusterMetadata metadata) {

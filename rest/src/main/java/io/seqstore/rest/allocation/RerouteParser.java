@@ -11,15 +11,17 @@ import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.admin.AdminService;
 import io.seqstore.search.json.JsonFields;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /** Parses the body of {@code _cluster/reroute}. It takes one command, so that a request succeeds or fails as a whole. */
 final class RerouteParser {
     private RerouteParser() {}
 
-    static CompletableFuture<Command> parseCommand(AdminService admin, ClusterMetadata metadata, ObjectNode body) {
+    static CompletableFuture<Command> parseCommand(
+            AdminService admin, Supplier<ClusterMetadata> metadataSupplier, ObjectNode body) {
+        ClusterMetadata metadata = metadataSupplier.get();
         JsonNode commands =
                 JsonFields.ofSupportedKeys("reroute", body, "commands").requireNode("commands");
         if (commands.size() != 1 || commands.path(0).properties().size() != 1) {
@@ -44,7 +46,7 @@ final class RerouteParser {
             case "allocate_stale_primary", "allocate_empty_primary" ->
                 parsePromotion(
                         admin,
-                        metadata,
+                        metadataSupplier,
                         description,
                         JsonFields.ofSupportedKeys(
                                 name, arguments, "index", "shard", "node", "accept_data_loss", "lost_nodes"),
@@ -65,23 +67,21 @@ final class RerouteParser {
     }
 
     private static CompletableFuture<Command> parsePromotion(
-            AdminService admin, ClusterMetadata metadata, String description, JsonFields command, boolean expectsCopy) {
+            AdminService admin,
+            Supplier<ClusterMetadata> metadataSupplier,
+            String description,
+            JsonFields command,
+            boolean expectsCopy) {
+        ClusterMetadata metadata = metadataSupplier.get();
         ShardMetadata shard = parseShard(metadata, command);
         String nodeName = command.requireString("node");
         if (!command.getBoolean("accept_data_loss", false)) {
             throw StoreException.ofIllegalArgument(
                     description + " can lose acknowledged writes, and requires [accept_data_loss] to be true");
         }
-        List<String> bypassedNodes =
-                new ArrayList<>(new PromotionAdvisor(metadata, shard).findBypassedNodes(nodeName, !expectsCopy));
-        bypassedNodes.removeAll(command.getStrings("lost_nodes"));
-        if (!bypassedNodes.isEmpty()) {
-            throw StoreException.ofIllegalArgument(
-                    description + " would overwrite the complete copies of " + metadata.describeShard(shard.shardId())
-                            + " on the nodes " + bypassedNodes
-                            + "; start those nodes and see _cluster/allocation/explain, or, if their disks are gone, name them in [lost_nodes] or with promote-stale --lost-node");
-        }
-        var promotion = new Command.PromoteStaleCopy(shard.shardId(), shard.historyId(), nodeName);
-        return new PromotionGuard(admin, metadata, promotion).checkCopy(expectsCopy);
+        List<String> lostNodes = command.getStrings("lost_nodes");
+        // A leader of a release before 0.5.0 does not repeat this check.
+        new PromotionAdvisor(metadata, shard).requireLostNodes(nodeName, !expectsCopy, lostNodes);
+        return new PromotionGuard(admin, metadataSupplier, shard, nodeName, !expectsCopy, lostNodes).createCommand();
     }
 }

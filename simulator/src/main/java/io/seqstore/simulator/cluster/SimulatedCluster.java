@@ -4,9 +4,11 @@ import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.controller.allocation.PromotionInspector;
 import io.seqstore.controller.state.Command;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.simulator.check.Coverage;
@@ -16,6 +18,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.StringJoiner;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
@@ -121,6 +124,31 @@ public final class SimulatedCluster {
     public void removeNode(String nodeName) {
         getChecker().recordRemovalRequest(nodeName);
         getController().commitCommand(new Command.RemoveNode(nodeName));
+    }
+
+    /** Returns the check of a forced promotion, with the present statuses of the copies on reachable nodes. */
+    public PromotionInspector inspectCopies(ShardId shardId) {
+        Map<String, CopyStatus> statusesByNode = new HashMap<>();
+        for (AssignedCopy copy : getShard(shardId).assignedCopies()) {
+            CopyStatus status = findStatus(copy.nodeName(), shardId);
+            if (status != null
+                    && controller.getMetadata().getNode(copy.nodeName()).isReachable()) {
+                statusesByNode.put(copy.nodeName(), status);
+            }
+        }
+        return new PromotionInspector(controller.getMetadata(), getShard(shardId), statusesByNode);
+    }
+
+    /** Acts as an operator who gives up every other copy, and asks for an empty shard unless the node can read its own. The command may fail. */
+    public OptionalLong forcePromotion(ShardId shardId, String nodeName) {
+        if (controller.getMetadata().findNode(nodeName) == null) {
+            return OptionalLong.empty();
+        }
+        PromotionInspector inspector = inspectCopies(shardId);
+        return controller.commitCommand(inspector.createCommand(
+                nodeName,
+                !inspector.hasReadableCopy(nodeName),
+                nodes.stream().map(SimulatedNode::getName).toList()));
     }
 
     public ShardMetadata getShard(ShardId shardId) {

@@ -287,10 +287,30 @@ enum Mutation {
             "false",
             "HistoryConflictScenarioTest#shardStopsAnsweringWhenACopyHoldsAnUnstableOperationInAReusedSlot"),
     KEEP_CORRUPT_FORCED_PRIMARY(
-            "LocalShard",
-            "shard.historyId() > log.getHistoryId()",
+            "state/ShardController",
+            "conditions.empty() && inspected",
             "false",
             "AssignmentScenarioTest#forcedPromotionRebuildsACorruptCopyWithoutARestart"),
+    DISCARD_COPY_AT_EVERY_FORCED_PROMOTION(
+            "state/ShardController",
+            "conditions.empty() && inspected",
+            "inspected",
+            "ForcedPromotionScenarioTest#copyThatIsFoundCorruptAfterTheCheckLeavesTheShardWithoutAPrimary"),
+    FORCE_RESTARTED_COPY(
+            "state/ShardController",
+            "node.incarnation() == conditions.incarnation()",
+            "true",
+            "ForcedPromotionScenarioTest#commandIsRefusedIfTheNodeHasRestartedSinceTheCheck"),
+    FORCE_LESS_ADVANCED_COPY(
+            "allocation/PromotionInspector",
+            "!missingSlots.isEmpty()",
+            "false",
+            "ForcedPromotionScenarioTest#staleCopyDoesNotOverwriteARunningOneThatHoldsMore"),
+    TRUST_SURVIVING_IN_SYNC_SET(
+            "state/CopyPlanner",
+            "metadataLost || !promotable",
+            "!promotable",
+            "ForcedPromotionScenarioTest#survivingInSyncSetProvesNothingAfterALossOfMetadata"),
     KEEP_CORRUPT_NEW_COPY(
             "state/ShardController",
             "report.term() == 0",
@@ -551,7 +571,7 @@ enum Mutation {
 
     /** Writes the mutated source file. The original text must occur exactly once, with any white space. */
     Path writeMutatedSource(Path outputDirectory) throws IOException {
-        String module = className.matches("(state|server|client|raft)/.*")
+        String module = className.matches("(state|server|client|raft|allocation)/.*")
                 ? "controller"
                 : className.startsWith("../") ? className.split("/")[1] : "replication";
         Path sourceFile = Path.of("..", module, "src/main/java/io/seqstore", module, className + ".java");

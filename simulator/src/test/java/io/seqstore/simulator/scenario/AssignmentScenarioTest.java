@@ -131,7 +131,7 @@ class AssignmentScenarioTest extends Scenario {
         scheduler.runFor(20_000);
         assertThat(getStatus(replicaA).failure()).isNotNull();
 
-        controller.commitCommand(new Command.PromoteStaleCopy(shardId, 1, replicaA.getName()));
+        cluster.forcePromotion(shardId, replicaA.getName());
         scheduler.runFor(1_000);
         assertThat(getShard().primaryNode()).isEqualTo(replicaA.getName());
         assertThat(readSeqNo(replicaA, "a")).isEqualTo(-1);

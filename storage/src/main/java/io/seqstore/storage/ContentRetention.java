@@ -19,6 +19,9 @@ final class ContentRetention {
     private int readerCount;
     private boolean isReleased;
 
+    /** The history id that the content had when a file copy replaced it, or 0. It is set before the copy's own id changes. */
+    volatile long replacedHistoryId;
+
     /** Returns false if the content has ended and is not retained. */
     synchronized boolean tryAddReader() {
         if (!isReleased) {

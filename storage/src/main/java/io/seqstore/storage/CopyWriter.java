@@ -188,6 +188,7 @@ final class CopyWriter implements Closeable {
             List<DataFile> oldFiles = history.getFiles().getFiles();
             appender.close();
             appender = createAppender(files);
+            retention.replacedHistoryId = old.historyId();
             // The operations of another history may have been rolled back, so no reader keeps them.
             retention.endContent(old.historyId() == historyId ? history : null);
             retention = new ContentRetention();

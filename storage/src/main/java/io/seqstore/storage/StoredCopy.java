@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The storage of one shard copy. Beyond the {@link CopyStore} port, its methods are thread-safe. */
@@ -67,6 +68,19 @@ public final class StoredCopy implements CopyStore {
     public History getHistory() {
         ContentRetention retention = writer.getRetention();
         return new HistoryReader(this, retention, () -> !writer.getRetention().equals(retention));
+    }
+
+    /**
+     * Returns a reader of the id of the present {@link #getHistory}. The forced promotion of this copy raises it, because the new history
+     * contains the stable operations. A file copy does not change it.
+     */
+    public LongSupplier createHistoryIdReader() {
+        ContentRetention retention = writer.getRetention();
+        return () -> {
+            long historyId = log.getState().historyId();
+            long replacedHistoryId = retention.replacedHistoryId;
+            return replacedHistoryId == 0 ? historyId : replacedHistoryId;
+        };
     }
 
     /** Returns the directory of the copy. Subdirectories whose names start with a letter are left to the caller, and deleted with the copy. */

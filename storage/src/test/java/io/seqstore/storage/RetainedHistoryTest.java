@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.FileCopyInstaller;
 import io.seqstore.replication.port.FileCopyStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
 
 class RetainedHistoryTest {
@@ -55,6 +57,19 @@ class RetainedHistoryTest {
                 .isInstanceOfSatisfying(
                         StoreException.class,
                         error -> assertThat(error.getType()).isEqualTo(History.REPLACED_ERROR_TYPE));
+    }
+
+    @Test
+    void historyIdFollowsAForcedPromotionButNoFileCopy() throws IOException {
+        LongSupplier historyId = storage.copy.createHistoryIdReader();
+        CopyState state = storage.copy.getState();
+        storage.copy.appendState(state.term() + 1, state.reconciledTerm(), 7, state.retentionFloor());
+        assertThat(historyId.getAsLong()).isEqualTo(7);
+
+        installOtherContent(8);
+
+        assertThat(historyId.getAsLong()).isEqualTo(7);
+        assertThat(storage.copy.createHistoryIdReader().getAsLong()).isEqualTo(8);
     }
 
     @Test

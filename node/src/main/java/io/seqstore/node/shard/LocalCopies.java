@@ -7,7 +7,6 @@ import io.seqstore.node.concurrent.Futures;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.CopyListener;
 import io.seqstore.replication.port.CopyListener.CloseReason;
-import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.CopyStatus;
 import io.seqstore.replication.port.CopyStore;
 import io.seqstore.storage.StoredCopy;
@@ -106,8 +105,7 @@ public final class LocalCopies {
         return new CopyListener() {
             @Override
             public void onCopyOpened(ShardId shardId, CopyStore store, long globalCheckpoint) {
-                CopyState state = store.getState();
-                LocalCopy copy = new LocalCopy(shardId, state.copyId(), state.historyId(), (StoredCopy) store);
+                LocalCopy copy = new LocalCopy(shardId, (StoredCopy) store);
                 copies.put(shardId, copy);
                 listeners.forEach(listener -> listener.onCopyOpened(copy));
             }

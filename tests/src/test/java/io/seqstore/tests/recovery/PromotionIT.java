@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonClient;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -20,6 +21,7 @@ import org.apache.commons.io.FileUtils;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -30,6 +32,9 @@ class PromotionIT {
     /** Longer than release 0.1.0 waited for the other copies. */
     private static final long PROMOTION_WAIT_MILLIS = 7_000;
 
+    @TempDir
+    private Path repositoryDirectory;
+
     private TestCluster cluster;
     private TestIndex index;
     private String primary;
@@ -39,7 +44,11 @@ class PromotionIT {
 
     @BeforeEach
     void startCluster() throws Exception {
-        cluster = TestCluster.builder(3).withDedicatedControllers().start();
+        cluster = TestCluster.builder(3)
+                .withDedicatedControllers()
+                .withSetting("path.repo", repositoryDirectory.toString())
+                .withSetting("indices.lifecycle.poll_interval", "1s")
+                .start();
         index = new TestIndex(cluster, INDEX, Map.of("number_of_shards", 1));
         index.appendDocuments(1_000);
         primary = cluster.findPrimaryNode(INDEX, 0);
@@ -237,14 +246,29 @@ class PromotionIT {
     }
 
     @Test
-    void operatorWhoNamesTheLostNodeCanPromoteAStaleCopy() throws Exception {
+    void operatorWhoNamesTheLostNodeCanPromoteAStaleCopyWhichIsThenArchived() throws Exception {
         stopDataNodesInTurn();
         cluster.startNodes(replicaA);
         waitUntil(
                 "the node has joined",
                 () -> cluster.getClient().get("/_health/ready").isSuccessful());
-
         promoteCopy(replicaA, "--lost-node=" + replicaB).requireStatus(0);
+        waitForDocumentCount(1_000);
+        cluster.startAllNodes();
+        cluster.waitForGreen();
+        JsonClient client = cluster.getClient();
+        client.put(
+                        "/_snapshot/archive",
+                        Map.of("type", "fs", "settings", Map.of("location", repositoryDirectory.toString())))
+                .requireSuccess();
+        client.put("/_ilm/policy/archive", """
+                {"policy":{"phases":{"cold":{"actions":{"searchable_snapshot":{"snapshot_repository":"archive"}}}}}}""").requireSuccess();
+        client.put("/" + INDEX + "/_settings", Map.of("index.lifecycle.name", "archive"))
+                .requireSuccess();
+
+        waitUntil(
+                "the index is archived",
+                () -> client.get("/" + INDEX + "/_settings").text().contains("snapshot_name"));
         waitForDocumentCount(1_000);
     }
 

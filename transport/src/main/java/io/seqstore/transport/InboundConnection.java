@@ -4,7 +4,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.EventLoopGroup;
 import io.seqstore.common.CorruptDataException;
-import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
 import java.util.ArrayDeque;
@@ -18,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class InboundConnection extends Connection {
     private static final int HANDSHAKE_TIMEOUT_SECONDS = 10;
     private static final long PONG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
-
-    /** After a longer silence, the peer may have given the connection up without this node noticing. */
-    private static final long MAX_REPLY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private static final int MAX_SMALL_FRAME_BYTES = 64 * 1024;
 
@@ -36,7 +32,6 @@ final class InboundConnection extends Connection {
     private volatile @Nullable Handshake peer;
     private boolean refused;
     private boolean assignedToEventLoop;
-    private volatile long lastFrameNanos = System.nanoTime();
     private boolean hasUnansweredBytes;
     private long unansweredSinceNanos;
 
@@ -83,7 +78,6 @@ final class InboundConnection extends Connection {
             channel.close();
             return;
         }
-        lastFrameNanos = System.nanoTime();
         switch (frame.kind()) {
             case MESSAGE, REQUEST -> {
                 InboundMessage message = new InboundMessage(sender.sender(), frame, this::sendFrame);
@@ -116,15 +110,6 @@ final class InboundConnection extends Connection {
         hasUnansweredBytes = false;
     }
 
-    /** Returns whether the peer is using this connection, and accepts one-way messages on it. */
-    boolean acceptsReplies() {
-        Handshake sender = peer;
-        return sender != null
-                && sender.release().supportsLevel(Release.FEATURE_LEVEL_0_4_0)
-                && System.nanoTime() - lastFrameNanos < MAX_REPLY_DELAY_NANOS
-                && !transport.isForeign(sender);
-    }
-
     @Override
     public void channelReadComplete(ChannelHandlerContext context) {
         Handshake sender = peer;
@@ -155,7 +140,6 @@ final class InboundConnection extends Connection {
         if (reason == null) {
             peer = handshake;
             pendingHandshakes.removeChannel(channel);
-            transport.registerInbound(handshake, this, channel.closeFuture());
             context.channel()
                     .closeFuture()
                     .addListener(closed -> transport.reportDisconnection(

@@ -52,7 +52,7 @@ final class OutboundConnection extends Connection {
     void handleFrame(ChannelHandlerContext context, Frame frame) {
         switch (frame.kind()) {
             case RESPONSE, FAILURE -> pendingRequests.completeRequest(frame);
-            case MESSAGE -> replyHandler.accept(frame);
+            case MESSAGE -> replyHandler.accept(frame); // Only release 0.4.0 answers a one-way message here.
             case PONG -> {}
             case REFUSAL -> {
                 refused = true;

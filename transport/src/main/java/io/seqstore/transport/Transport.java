@@ -81,7 +81,6 @@ public final class Transport implements AutoCloseable {
     private final List<Consumer<Disconnection>> disconnectListeners = new CopyOnWriteArrayList<>();
     private final List<BiConsumer<NodeAddress, Lane>> silenceListeners = new CopyOnWriteArrayList<>();
     private final Map<Route, OutboundConnection> connections = new ConcurrentHashMap<>();
-    private final Map<Route, InboundConnection> inboundConnections = new ConcurrentHashMap<>();
     private final Map<Route, Long> connectTimesNanos = new ConcurrentHashMap<>();
     private final PendingRequests localRequests = new PendingRequests();
     private final EventLoop localDeliveryLoop;
@@ -210,19 +209,6 @@ public final class Transport implements AutoCloseable {
         } catch (RejectedExecutionException e) {
             return false;
         }
-    }
-
-    /**
-     * As {@link #send}, for the answer to a one-way message. It takes the connection that {@code destination} is sending on, if
-     * there is one, so that neither direction needs separate TCP acknowledgments or pings. It has no order with other messages.
-     */
-    public boolean sendReply(NodeAddress destination, Lane lane, int messageType, WireWriter payload) {
-        InboundConnection inbound = inboundConnections.get(new Route(destination, lane));
-        if (inbound == null || !inbound.acceptsReplies() || findLevelRefusal(destination, messageType) != null) {
-            return send(destination, lane, messageType, payload);
-        }
-        return shouldDropFrame(destination, lane, messageType)
-                || inbound.enqueueFrame(new Frame(Frame.Kind.MESSAGE, messageType, 0, payload));
     }
 
     /**
@@ -369,16 +355,6 @@ public final class Transport implements AutoCloseable {
 
     boolean isForeign(Handshake peer) {
         return peer.hasOtherClusterUuid(clusterUuid);
-    }
-
-    boolean hasOutboundConnection(NodeAddress destination, Lane lane) {
-        return connections.containsKey(new Route(destination, lane));
-    }
-
-    void registerInbound(Handshake peer, InboundConnection connection, ChannelFuture closeFuture) {
-        Route route = new Route(peer.sender(), peer.lane());
-        inboundConnections.put(route, connection);
-        closeFuture.addListener(_ -> inboundConnections.remove(route, connection));
     }
 
     RefusalLog getRefusalLog() {

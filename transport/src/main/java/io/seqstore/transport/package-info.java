@@ -9,7 +9,7 @@
  * </pre>
  *
  * <p>Integers are little-endian and the checksums are CRC32C. The connecting side sends a handshake as its first frame, then
- * messages and requests. The accepting side sends only responses, failures, a refusal, pongs and, to a release with feature level 3,
- * one-way replies.
+ * messages and requests. The accepting side sends only responses, failures, a refusal and pongs. Release 0.4.0 also sends one-way
+ * replies there.
  */
 package io.seqstore.transport;

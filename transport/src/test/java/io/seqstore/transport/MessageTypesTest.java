@@ -75,8 +75,6 @@ class MessageTypesTest {
             sender.setMetadataSupplier(() -> createMetadata(address, new Release("0.3.0", 1, 2)));
             assertThat(sender.send(address, Lane.SEARCH, LEVEL_3_TYPE, new WireWriter()))
                     .isFalse();
-            assertThat(sender.sendReply(address, Lane.SEARCH, LEVEL_3_TYPE, new WireWriter()))
-                    .isFalse();
             for (CompletableFuture<WireReader> response : sendRequests(sender, address)) {
                 StoreException failure = response.handle((_, cause) -> StoreException.from(cause))
                         .join();

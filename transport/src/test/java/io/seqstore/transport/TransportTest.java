@@ -235,44 +235,6 @@ class TransportTest {
     }
 
     @Test
-    void repliesOnThePeersConnectionUnlessItsReleaseCannotReadThat() throws Exception {
-        for (Release release : List.of(Release.CURRENT, new Release("0.3.0", 1, 2))) {
-            Transport sender = startTransport("sender", release);
-            sender.setFeatureLevel(2);
-            Transport receiver = startTransport("receiver");
-            receiver.registerHandler(
-                    OTHER,
-                    _ -> receiver.sendReply(sender.getLocalAddress(), Lane.DATA, OTHER, new WireWriter().writeInt(7)));
-            CompletableFuture<InboundMessage> reply = new CompletableFuture<>();
-            sender.registerHandler(OTHER, reply::complete);
-
-            sender.send(receiver.getLocalAddress(), Lane.DATA, OTHER, new WireWriter());
-
-            assertThat(reply.get(60, TimeUnit.SECONDS).getSender()).isEqualTo("receiver");
-            assertThat(reply.get().getPayload().readInt()).isEqualTo(7);
-            assertThat(receiver.hasOutboundConnection(sender.getLocalAddress(), Lane.DATA))
-                    .isEqualTo(!release.equals(Release.CURRENT));
-        }
-    }
-
-    @Test
-    void repliesOnItsOwnConnectionOnceThePeersHasFallenSilent() throws Exception {
-        Transport sender = startTransport("sender");
-        Transport receiver = startTransport("receiver");
-        sendEcho(sender, receiver, Lane.DATA).join();
-        Semaphore replies = new Semaphore(0);
-        sender.registerHandler(OTHER, _ -> replies.release());
-
-        long deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-        while (!receiver.hasOutboundConnection(sender.getLocalAddress(), Lane.DATA)) {
-            assertThat(System.nanoTime() - deadlineNanos).isNegative();
-            Thread.sleep(50);
-            receiver.sendReply(sender.getLocalAddress(), Lane.DATA, OTHER, new WireWriter());
-            assertThat(replies.tryAcquire(60, TimeUnit.SECONDS)).isTrue();
-        }
-    }
-
-    @Test
     void sendsLowPriorityRequestsLastUnlessTheyExpireOrAreCancelled() throws Exception {
         Transport sender = startTransport("sender");
         Transport receiver = startTransport("receiver");

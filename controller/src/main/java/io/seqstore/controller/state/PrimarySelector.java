@@ -38,8 +38,9 @@ final class PrimarySelector {
     }
 
     ShardMetadata updatePrimary(ShardMetadata shard, PendingShard pending, long nowMillis) {
-        ShardMetadata updated =
-                editor.getMetadata().hasStartedPrimary(shard) ? shard : replacePrimary(shard, pending, nowMillis);
+        ShardMetadata updated = editor.getMetadata().hasStartedPrimary(shard)
+                ? replaceCutOffPrimary(shard)
+                : replacePrimary(shard, pending, nowMillis);
         if (updated.inSyncVersion() != shard.inSyncVersion()) {
             pending.endWait();
         }
@@ -83,6 +84,31 @@ final class PrimarySelector {
         }
         pending.endWait();
         return successor == null ? shard.withHandoffNode(null) : shard.withPrimary(successor);
+    }
+
+    /**
+     * A primary that has lost every replica cannot tell which end of the links is broken, and the reports of all nodes can. The successor
+     * has not restarted, so its files are the admitted ones.
+     */
+    private ShardMetadata replaceCutOffPrimary(ShardMetadata shard) {
+        ClusterMetadata metadata = editor.getMetadata();
+        InSyncCopy primary = requireNonNull(shard.findPrimary());
+        if (shard.inSyncCopies().size() > 1
+                || !metadata.getNode(primary.nodeName()).linksImpaired()) {
+            return shard;
+        }
+        for (InSyncCopy successor : shard.eligibleCopies()) {
+            NodeMetadata node = metadata.getNode(successor.nodeName());
+            if (node.incarnation() == successor.incarnation()
+                    && !node.isImpaired()
+                    && !isLeaving(shard, node.name())
+                    && isPromotable(shard, requireNonNull(shard.findAssignedCopy(node.name())))) {
+                List<InSyncCopy> eligibleCopies = new ArrayList<>(shard.eligibleCopies());
+                eligibleCopies.set(eligibleCopies.indexOf(successor), primary);
+                return shard.withCandidates(List.of(successor), eligibleCopies).withPrimary(node.name());
+            }
+        }
+        return shard;
     }
 
     private ShardMetadata replacePrimary(ShardMetadata shard, PendingShard pending, long nowMillis) {
@@ -286,6 +312,8 @@ final class PrimarySelector {
 
     private Comparator<String> createPreferenceOrder(ShardMetadata shard) {
         return Comparator.comparing((String nodeName) -> isLeaving(shard, nodeName))
+                .thenComparing(
+                        nodeName -> editor.getMetadata().getNode(nodeName).linksImpaired())
                 .thenComparing(nodeName ->
                         requireNonNull(shard.findAssignedCopy(nodeName)).indexBehind())
                 .thenComparing(editor.getPlacement()

@@ -78,14 +78,6 @@ public final class Peers {
         }
     }
 
-    /** See {@link Transport#sendReply}. It is never relayed. */
-    public void sendReply(String nodeName, Lane lane, int messageType, WireWriter payload) {
-        NodeMetadata node = getMetadata().findNode(nodeName);
-        if (node != null) {
-            transport.sendReply(node.getAddress(), lane, messageType, payload);
-        }
-    }
-
     public CompletableFuture<WireReader> sendRequest(
             String nodeName, Lane lane, int messageType, WireWriter payload, Duration timeout) {
         String relayNode = findRelay(nodeName, lane);

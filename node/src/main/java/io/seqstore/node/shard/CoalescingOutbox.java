@@ -5,7 +5,6 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.health.NodePressure;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.port.Outbox;
 import io.seqstore.transport.Lane;
 import java.util.ArrayList;
@@ -29,18 +28,7 @@ final class CoalescingOutbox implements Outbox {
     private static final long MAX_DELAY_MILLIS = Timeouts.LAZY_SEND_MILLIS - 25;
 
     interface FrameSender {
-        /** @param isReply whether all messages go to primaries */
-        void sendFrame(String nodeName, Lane lane, WireWriter frame, boolean isReply);
-    }
-
-    private static final class OpenFrame {
-        final WireWriter payload = new WireWriter();
-        boolean isReply = true;
-
-        void addMessage(ShardMessage message) {
-            message.writeTo(payload);
-            isReply &= message.payload() instanceof ToPrimary;
-        }
+        void sendFrame(String nodeName, Lane lane, WireWriter frame);
     }
 
     private record LazyMessages(long dueMillis, List<ShardMessage> messages) {}
@@ -52,8 +40,8 @@ final class CoalescingOutbox implements Outbox {
     /** By node, in the order of their deadlines. A node that has an open frame of the DATA lane has no entry. */
     private final SequencedMap<String, LazyMessages> lazyMessages = new LinkedHashMap<>();
 
-    private final Map<String, OpenFrame> dataFrames = new HashMap<>();
-    private final Map<String, OpenFrame> recoveryFrames = new HashMap<>();
+    private final Map<String, WireWriter> dataFrames = new HashMap<>();
+    private final Map<String, WireWriter> recoveryFrames = new HashMap<>();
 
     CoalescingOutbox(FrameSender sender, Supplier<NodePressure> localPressure, LongSupplier clock) {
         this.sender = sender;
@@ -67,11 +55,11 @@ final class CoalescingOutbox implements Outbox {
             return;
         }
         Lane lane = message.isRecoveryTraffic() ? Lane.RECOVERY : Lane.DATA;
-        OpenFrame frame = openFrame(nodeName, lane);
-        frame.addMessage(message);
-        if (frame.payload.getLength() >= TARGET_FRAME_BYTES) {
+        WireWriter frame = openFrame(nodeName, lane);
+        message.writeTo(frame);
+        if (frame.getLength() >= TARGET_FRAME_BYTES) {
             getFrames(lane).remove(nodeName);
-            sender.sendFrame(nodeName, lane, frame.payload, frame.isReply);
+            sender.sendFrame(nodeName, lane, frame);
         }
     }
 
@@ -104,16 +92,16 @@ final class CoalescingOutbox implements Outbox {
     }
 
     /** A new frame of the DATA lane starts with the lazy messages, which keeps the order of all messages. */
-    private OpenFrame openFrame(String nodeName, Lane lane) {
-        OpenFrame frame = getFrames(lane).get(nodeName);
+    private WireWriter openFrame(String nodeName, Lane lane) {
+        WireWriter frame = getFrames(lane).get(nodeName);
         if (frame == null) {
-            frame = new OpenFrame();
-            localPressure.get().writeTo(frame.payload);
+            frame = new WireWriter();
+            localPressure.get().writeTo(frame);
             getFrames(lane).put(nodeName, frame);
             LazyMessages waiting = lane == Lane.DATA ? lazyMessages.remove(nodeName) : null;
             if (waiting != null) {
                 for (ShardMessage message : waiting.messages()) {
-                    frame.addMessage(message);
+                    message.writeTo(frame);
                 }
             }
         }
@@ -126,14 +114,14 @@ final class CoalescingOutbox implements Outbox {
     }
 
     private void flushLane(Lane lane) {
-        Map<String, OpenFrame> frames = getFrames(lane);
+        Map<String, WireWriter> frames = getFrames(lane);
         if (!frames.isEmpty()) {
-            frames.forEach((nodeName, frame) -> sender.sendFrame(nodeName, lane, frame.payload, frame.isReply));
+            frames.forEach((nodeName, frame) -> sender.sendFrame(nodeName, lane, frame));
             frames.clear();
         }
     }
 
-    private Map<String, OpenFrame> getFrames(Lane lane) {
+    private Map<String, WireWriter> getFrames(Lane lane) {
         return lane == Lane.RECOVERY ? recoveryFrames : dataFrames;
     }
 }

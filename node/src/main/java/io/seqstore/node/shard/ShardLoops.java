@@ -61,12 +61,9 @@ public final class ShardLoops {
         }
     }
 
-    private void sendFrame(String nodeName, Lane lane, WireWriter frame, boolean isReply) {
-        if (isReply) {
-            peers.sendReply(nodeName, lane, MessageTypes.REPLICATION, frame);
-        } else {
-            peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame);
-        }
+    /** Replicas answer on their own connections, so a copy stays in sync only if its node can also send writes to the primary's. */
+    private void sendFrame(String nodeName, Lane lane, WireWriter frame) {
+        peers.sendMessage(nodeName, lane, MessageTypes.REPLICATION, frame);
     }
 
     private void dispatchFrame(InboundMessage frame) {

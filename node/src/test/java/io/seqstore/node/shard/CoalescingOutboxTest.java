@@ -8,7 +8,6 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.shard.health.NodePressure;
 import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ShardMessage;
-import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.transport.Lane;
 import java.util.ArrayList;
@@ -19,7 +18,6 @@ class CoalescingOutboxTest {
     private record Frame(String nodeName, List<ShardMessage> messages) {}
 
     private final List<Frame> frames = new ArrayList<>();
-    private final List<Boolean> replyFlags = new ArrayList<>();
     private long nowMillis;
     private final CoalescingOutbox outbox =
             new CoalescingOutbox(this::recordFrame, () -> NodePressure.NONE, () -> nowMillis);
@@ -54,18 +52,6 @@ class CoalescingOutboxTest {
         assertThat(frames).hasSize(2).endsWith(new Frame("b", List.of(createMessage(3))));
     }
 
-    @Test
-    void aFrameIsAReplyOnlyIfAllItsMessagesGoToPrimaries() {
-        ShardMessage reply = new ShardMessage(new ShardId(1, 0), 1, 1, 1, new ToPrimary.TermConfirmed(1));
-        outbox.sendMessage("a", reply);
-        outbox.flushFrames();
-        outbox.sendMessageLazily("a", createMessage(1));
-        outbox.sendMessage("a", reply);
-        outbox.flushFrames();
-
-        assertThat(replyFlags).containsExactly(true, false);
-    }
-
     private void runTick() {
         outbox.releaseDueMessages();
         outbox.flushFrames();
@@ -75,8 +61,7 @@ class CoalescingOutboxTest {
         return new ShardMessage(new ShardId(1, shardNumber), 1, 1, 1, new ToReplica.Checkpoint(7, 0));
     }
 
-    private void recordFrame(String nodeName, Lane lane, WireWriter frame, boolean isReply) {
-        replyFlags.add(isReply);
+    private void recordFrame(String nodeName, Lane lane, WireWriter frame) {
         assertThat(lane).isEqualTo(Lane.DATA);
         WireReader reader = new WireReader(frame.toByteArray());
         assertThat(NodePressure.readFrom(reader)).isEqualTo(NodePressure.NONE);

@@ -37,6 +37,10 @@ final class RemovalPolicy {
         } else if (health.getStallMillis() >= Timeouts.WRITE_MILLIS) {
             // Writes time out with this copy, and only its removal lets health and allocation see that.
             return new Cause("no progress for stallMillis=" + health.getStallMillis(), true);
+        } else if (health.isOverdue()
+                && hasImpairedLink(copy, peer)
+                && health.getSilenceMillis(copy.getNowMillis()) >= Timeouts.STALL_MILLIS) {
+            return new Cause("its link is broken", true);
         } else if (!node.isReachable()) {
             // The controller's verdict alone can come from load, or from a partition that does not affect this shard.
             return new Cause(

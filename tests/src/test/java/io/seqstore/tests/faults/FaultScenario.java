@@ -328,6 +328,13 @@ final class FaultScenario implements AutoCloseable {
         }
     }
 
+    void blockConnections(String source, String... destinations) throws IOException {
+        logStep("block the connections of " + source + " to " + List.of(destinations));
+        for (String destination : destinations) {
+            network.blockConnections(source, destination);
+        }
+    }
+
     void blockBothWays(String name, String... peers) throws IOException {
         logStep("block " + name + " <-> " + List.of(peers));
         for (String peer : peers) {

@@ -24,6 +24,30 @@ class ImpairedLinkIT {
         }
     }
 
+    /** The connections of the other direction work, as behind a stateful firewall. */
+    @Test
+    void nodeThatOnlyOpensOrOnlyAcceptsConnectionsLeavesEveryInSyncSet() throws Exception {
+        try (FaultScenario scenario =
+                FaultScenario.start(TestCluster.builder(4).withDedicatedControllers(), new WorkloadOptions())) {
+            String brokenNode = scenario.findPrimaryNode();
+            String[] peers = scenario.getDataNodesExcept(brokenNode);
+            for (String peer : peers) {
+                scenario.blockConnections(peer, brokenNode);
+            }
+            scenario.waitUntilOutOfSync(brokenNode, peers[0]);
+            scenario.waitForWrites();
+            scenario.recoverCluster();
+
+            scenario.blockConnections(brokenNode, peers);
+            scenario.waitUntilOutOfSync(brokenNode, peers[0]);
+            scenario.stopNode(peers[1]);
+            scenario.launchNodes(peers[1]);
+            scenario.waitForWrites();
+            scenario.recoverCluster();
+            scenario.checkPromises();
+        }
+    }
+
     @Test
     void nodeWithBrokenPeerLinksGetsNoNewCopies() throws Exception {
         try (FaultScenario scenario =

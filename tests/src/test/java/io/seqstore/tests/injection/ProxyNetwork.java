@@ -29,6 +29,7 @@ public final class ProxyNetwork implements Closeable {
     private record Direction(String source, String destination) {}
 
     private final Set<Direction> blockedDirections = ConcurrentHashMap.newKeySet();
+    private final Set<Direction> blockedConnections = ConcurrentHashMap.newKeySet();
     private final Set<String> refusedNames = ConcurrentHashMap.newKeySet();
     private final Map<Direction, Long> delayMillisByDirection = new ConcurrentHashMap<>();
     private final Map<Socket, Direction> directionsBySocket = new ConcurrentHashMap<>();
@@ -58,6 +59,11 @@ public final class ProxyNetwork implements Closeable {
         blockedDirections.add(new Direction(source, destination));
     }
 
+    /** Blocks both directions of the connections that {@code source} opens, as a stateful firewall does. Those of {@code destination} work. */
+    public void blockConnections(String source, String destination) {
+        blockedConnections.add(new Direction(source, destination));
+    }
+
     /** Holds the bytes of one direction for {@code delayMillis} after the first arrives, then forwards them together. */
     public void delayOneWay(String source, String destination, long delayMillis) {
         delayMillisByDirection.put(new Direction(source, destination), delayMillis);
@@ -73,6 +79,7 @@ public final class ProxyNetwork implements Closeable {
         refusedNames.clear();
         delayMillisByDirection.clear();
         blockedDirections.clear();
+        blockedConnections.clear();
     }
 
     /** Closes both ends of each connection of the node, and discards the bytes that a blocked direction holds. */
@@ -103,29 +110,29 @@ public final class ProxyNetwork implements Closeable {
         try (accepted;
                 Socket upstream = new Socket()) {
             // The TCP handshake needs both directions.
-            waitUntilUnblocked(direction);
-            waitUntilUnblocked(reverse);
+            waitUntilUnblocked(direction, direction);
+            waitUntilUnblocked(direction, reverse);
             upstream.connect(new InetSocketAddress(LocalNode.HOST, port));
             directionsBySocket.putAll(Map.of(accepted, direction, upstream, reverse));
             if (refusedNames.contains(direction.source) || refusedNames.contains(direction.destination)) {
                 return null;
             }
-            threads.submit(() -> forwardBytes(reverse, upstream, accepted));
-            forwardBytes(direction, accepted, upstream);
-            waitUntilUnblocked(reverse);
+            threads.submit(() -> forwardBytes(direction, reverse, upstream, accepted));
+            forwardBytes(direction, direction, accepted, upstream);
+            waitUntilUnblocked(direction, reverse);
             return null;
         } finally {
             directionsBySocket.keySet().removeIf(Socket::isClosed);
         }
     }
 
-    private Void forwardBytes(Direction direction, Socket input, Socket output)
+    private Void forwardBytes(Direction connection, Direction direction, Socket input, Socket output)
             throws IOException, InterruptedException {
         byte[] buffer = new byte[32 << 10];
         try {
             output.setTcpNoDelay(true);
             for (int length; (length = input.getInputStream().read(buffer)) >= 0; ) {
-                waitUntilUnblocked(direction);
+                waitUntilUnblocked(connection, direction);
                 long delayMillis = delayMillisByDirection.getOrDefault(direction, 0L);
                 TimeUnit.MILLISECONDS.sleep(delayMillis);
                 output.getOutputStream().write(buffer, 0, length);
@@ -139,13 +146,14 @@ public final class ProxyNetwork implements Closeable {
             // A reset is forwarded like a close.
         }
         try (output) {
-            waitUntilUnblocked(direction);
+            waitUntilUnblocked(connection, direction);
         }
         return null;
     }
 
-    private void waitUntilUnblocked(Direction direction) throws InterruptedException {
-        while (blockedDirections.contains(direction)) {
+    /** {@code connection} is the direction in which the connection was opened. */
+    private void waitUntilUnblocked(Direction connection, Direction direction) throws InterruptedException {
+        while (blockedDirections.contains(direction) || blockedConnections.contains(connection)) {
             Thread.sleep(10);
         }
     }

@@ -124,8 +124,11 @@ public final class ControllerClient implements AutoCloseable {
         subscription.getDivergence().thenAccept(failure -> eviction.complete(StoreException.from(failure)));
         network.registerHandler(
                 MessageTypes.PING,
-                (_, _) -> CompletableFuture.completedFuture(
-                        new WireWriter().writeVarLong(incarnation).writeString(leaderRequests.getLeadershipId())));
+                // The response is padded like the request, which tests large packets in both directions.
+                (_, padding) -> CompletableFuture.completedFuture(new WireWriter()
+                        .writeVarLong(incarnation)
+                        .writeString(leaderRequests.getLeadershipId())
+                        .writeRawBytes(new byte[padding.getRemainingBytes()], 0, padding.getRemainingBytes())));
         network.registerHandler(
                 MessageTypes.READ_WITNESS,
                 (_, _) -> CompletableFuture.supplyAsync(

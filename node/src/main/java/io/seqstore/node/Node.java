@@ -78,6 +78,7 @@ public final class Node implements AutoCloseable {
     private final PrometheusRegistry metricsRegistry = new PrometheusRegistry();
     private final CompletableFuture<Throwable> fatalFailure = new CompletableFuture<>();
     private final Transport transport;
+    private final Peers peers;
     private final ControllerClient controller;
     private final ShardRuntime shards;
 
@@ -114,7 +115,7 @@ public final class Node implements AutoCloseable {
         controller.getEviction().thenAccept(fatalFailure::complete);
         controller.addListener((metadata, _) -> levelTracker.observeMetadata(metadata));
 
-        Peers peers = new Peers(getName(), transport, controller::getMetadata);
+        peers = new Peers(getName(), transport, controller::getMetadata);
         resources.push(new SilenceMonitor(peers));
         shards = new ShardRuntime(settings, peers, controller, levelFile::getRecordedLevel);
         resources.push(shards);
@@ -245,6 +246,10 @@ public final class Node implements AutoCloseable {
 
     public String getName() {
         return settings.get(NodeSettings.NODE_NAME);
+    }
+
+    public Peers getPeers() {
+        return peers;
     }
 
     public Transport getTransport() {

@@ -60,7 +60,7 @@ class CatalogTest {
         cluster = new InProcessCluster(directory, Map.of());
         node = cluster.getNodes().getFirst();
         catalog = new Catalog(
-                node.getSettings().withValue("cluster.controllers", ""), node.getController(), node.getTransport());
+                node.getSettings().withValue("cluster.controllers", ""), node.getController(), node.getPeers());
         for (Node peer : cluster.getNodes().subList(1, 3)) {
             peer.getTransport().registerHandler(MessageTypes.WAIT_FOR_VERSION, message -> {
                 ClusterMetadata metadata = node.getMetadata();

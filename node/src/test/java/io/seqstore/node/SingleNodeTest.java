@@ -31,10 +31,10 @@ class SingleNodeTest {
                     .hasSize(2);
 
             var joinedCatalog =
-                    new Catalog(joinedNode.getSettings(), joinedNode.getController(), joinedNode.getTransport());
+                    new Catalog(joinedNode.getSettings(), joinedNode.getController(), joinedNode.getPeers());
             assertThatThrownBy(joinedCatalog::getDefaultSettings, "a starting node does not answer yet")
                     .hasMessageContaining("[first]");
-            var catalog = new Catalog(node.getSettings(), node.getController(), node.getTransport());
+            var catalog = new Catalog(node.getSettings(), node.getController(), node.getPeers());
 
             assertThat(catalog.getDefaultSettings()).containsEntry("index.number_of_replicas", "0");
             assertThat(joinedCatalog.getDefaultSettings()).isEqualTo(catalog.getDefaultSettings());

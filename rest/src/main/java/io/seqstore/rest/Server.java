@@ -102,7 +102,7 @@ public final class Server implements AutoCloseable {
         bulkWarmup = new BulkWarmup(node);
         Settings settings = node.getSettings();
         int processorCount = settings.get(NodeSettings.NODE_PROCESSORS);
-        Catalog catalog = new Catalog(settings, node.getController(), node.getTransport());
+        Catalog catalog = new Catalog(settings, node.getController(), node.getPeers());
         RolloverService rollover = new RolloverService(catalog, node.getAdminService());
         Revocations revocations = new Revocations(node, catalog.getMetadataAccess(), security.isEnabled());
         node.getStorage().setEarliestClock(catalog.getMetadataAccess()::sampleEarliestClockMillis);

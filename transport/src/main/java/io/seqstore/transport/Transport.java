@@ -188,9 +188,13 @@ public final class Transport implements AutoCloseable {
 
     /** Returns whether {@code destination} has answered on any open connection of this node since the {@link System#nanoTime} {@code nanos}. */
     public boolean hasAnsweredSince(NodeAddress destination, long nanos) {
-        return Stream.of(Lane.values())
-                .map(lane -> connections.get(new Route(destination, lane)))
-                .anyMatch(connection -> connection != null && connection.hasReadSince(nanos));
+        return Stream.of(Lane.values()).anyMatch(lane -> hasAnsweredSince(destination, lane, nanos));
+    }
+
+    /** The same for the open connection of one lane. */
+    public boolean hasAnsweredSince(NodeAddress destination, Lane lane, long nanos) {
+        OutboundConnection connection = connections.get(new Route(destination, lane));
+        return connection != null && connection.hasReadSince(nanos);
     }
 
     /** Fails the pending requests of one connection, which stays open. Those that were queued may still be delivered. */

@@ -20,7 +20,7 @@ import io.seqstore.node.catalog.template.Templates;
 import io.seqstore.node.catalog.transaction.ClockSample;
 import io.seqstore.node.catalog.transaction.CommitGuard;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
-import io.seqstore.transport.Transport;
+import io.seqstore.node.peer.Peers;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -67,8 +67,8 @@ public final class Catalog {
         }
     }
 
-    public Catalog(Settings settings, ControllerClient controller, Transport transport) {
-        metadataAccess = new MetadataAccess(settings.get(NodeSettings.CLUSTER_CONTROLLERS), controller, transport);
+    public Catalog(Settings settings, ControllerClient controller, Peers peers) {
+        metadataAccess = new MetadataAccess(settings.get(NodeSettings.CLUSTER_CONTROLLERS), controller, peers);
         aliasMoves = new AliasMoves(metadataAccess);
         deletionFence = new DeletionFence(metadataAccess);
         controller.addListener(resolutionCache::observeMetadata);

@@ -89,6 +89,16 @@ public final class Peers {
         return RequestRelay.unwrapResponse(sendDirectRequest(relayNode, lane, MessageTypes.RELAY, relayed, timeout));
     }
 
+    /** As {@link #sendRequest}. If the request fails on a direct link that has been found broken meanwhile, it is sent again through the relay. */
+    public CompletableFuture<WireReader> sendIdempotentRequest(
+            String nodeName, Lane lane, int messageType, Supplier<WireWriter> encoder, Duration timeout) {
+        boolean wasDirect = findRelay(nodeName, lane) == null;
+        return sendRequest(nodeName, lane, messageType, encoder.get(), timeout)
+                .exceptionallyCompose(failure -> wasDirect && findRelay(nodeName, lane) != null
+                        ? sendRequest(nodeName, lane, messageType, encoder.get(), timeout)
+                        : CompletableFuture.failedFuture(failure));
+    }
+
     /** See {@link Transport#requestWithLowPriority}. */
     public CompletableFuture<WireReader> sendRequestWithLowPriority(
             String nodeName,

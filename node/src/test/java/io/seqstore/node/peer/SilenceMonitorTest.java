@@ -21,6 +21,7 @@ import io.seqstore.transport.TransportException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -109,6 +110,32 @@ class SilenceMonitorTest {
     }
 
     @Test
+    void requestsGoThroughARelayWhileTheLinkDropsLargePackets() throws InterruptedException {
+        cutOffNodes.add("coordinator");
+        Thread.startVirtualThread(this::forwardConnections);
+        sendWrite("small").join();
+        assertThat(deliveries.take()).isEqualTo("small from coordinator");
+        String text = "x".repeat(5_000);
+
+        assertThat(awaitFailure(sendWrite(text))).hasMessageContaining("link to that node is broken");
+        assertThat(sendWrite(text).join().readString()).isEqualTo(text);
+
+        cutOffNodes.clear();
+        waitUntil(() -> !coordinator.isSilent("primary"));
+    }
+
+    @Test
+    void idempotentRequestThatFindsTheLinkBrokenIsRepeatedThroughTheRelay() {
+        cutOffNodes.addAll(List.of("coordinator", "first"));
+
+        coordinator
+                .sendIdempotentRequest("primary", Lane.SEARCH, MessageTypes.WRITE, () -> encodeText("query"), TIMEOUT)
+                .join();
+
+        assertThat(deliveries).containsExactly("query from second");
+    }
+
+    @Test
     void slowPeerIsNotSilentAndGetsItsRequestOnce() throws InterruptedException {
         responsePermit = new CompletableFuture<>();
         CompletableFuture<WireReader> response = sendWrite("slow");
@@ -166,6 +193,35 @@ class SilenceMonitorTest {
         accepted.join();
         sendWrite("later").join();
         assertThat(deliveries).containsExactly("accepted from first", "later from first");
+    }
+
+    /** Makes the silent socket a proxy of the primary. A connection stalls for good at its first large chunk, as TCP does at a lost segment. */
+    private void forwardConnections() {
+        try {
+            while (true) {
+                Socket client = silentSocket.accept();
+                Socket server = new Socket(
+                        InetAddress.getLoopbackAddress(),
+                        transports.get("primary").getLocalEndpoint().port());
+                Thread.startVirtualThread(() -> forwardSmallChunks(client, server));
+                Thread.startVirtualThread(() -> forwardSmallChunks(server, client));
+            }
+        } catch (IOException _) {
+            // The test has closed the socket.
+        }
+    }
+
+    private static void forwardSmallChunks(Socket input, Socket output) {
+        try (output) {
+            byte[] buffer = new byte[1 << 16];
+            boolean stalled = false;
+            for (int length; (length = input.getInputStream().read(buffer)) >= 0; ) {
+                stalled |= length > 1_500;
+                output.getOutputStream().write(buffer, 0, stalled ? 0 : length);
+            }
+        } catch (IOException _) {
+            // A reset ends the connection like a close.
+        }
     }
 
     private CompletableFuture<WireReader> sendWrite(String text) {

@@ -71,12 +71,12 @@ public final class NodeStatistics {
         Map<String, ObjectNode> statistics = new TreeMap<>();
         for (Map.Entry<String, String> response : Futures.collectSuccesses(
                         nodes,
-                        peer -> node.getTransport()
-                                .request(
-                                        peer.getAddress(),
+                        peer -> node.getPeers()
+                                .sendIdempotentRequest(
+                                        peer.name(),
                                         Lane.SEARCH,
                                         MessageTypes.NODE_STATISTICS,
-                                        new WireWriter(),
+                                        WireWriter::new,
                                         REQUEST_TIMEOUT)
                                 .thenApply(reader -> Map.entry(peer.name(), reader.readString())))
                 .join()) {

@@ -212,8 +212,8 @@ public final class TaskEndpoints {
                 request.getAuthorizer().createConditions(node.getMetadata()));
         Duration timeout = request.getDurationParameter(
                 "timeout", query.awaitsCompletion ? DEFAULT_COMPLETION_TIMEOUT : DEFAULT_TIMEOUT);
-        return node.getTransport()
-                .request(member.getAddress(), Lane.SEARCH, MessageTypes.TASKS, query.encode(), timeout);
+        return node.getPeers()
+                .sendIdempotentRequest(member.name(), Lane.SEARCH, MessageTypes.TASKS, query::encode, timeout);
     }
 
     private static ObjectNode readTasks(RestRequest request, CompletableFuture<WireReader> response)

@@ -177,9 +177,9 @@ record AsyncSearchEndpoints(Node node, BackgroundTasks tasks, RestHandler.Blocki
                 .writeVarLong(waitMillis)
                 .writeVarLong(parseKeepAlive(request, Duration.ZERO).toMillis());
         request.getAuthorizer().createConditions(node.getMetadata()).writeTo(message);
-        WireReader response = node.getTransport()
-                .request(
-                        member.getAddress(),
+        WireReader response = node.getPeers()
+                .sendRequest(
+                        member.name(),
                         Lane.SEARCH,
                         MessageTypes.ASYNC_SEARCH,
                         message,

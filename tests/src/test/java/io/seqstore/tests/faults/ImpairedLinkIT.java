@@ -49,6 +49,35 @@ class ImpairedLinkIT {
     }
 
     @Test
+    void metadataChangesCrossABrokenLinkThroughTheRelay() throws Exception {
+        try (FaultScenario scenario = FaultScenario.startWithDedicatedControllers()) {
+            scenario.stopWorkload();
+            String[] nodes = scenario.getDataNodesExcept();
+            JsonClient client = scenario.cluster.getClient(nodes[0]);
+            client.put("/relayed", Map.of("settings", Map.of("number_of_shards", 3, "number_of_replicas", 0)))
+                    .requireSuccess();
+            scenario.cluster.waitForGreen();
+            scenario.blockBothWays(nodes[0], nodes[1]);
+            waitUntil("the node has a relay", () -> {
+                client.get("/relayed/_count");
+                return client.get("/_nodes/stats")
+                        .requireSuccess()
+                        .path("nodes")
+                        .toString()
+                        .contains(nodes[1]);
+            });
+
+            client.put("/relayed/_mapping", Map.of("properties", Map.of("level", Map.of("type", "keyword"))))
+                    .requireSuccess();
+            assertThat(client.put("/relayed/_block/write", null)
+                            .requireSuccess()
+                            .path("acknowledged")
+                            .asBoolean())
+                    .isTrue();
+        }
+    }
+
+    @Test
     void nodeWithBrokenPeerLinksGetsNoNewCopies() throws Exception {
         try (FaultScenario scenario =
                 FaultScenario.start(TestCluster.builder(4).withDedicatedControllers(), new WorkloadOptions())) {

@@ -10,10 +10,10 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.ControllerClient;
 import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.peer.Peers;
 import io.seqstore.replication.primary.PrimaryConfirmation;
 import io.seqstore.transport.Lane;
 import io.seqstore.transport.MessageTypes;
-import io.seqstore.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,7 +41,7 @@ public final class MetadataAccess {
 
     private final List<NodeAddress> configuredControllers;
     private final ControllerClient controller;
-    private final Transport transport;
+    private final Peers peerMessenger;
     private final UUID processId = UUID.randomUUID();
 
     // Concurrent transactions share these requests to all peers. Guarded by this.
@@ -51,11 +51,11 @@ public final class MetadataAccess {
 
     private record PeerState(String nodeName, long wallClockMillis, boolean isUnconfigured) {}
 
-    public MetadataAccess(List<NodeAddress> configuredControllers, ControllerClient controller, Transport transport) {
+    public MetadataAccess(List<NodeAddress> configuredControllers, ControllerClient controller, Peers peerMessenger) {
         this.configuredControllers = configuredControllers;
         this.controller = controller;
-        this.transport = transport;
-        transport.registerHandler(MessageTypes.WAIT_FOR_VERSION, message -> {
+        this.peerMessenger = peerMessenger;
+        peerMessenger.getTransport().registerHandler(MessageTypes.WAIT_FOR_VERSION, message -> {
             long version = message.getPayload().readVarLong();
             message.respondWhenComplete(controller
                     .waitForMetadata(metadata -> metadata.getVersion() >= version, PEER_TIMEOUT)
@@ -232,7 +232,8 @@ public final class MetadataAccess {
     private List<NodeMetadata> listPeers(Predicate<NodeMetadata> filter) {
         return getMetadata().getNodes().stream()
                 .filter(filter)
-                .filter(node -> !node.getAddress().equals(transport.getLocalAddress()))
+                .filter(node ->
+                        !node.getAddress().equals(peerMessenger.getTransport().getLocalAddress()))
                 .toList();
     }
 
@@ -250,12 +251,12 @@ public final class MetadataAccess {
             List<NodeMetadata> peers, long minimumVersion, Duration timeout) {
         return Futures.collectSuccesses(
                 peers,
-                peer -> transport
-                        .request(
-                                peer.getAddress(),
+                peer -> peerMessenger
+                        .sendIdempotentRequest(
+                                peer.name(),
                                 Lane.SEARCH,
                                 MessageTypes.WAIT_FOR_VERSION,
-                                new WireWriter().writeVarLong(minimumVersion),
+                                () -> new WireWriter().writeVarLong(minimumVersion),
                                 timeout)
                         .thenApply(reader -> {
                             // The witnessed version, which only release 0.3.0 uses.

@@ -15,6 +15,8 @@ The leader refuses it if the node or the copy has changed, and repeats the check
 answers by detaching the old files. Without one, a corrupt copy stays, reports itself unusable, and the shard is red with all files in place.
 A new copy that holds nothing no longer counts as readable, so it needs `--empty` too.
 
+The first version also gave a new copy id to a copy that had failed on a disk error, and seed 6715 lost its intact files. `CopyStatus.recoverable` now tells the two apart, and such a target is refused.
+
 Journal 885 expected a flag in the shard's metadata. That would have waited for feature level 4. The fields appended to the command need no level, since an earlier leader skips them.
 
 ## Cost

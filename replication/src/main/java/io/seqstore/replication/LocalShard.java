@@ -143,8 +143,8 @@ final class LocalShard implements CopyExecutor {
     @Nullable
     CopyStatus getStatus() {
         return switch (state) {
-            case Open open -> open.copy().getStatus(null);
-            case Failed failed -> failed.copy().getStatus(failed.reason());
+            case Open open -> open.copy().getStatus(null, false);
+            case Failed failed -> failed.copy().getStatus(failed.reason(), !failed.corrupt());
             default -> null;
         };
     }

@@ -150,7 +150,7 @@ final class OpenCopy {
         context.getReads().failAllReads(reason);
     }
 
-    CopyStatus getStatus(@Nullable String failure) {
+    CopyStatus getStatus(@Nullable String failure, boolean recoverable) {
         int gapCount = log.getDurableSlots().getRangeCount() - (log.getLocalCheckpoint() < 0 ? 0 : 1);
         return new CopyStatus(
                 context.getShardId(),
@@ -167,7 +167,8 @@ final class OpenCopy {
                 context.getRecovery().getStatus(),
                 failure,
                 log.getVoidedSlots(),
-                log.getHeldSlots());
+                log.getHeldSlots(),
+                recoverable);
     }
 
     /** A successor would continue the same history, so only a forced promotion ends a conflict. */

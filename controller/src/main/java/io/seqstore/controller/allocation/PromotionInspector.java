@@ -58,7 +58,11 @@ public final class PromotionInspector {
      */
     public Command.PromoteStaleCopy createCommand(String nodeName, boolean empty, List<String> lostNodes) {
         CopyStatus target = statusesByNode.get(nodeName);
-        if (hasReadableCopy(nodeName) == empty) {
+        if (target != null && target.recoverable()) {
+            throw StoreException.ofIllegalArgument("the copy of " + metadata.describeShard(shard.shardId())
+                    + " on node [" + nodeName + "] has failed (" + target.failure()
+                    + "), but may be intact; restart that node, or choose another");
+        } else if (hasReadableCopy(nodeName) == empty) {
             throw StoreException.ofIllegalArgument("node [" + nodeName + "] has " + (empty ? "a" : "no")
                     + " readable copy of " + metadata.describeShard(shard.shardId())
                     + (target == null || target.failure() == null ? "" : " (" + target.failure() + ")")
@@ -93,7 +97,7 @@ public final class PromotionInspector {
             return false;
         } else if (other == null) {
             return isUnanswered(copy);
-        } else if (other.failure() != null || other.maxSeqNo() < 0) {
+        } else if ((other.failure() != null && !other.recoverable()) || other.maxSeqNo() < 0) {
             return false;
         } else if (target == null) {
             return true;

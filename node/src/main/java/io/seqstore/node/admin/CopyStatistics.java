@@ -50,7 +50,8 @@ public record CopyStatistics(
                 null,
                 null,
                 new RangeSet(),
-                new RangeSet());
+                new RangeSet(),
+                false);
         return new CopyStatistics(
                 nodeName,
                 status,

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param gapCount the number of missing ranges between the local checkpoint and the highest durable slot
  * @param voidedSlots the slots above the retention floor that the copy has voided since it was opened
  * @param heldSlots the operations above the global checkpoint; empty from release 0.3.0
+ * @param recoverable the copy has failed without being corrupt, so a restart may find it intact; false from the releases before 0.5.0
  */
 public record CopyStatus(
         ShardId shardId,
@@ -29,7 +30,8 @@ public record CopyStatus(
         @Nullable RecoveryStatus recovery,
         @Nullable String failure,
         RangeSet voidedSlots,
-        RangeSet heldSlots) {
+        RangeSet heldSlots,
+        boolean recoverable) {
     /** Returns the number of slots above {@code seqNo}, without the voids of promotions. */
     public long countOperationsAbove(long seqNo) {
         return seqNo >= maxSeqNo
@@ -59,7 +61,8 @@ public record CopyStatus(
                 reader.readBoolean() ? RecoveryStatus.readFrom(reader) : null,
                 reader.readOptionalString(),
                 reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet(),
-                reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet());
+                reader.hasRemaining() ? RangeSet.readFrom(reader) : new RangeSet(),
+                reader.hasRemaining() && reader.readBoolean());
     }
 
     public void writeTo(WireWriter writer) {
@@ -78,5 +81,6 @@ public record CopyStatus(
         writer.writeOptionalString(failure);
         voidedSlots.writeTo(writer);
         heldSlots.writeTo(writer);
+        writer.writeBoolean(recoverable);
     }
 }

@@ -141,7 +141,8 @@ public final class SimulatedCluster {
 
     /** Acts as an operator who gives up every other copy, and asks for an empty shard unless the node can read its own. The command may fail. */
     public OptionalLong forcePromotion(ShardId shardId, String nodeName) {
-        if (controller.getMetadata().findNode(nodeName) == null) {
+        CopyStatus status = findStatus(nodeName, shardId);
+        if (controller.getMetadata().findNode(nodeName) == null || (status != null && status.recoverable())) {
             return OptionalLong.empty();
         }
         PromotionInspector inspector = inspectCopies(shardId);

@@ -57,6 +57,19 @@ class ForcedPromotionScenarioTest extends Scenario {
     }
 
     @Test
+    void copyThatFailedWithoutCorruptionIsNotDiscarded() {
+        writeDocument();
+        replicaA.failFileOperation(0);
+        writeDocument();
+        assertThat(getStatus(replicaA).failure()).isNotNull();
+        List.of(primary, replicaB).forEach(SimulatedNode::cutPower);
+        waitUntilAbsent(primary, replicaB);
+
+        assertThatThrownBy(() -> cluster.inspectCopies(shardId).createCommand(replicaA.getName(), true, List.of()))
+                .hasMessageContaining("may be intact");
+    }
+
+    @Test
     void staleCopyDoesNotOverwriteARunningOneThatHoldsMore() {
         writeDocument();
         stopAndAwaitRemoval(replicaA);

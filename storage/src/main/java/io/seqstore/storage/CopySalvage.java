@@ -9,6 +9,7 @@ import io.seqstore.common.batch.SourceReader;
 import io.seqstore.common.batch.SourceScanner;
 import io.seqstore.replication.log.BatchTail;
 import io.seqstore.storage.idindex.IdRun;
+import io.seqstore.storage.idindex.IdRunInfo;
 import io.seqstore.storage.io.CopyDirectory;
 import io.seqstore.storage.io.Disk;
 import io.seqstore.storage.io.OpenFileCache;
@@ -25,9 +26,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Reads every intact operation of a corrupt or detached copy. It trusts only checksums, and changes no file of the copy. */
+/** Reads every intact operation of a corrupt or detached copy. It changes no file of the copy. */
 public final class CopySalvage {
     private final ShardId shardId;
     private final Consumer<HistoryOperation> operationConsumer;
@@ -125,20 +127,57 @@ public final class CopySalvage {
         }
         if (manifest == null) {
             for (HistorySegmentScanner scanner : HistorySegmentScanner.listAllFiles(directory)) {
-                scanner.scanBatches(nextSeqNo, (_, _) -> false, this::readBatch, sourceConsumer, damageListener);
+                scanner.scanBatches(
+                        nextSeqNo,
+                        this::acceptUnverifiedIds,
+                        (_, _) -> false,
+                        this::readBatch,
+                        sourceConsumer,
+                        damageListener);
             }
             return 0;
         }
+        List<IdRunInfo> runInfos =
+                manifest.files().runs().stream().map(IdRun::getInfo).toList();
+        var verifier = new BatchIdVerifier(directory, runInfos, manifest.files().unreplayableSeqNo());
         for (HistorySegment segment : manifest.files().segments()) {
-            var rebuilder = new BatchMetadataRebuilder(
-                    directory,
-                    segment.getInfo(),
-                    manifest.files().runs().stream().map(IdRun::getInfo).toList());
+            var rebuilder = new BatchMetadataRebuilder(directory, segment.getInfo(), runInfos);
             HistorySegmentScanner.of(directory, segment.getInfo())
                     .scanBatches(
-                            nextSeqNo, rebuilder::rebuildMetadata, this::readBatch, sourceConsumer, damageListener);
+                            nextSeqNo,
+                            batch -> verifyIds(verifier, batch),
+                            rebuilder::rebuildMetadata,
+                            this::readBatch,
+                            sourceConsumer,
+                            damageListener);
         }
         return manifest.walPosition();
+    }
+
+    private boolean verifyIds(BatchIdVerifier verifier, Batch repaired) {
+        try {
+            if (!verifier.matchesIdIndex(repaired)) {
+                return false;
+            }
+            if (IntStream.range(0, repaired.getOperationCount())
+                    .anyMatch(index -> repaired.getRouting(index) != null)) {
+                reportUnverifiedKeys("routing values", repaired);
+            }
+            return true;
+        } catch (IOException | CorruptDataException | InternalError e) { // A mapped read fails with InternalError.
+            return acceptUnverifiedIds(repaired);
+        }
+    }
+
+    private boolean acceptUnverifiedIds(Batch repaired) {
+        reportUnverifiedKeys("ids", repaired);
+        return true;
+    }
+
+    /** Only the structure of the metadata confirms the repair of keys that no other file holds. */
+    private void reportUnverifiedKeys(String keyKind, Batch repaired) {
+        damageListener.accept("review the " + keyKind + " from _seq_no=" + repaired.getFirstSeqNo() + " to _seq_no="
+                + repaired.getLastSeqNo() + ": no other file confirms their repair");
     }
 
     private void readLog(Disk disk, Path path, long flushedPosition, long lastPosition) {
@@ -209,7 +248,7 @@ public final class CopySalvage {
         byte[] content = Arrays.copyOfRange(record.buffer(), record.offset(), record.offset() + record.length());
         Runnable reportRepair = () -> damageListener.accept("repaired one byte: " + reason);
         if (BatchRepair.decodeBatch(content, 0) == null
-                && BatchRepair.repairMetadata(content, 0, content.length) >= 0) {
+                && BatchRepair.repairMetadata(content, 0, content.length, this::acceptUnverifiedIds) >= 0) {
             reportRepair.run();
         }
         Batch batch = BatchRepair.decodeBatch(content, 0);

@@ -26,6 +26,7 @@ import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntUnaryOperator;
@@ -215,14 +216,25 @@ class CopySalvageTest {
     void damageInALogRecordLosesAtMostItsBlock() throws IOException {
         test.storage.context.wal.sealFile();
         int earlierFileCount = test.findFiles(".wal").size();
-        test.writeDocuments(40_000, "first", "second", "third");
+        // Each source takes one block of about 40,000 bytes.
+        WriteRequest.Builder request = new WriteRequest.Builder();
+        for (int index = 0; index < 3; index++) {
+            byte[] value = new byte[40_000];
+            test.random.nextBytes(value);
+            request.addItem(
+                    WriteItem.GENERATED, ("{\"value\":\"" + HexFormat.of().formatHex(value) + "\"}").getBytes(UTF_8));
+        }
+        Batch batch = BatchBuilder.stampGenerated(
+                request.build(RequestId.generate(0, test.random, 0, 1)), 1, test.model.maxSeqNo + 1, 1);
+        test.copy.appendBatch(batch);
+        test.storage.commitLog();
         Path path = test.findFiles(".wal").stream().sorted().toList().get(earlierFileCount);
         test.disk.corruptByte(path, 60_000);
         assertThat(salvageOperations().size()).isEqualTo(expectedOperations.size() + 3);
         test.disk.corruptByte(path, 60_001);
 
         assertThat(salvageOperations().size()).isEqualTo(expectedOperations.size() + 2);
-        assertThat(damageReports).singleElement().asString().startsWith("lost _id=second");
+        assertThat(damageReports).singleElement().asString().startsWith("lost _id=" + batch.getId(1));
     }
 
     @Test

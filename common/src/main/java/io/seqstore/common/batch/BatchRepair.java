@@ -5,90 +5,114 @@ import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.ColumnBlock.ChecksummedRange;
 import io.seqstore.common.wire.LittleEndian;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Corrects one damaged byte of a batch's metadata or of a block, in place, by locating it from the CRC32C. Other damage of n bytes matches
- * by chance with a probability of n / 2^24, so a repair must also decode. It is for a salvage, which has no replica to ask.
+ * Corrects one damaged byte of a batch's metadata or of a block, in place. It is for a salvage, which has no replica to ask.
+ *
+ * <p>The CRC32C only proposes candidates: other damage of n bytes has one with a probability of n / 2^24, and that candidate passes every
+ * CRC32C of an enclosing range too. A correction is applied if it is the only one that independent evidence confirms.
  */
 public final class BatchRepair {
     private static final int REFLECTED_POLYNOMIAL = 0x82F63B78;
 
-    /** Covers the metadata of a sealed batch with client ids, and keeps the chance of a wrong match below 3%. */
+    /** Covers the metadata of a sealed batch with client ids, and keeps the chance of a wrong candidate below 3%. */
     private static final int MAX_REPAIRED_BYTES = 384 << 10;
+
+    private record Correction(int position, int mask) {
+        void toggleBits(byte[] content) {
+            content[position] ^= (byte) mask;
+        }
+    }
 
     private BatchRepair() {}
 
-    /** Returns the offset of the byte that it corrected in the metadata of the batch in {@code [offset, endOffset)}, or -1. */
-    public static int repairMetadata(byte[] content, int offset, int endOffset) {
+    /**
+     * Returns the offset of the byte that it corrected in the metadata of the batch in {@code [offset, endOffset)}, or -1.
+     *
+     * @param idVerifier returns whether the ids of a candidate agree with the other records of them
+     */
+    public static int repairMetadata(byte[] content, int offset, int endOffset, Predicate<Batch> idVerifier) {
         if (endOffset - offset < Batch.PREFIX_BYTES) {
             return -1;
         }
+        List<Correction> candidates = new ArrayList<>();
         // A wrong length changes which bytes the checksum covers.
         for (int position = offset + Batch.METADATA_LENGTH_OFFSET; position < offset + Batch.PREFIX_BYTES; position++) {
             for (int mask = 1; mask <= 0xFF; mask++) {
-                content[position] ^= (byte) mask;
-                if (hasValidMetadata(content, offset, endOffset)) {
-                    return position;
-                }
-                content[position] ^= (byte) mask;
+                candidates.add(new Correction(position, mask));
             }
         }
         int metadataLength = Batch.peekMetadataLength(content, offset);
-        if (metadataLength < Batch.PREFIX_BYTES || metadataLength > endOffset - offset) {
-            return -1;
-        }
-        int start = offset + Batch.FORMAT_VERSION_OFFSET;
-        int length = metadataLength - Batch.FORMAT_VERSION_OFFSET;
-        int syndrome = Checksums.computeCrc32c(content, start, length) ^ LittleEndian.getInt(content, offset);
-        BooleanSupplier isValid = () -> hasValidMetadata(content, offset, endOffset);
-        for (int index = 0; index < Integer.BYTES; index++) {
-            // The damaged byte is in the checksum itself.
-            if ((syndrome & ~(0xFF << (index * Byte.SIZE))) == 0) {
-                return tryCorrection(content, offset + index, syndrome >>> (index * Byte.SIZE), isValid);
+        if (metadataLength >= Batch.PREFIX_BYTES && metadataLength <= endOffset - offset) {
+            int start = offset + Batch.FORMAT_VERSION_OFFSET;
+            int length = metadataLength - Batch.FORMAT_VERSION_OFFSET;
+            int syndrome = Checksums.computeCrc32c(content, start, length) ^ LittleEndian.getInt(content, offset);
+            candidates.addAll(findCorrections(start, length, syndrome));
+            for (int index = 0; index < Integer.BYTES; index++) {
+                // The damaged byte is in the checksum itself.
+                if (syndrome != 0 && (syndrome & ~(0xFF << (index * Byte.SIZE))) == 0) {
+                    candidates.add(new Correction(offset + index, syndrome >>> (index * Byte.SIZE)));
+                }
             }
         }
-        return correctByte(content, start, length, syndrome, isValid);
+        return applyConfirmedCorrection(content, candidates, () -> {
+            Batch batch = Batch.peekEncodedLength(content, offset) <= endOffset - offset
+                    ? decodeBatch(content, offset)
+                    : null;
+            return batch != null && RepairVerifier.hasConsistentMetadata(batch) && idVerifier.test(batch);
+        });
     }
 
     /** Reports the offset of each byte that it corrects. {@code batch} is the result of {@link #decodeBatch} for {@code offset}. */
     public static void repairBlocks(Batch batch, byte[] content, int offset, IntConsumer repairListener) {
         SourceBlocks sources = batch.getSources();
         for (int blockIndex = 0; sources.getFirstSourceIndex(blockIndex) < sources.getSourceCount(); blockIndex++) {
-            Block block = sources.getBlock(blockIndex);
-            int start = offset + block.offset();
-            if (block.columns() == null) {
-                int sourceIndex = sources.getFirstSourceIndex(blockIndex);
-                ChecksummedRange range = new ChecksummedRange(0, block.storedLength(), block.checksum());
-                repairRange(content, start, range, () -> isReadable(sources, sourceIndex), repairListener);
-            } else {
-                repairColumnBlock(block, block.columns(), content, start, repairListener);
-            }
+            repairBlock(sources, blockIndex, content, offset, repairListener);
         }
     }
 
-    private static void repairColumnBlock(
-            Block block, Block.Columns columns, byte[] content, int start, IntConsumer repairListener) {
+    private static void repairBlock(
+            SourceBlocks sources, int blockIndex, byte[] content, int batchOffset, IntConsumer repairListener) {
+        Block block = sources.getBlock(blockIndex);
+        int blockStart = batchOffset + block.offset();
+        Block.Columns columns = block.columns();
+        List<ChecksummedRange> ranges = List.of(new ChecksummedRange(0, block.storedLength(), block.checksum()));
+        if (columns != null) {
+            restoreHeader(columns, content, blockStart, repairListener);
+            List<ChecksummedRange> pages = listPages(block);
+            ranges = pages != null
+                    ? pages
+                    : List.of(new ChecksummedRange(
+                            ColumnBlock.HEADER_BYTES, columns.directoryLength(), columns.directoryChecksum()));
+        }
+        List<Correction> candidates = new ArrayList<>();
+        for (ChecksummedRange range : ranges) {
+            int start = blockStart + range.offset();
+            int syndrome = Checksums.computeCrc32c(content, start, range.length()) ^ range.checksum();
+            candidates.addAll(findCorrections(start, range.length(), syndrome));
+        }
+        int position =
+                applyConfirmedCorrection(content, candidates, () -> RepairVerifier.isIntactBlock(sources, blockIndex));
+        if (position >= 0) {
+            repairListener.accept(position);
+        }
+    }
+
+    /** The metadata holds every field of the header. */
+    private static void restoreHeader(Block.Columns columns, byte[] content, int start, IntConsumer repairListener) {
         byte[] header = ColumnBlock.createHeader(columns.directoryLength(), columns.directoryChecksum());
         for (int index = 0; index < header.length; index++) {
             if (content[start + index] != header[index]) {
                 content[start + index] = header[index];
                 repairListener.accept(start + index);
             }
-        }
-        ChecksummedRange directory =
-                new ChecksummedRange(ColumnBlock.HEADER_BYTES, columns.directoryLength(), columns.directoryChecksum());
-        repairRange(content, start, directory, () -> listPages(block) != null, repairListener);
-        // A page has no structure that could confirm its repair, so the checksum of the whole block does.
-        BooleanSupplier isIntact =
-                () -> Checksums.computeCrc32c(content, start, block.storedLength()) == block.checksum();
-        List<ChecksummedRange> pages = listPages(block);
-        if (pages != null) {
-            pages.forEach(page -> repairRange(content, start, page, isIntact, repairListener));
         }
     }
 
@@ -97,20 +121,6 @@ public final class BatchRepair {
             return block.openColumns(/* isCached= */ false).listPages();
         } catch (CorruptDataException | IndexOutOfBoundsException | NegativeArraySizeException e) {
             return null;
-        }
-    }
-
-    private static void repairRange(
-            byte[] content,
-            int blockStart,
-            ChecksummedRange range,
-            BooleanSupplier isValid,
-            IntConsumer repairListener) {
-        int start = blockStart + range.offset();
-        int syndrome = Checksums.computeCrc32c(content, start, range.length()) ^ range.checksum();
-        int position = correctByte(content, start, range.length(), syndrome, isValid);
-        if (position >= 0) {
-            repairListener.accept(position);
         }
     }
 
@@ -130,42 +140,39 @@ public final class BatchRepair {
         }
     }
 
-    /** Runs the CRC backward over {@code syndrome}, the XOR of both checksums, until only the error of one byte remains. */
-    private static int correctByte(byte[] content, int start, int length, int syndrome, BooleanSupplier isValid) {
+    /** Runs the CRC backward over {@code syndrome}, the XOR of both checksums, and returns each byte whose error alone explains it. */
+    private static List<Correction> findCorrections(int start, int length, int syndrome) {
         if (syndrome == 0 || length > MAX_REPAIRED_BYTES) {
-            return -1;
+            return List.of();
         }
+        List<Correction> corrections = new ArrayList<>();
         int register = syndrome;
         for (int position = start + length - 1; position >= start; position--) {
             for (int bit = 0; bit < Byte.SIZE; bit++) {
                 register = register < 0 ? ((register ^ REFLECTED_POLYNOMIAL) << 1) | 1 : register << 1;
             }
             if (register >>> Byte.SIZE == 0) {
-                return tryCorrection(content, position, register, isValid);
+                corrections.add(new Correction(position, register));
             }
         }
-        return -1;
+        return corrections;
     }
 
-    private static int tryCorrection(byte[] content, int position, int mask, BooleanSupplier isValid) {
-        content[position] ^= (byte) mask;
-        if (isValid.getAsBoolean()) {
-            return position;
+    /** Applies the only candidate with which {@code isConfirmed} holds, and returns its position. Otherwise returns -1. */
+    private static int applyConfirmedCorrection(
+            byte[] content, List<Correction> candidates, BooleanSupplier isConfirmed) {
+        List<Correction> confirmed = new ArrayList<>();
+        for (Correction candidate : candidates) {
+            candidate.toggleBits(content);
+            if (isConfirmed.getAsBoolean()) {
+                confirmed.add(candidate);
+            }
+            candidate.toggleBits(content);
         }
-        content[position] ^= (byte) mask;
-        return -1;
-    }
-
-    private static boolean hasValidMetadata(byte[] content, int offset, int endOffset) {
-        return Batch.peekEncodedLength(content, offset) <= endOffset - offset && decodeBatch(content, offset) != null;
-    }
-
-    private static boolean isReadable(SourceBlocks sources, int sourceIndex) {
-        try {
-            new SourceReader().seek(sources, sourceIndex);
-            return true;
-        } catch (CorruptDataException | IndexOutOfBoundsException e) {
-            return false;
+        if (confirmed.size() != 1) {
+            return -1;
         }
+        confirmed.getFirst().toggleBits(content);
+        return confirmed.getFirst().position;
     }
 }

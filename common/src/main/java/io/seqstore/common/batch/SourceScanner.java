@@ -20,6 +20,15 @@ public final class SourceScanner {
     private static final int ZSTD_MAGIC_NUMBER = 0xFD2FB528;
     private static final int MAX_PAYLOAD_BYTES = 128 << 20;
 
+    /** The payload of a row block in {@code [startOffset, endOffset)}, with its non-empty sources. */
+    private record Payload(int startOffset, int endOffset, List<byte[]> sources) {}
+
+    @FunctionalInterface
+    private interface RowBlockConsumer {
+        /** The block is stored in {@code [startOffset, endOffset)} of the scanned content. */
+        void acceptBlock(Payload payload, int startOffset, int endOffset);
+    }
+
     private SourceScanner() {}
 
     /** Passes the non-empty sources of the blocks within {@code [startOffset, endOffset)}, in order. */
@@ -28,7 +37,7 @@ public final class SourceScanner {
                 content,
                 startOffset,
                 endOffset,
-                consumer,
+                (payload, _, _) -> payload.sources.forEach(consumer),
                 (columns, _) -> assembleSources(columns, source -> {
                     if (source.length > 0) {
                         consumer.accept(source);
@@ -36,14 +45,17 @@ public final class SourceScanner {
                 }));
     }
 
-    /** Returns the blocks within {@code [startOffset, endOffset)}: column blocks as they are, and rows compressed again. */
+    /** Returns the blocks within {@code [startOffset, endOffset)} as they are stored. The count of a row block omits deletes. */
     public static SourceBlocks recoverBlocks(byte[] content, int startOffset, int endOffset) {
         SourceBlocks.Builder blocks = new SourceBlocks.Builder();
         scanBlocks(
                 content,
                 startOffset,
                 endOffset,
-                source -> blocks.addSource(source, 0, source.length),
+                (payload, start, end) -> blocks.addBlock(Block.ofRows(
+                        payload.sources.size(),
+                        payload.endOffset - payload.startOffset,
+                        Arrays.copyOfRange(content, start, end))),
                 (columns, offset) -> {
                     SourceDigest digest = new SourceDigest();
                     int sourceBytes = assembleSources(columns, source -> digest.addSource(source, 0, source.length));
@@ -57,7 +69,7 @@ public final class SourceScanner {
             byte[] content,
             int startOffset,
             int endOffset,
-            Consumer<byte[]> rowConsumer,
+            RowBlockConsumer rowConsumer,
             ObjIntConsumer<ColumnBlock> columnConsumer) {
         int gapOffset = startOffset;
         for (int offset = startOffset; offset + ColumnBlock.HEADER_BYTES <= endOffset; offset++) {
@@ -108,7 +120,7 @@ public final class SourceScanner {
         return sourceBytes;
     }
 
-    private static void scanRows(byte[] content, int startOffset, int endOffset, Consumer<byte[]> consumer) {
+    private static void scanRows(byte[] content, int startOffset, int endOffset, RowBlockConsumer consumer) {
         int gapOffset = startOffset;
         for (int offset = startOffset; offset + Integer.BYTES <= endOffset; offset++) {
             if (LittleEndian.getInt(content, offset) != ZSTD_MAGIC_NUMBER) {
@@ -120,43 +132,56 @@ public final class SourceScanner {
                 if (storedLength > 0 && rawLength > storedLength && rawLength <= MAX_PAYLOAD_BYTES) {
                     byte[] payload = new byte[(int) rawLength];
                     BlockCodec.decompressBlock(content, offset, (int) storedLength, payload, 0, payload.length);
-                    scanPayloads(content, gapOffset, offset, consumer);
-                    scanPayloads(payload, 0, payload.length, consumer);
+                    scanUncompressedRows(content, gapOffset, offset, consumer);
                     gapOffset = offset + (int) storedLength;
+                    for (Payload found : findPayloads(payload, 0, payload.length)) {
+                        consumer.acceptBlock(found, offset, gapOffset);
+                    }
                     offset = gapOffset - 1;
                 }
             } catch (ZstdException | CorruptDataException e) {
                 // The frame is damaged, or the magic number was part of other content.
             }
         }
-        scanPayloads(content, gapOffset, endOffset, consumer);
+        scanUncompressedRows(content, gapOffset, endOffset, consumer);
+    }
+
+    private static void scanUncompressedRows(
+            byte[] content, int startOffset, int endOffset, RowBlockConsumer consumer) {
+        findPayloads(content, startOffset, endOffset)
+                .forEach(payload -> consumer.acceptBlock(payload, payload.startOffset, payload.endOffset));
     }
 
     /** A payload ends with its lengths, so it is parsed backward. */
-    private static void scanPayloads(byte[] content, int startOffset, int endOffset, Consumer<byte[]> consumer) {
-        List<byte[]> sources = new ArrayList<>();
+    private static List<Payload> findPayloads(byte[] content, int startOffset, int endOffset) {
+        List<Payload> payloads = new ArrayList<>();
         for (int offset = endOffset; offset - startOffset > Integer.BYTES; ) {
-            int payloadOffset = parsePayload(content, startOffset, offset, sources);
-            offset = payloadOffset < 0 ? offset - 1 : payloadOffset;
+            Payload payload = parsePayload(content, startOffset, offset);
+            if (payload == null) {
+                offset--;
+            } else {
+                payloads.add(payload);
+                offset = payload.startOffset;
+            }
         }
-        sources.reversed().forEach(consumer);
+        return payloads.reversed();
     }
 
-    /** Adds the sources of the payload that ends at {@code endOffset}, last first, and returns its start, or -1 if there is none. */
-    private static int parsePayload(byte[] content, int minOffset, int endOffset, List<byte[]> sources) {
+    /** Returns the payload that ends at {@code endOffset}, or null if there is none. */
+    private static @Nullable Payload parsePayload(byte[] content, int minOffset, int endOffset) {
         int offset = endOffset - Integer.BYTES;
         int sourceByteCount = LittleEndian.getInt(content, offset);
         List<Integer> lengths = new ArrayList<>();
         for (long remainingBytes = sourceByteCount; remainingBytes > 0; remainingBytes -= lengths.getLast()) {
             if (offset - minOffset <= sourceByteCount || content[offset - 1] < 0) {
-                return -1;
+                return null;
             }
             long length = content[--offset];
             while (length <= remainingBytes && offset > minOffset && content[offset - 1] < 0) {
                 length = (length << 7) | (content[--offset] & 0x7F);
             }
             if (length > remainingBytes) {
-                return -1;
+                return null;
             }
             lengths.add((int) length);
         }
@@ -165,21 +190,20 @@ public final class SourceScanner {
             offset--;
         }
         if (lengths.isEmpty() || offset - minOffset < sourceByteCount) {
-            return -1;
+            return null;
         }
-        int earlierCount = sources.size();
+        List<byte[]> sources = new ArrayList<>();
         for (int length : lengths) {
             offset -= length;
             if (length == 0) {
                 continue;
             }
             if (!isEnclosedInBraces(content, offset, offset + length - 1)) {
-                sources.subList(earlierCount, sources.size()).clear();
-                return -1;
+                return null;
             }
             sources.add(Arrays.copyOfRange(content, offset, offset + length));
         }
-        return offset;
+        return new Payload(offset, endOffset, sources.reversed());
     }
 
     private static boolean isEnclosedInBraces(byte[] content, int firstOffset, int lastOffset) {

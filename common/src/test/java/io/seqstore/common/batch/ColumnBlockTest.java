@@ -19,6 +19,7 @@ import io.seqstore.common.column.ColumnBlock;
 import io.seqstore.common.column.ColumnBlockWriter;
 import io.seqstore.common.column.DocumentSplitter;
 import io.seqstore.common.column.Leaves;
+import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.column.SourceFuzzer;
 import io.seqstore.common.column.message.MessageEncoder;
 import java.util.ArrayList;
@@ -37,7 +38,9 @@ class ColumnBlockTest {
         sources.forEach(source -> splitter.addSource(source.getBytes(ISO_8859_1), 0, source.length()));
         byte[] stored = ColumnBlockWriter.writeBlock(splitter.buildTable(), isSealed ? new MessageEncoder() : null);
         SourceBlocks.Builder blocks = new SourceBlocks.Builder();
-        blocks.addBlock(Block.ofColumns(sources.size(), splitter.getSourceBytes(), 0, stored));
+        SourceDigest digest = new SourceDigest();
+        sources.forEach(source -> digest.addSource(source.getBytes(ISO_8859_1), 0, source.length()));
+        blocks.addBlock(Block.ofColumns(sources.size(), splitter.getSourceBytes(), digest.getValue(), stored));
         return blocks.build();
     }
 

@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 
 /** Finds the batches in the first {@code maxBytes} bytes of a damaged segment, without its index. */
 public record HistorySegmentScanner(Disk disk, Path path, int maxBytes) {
@@ -42,6 +43,7 @@ public record HistorySegmentScanner(Disk disk, Path path, int maxBytes) {
                     LongSummaryStatistics seqNos = new LongSummaryStatistics();
                     scanner.scanBatches(
                             Long.MAX_VALUE,
+                            _ -> true,
                             (_, _) -> false,
                             batch -> seqNos.accept(batch.getFirstSeqNo()),
                             _ -> {},
@@ -59,11 +61,13 @@ public record HistorySegmentScanner(Disk disk, Path path, int maxBytes) {
     /**
      * Reports each batch with intact or repairable metadata, whose blocks are verified on use, and each range between such batches.
      *
+     * @param idVerifier see {@link BatchRepair#repairMetadata}
      * @param metadataRebuilder restores the metadata of the batch at an offset in place, and returns whether it could
      * @param sourceConsumer receives the sources in those ranges that may hold an operation at or above {@code fromSeqNo}
      */
     public void scanBatches(
             long fromSeqNo,
+            Predicate<Batch> idVerifier,
             BiPredicate<byte[], Integer> metadataRebuilder,
             Consumer<Batch> batchConsumer,
             Consumer<byte[]> sourceConsumer,
@@ -77,7 +81,7 @@ public record HistorySegmentScanner(Disk disk, Path path, int maxBytes) {
             while (batch == null && offset < content.length) {
                 batch = BatchRepair.decodeBatch(content, ++offset);
             }
-            int repairedOffset = BatchRepair.repairMetadata(content, startOffset, offset);
+            int repairedOffset = BatchRepair.repairMetadata(content, startOffset, offset, idVerifier);
             if (repairedOffset >= 0) {
                 repairListener.accept(repairedOffset);
                 offset = startOffset;

@@ -130,6 +130,13 @@ public final class ShardUploader {
         // A reindexed tail is in no segment yet.
         (request.forcesMerge() ? indexing.forceMergeIndex(shardId) : indexing.flushIndex(shardId)).join();
         copy.store().compact();
+        // An archive is never compacted, so it would keep them for as long as it exists.
+        long obsoleteCount = copy.store().getStatistics().obsoleteOperationCount();
+        if (obsoleteCount > 0) {
+            throw StoreException.ofUnavailableShard(
+                    metadata.describeShard(shardId) + " still has " + obsoleteCount
+                            + " operations of deleted or overwritten documents; an earlier scroll or point in time, a snapshot or an absent copy holds back its compaction");
+        }
         FaultPoints.hit("archive.before_upload");
         ShardBlobs blobs = new ShardBlobs(store, upload.snapshotName);
         UUID blobId = UUID.randomUUID();

@@ -157,6 +157,34 @@ class ArchivedSearchIT {
     }
 
     @Test
+    void waitsUntilCompactionHasDroppedDeletedDocuments() {
+        // Only a point in time on the primary holds back its compaction.
+        client.put("/erased", Map.of("settings", Map.of("number_of_replicas", 0)))
+                .requireSuccess();
+        client.put("/erased/_doc/kept", "{}").requireSuccess();
+        client.put("/erased/_doc/secret?refresh=true", "{}").requireSuccess();
+        String pointInTime = client.post("/erased/_pit?keep_alive=5m")
+                .requireSuccess()
+                .path("id")
+                .asText();
+        client.delete("/erased/_doc/secret").requireSuccess();
+
+        client.put("/erased/_settings", Map.of("index.lifecycle.name", "merge-true"))
+                .requireSuccess();
+
+        Polling.waitUntil(
+                "the upload is delayed or complete",
+                () -> client.get("/erased/_ilm/explain").text().contains("deleted or overwritten")
+                        || !readSetting("erased", "index.store.snapshot.snapshot_name")
+                                .isEmpty());
+        assertThat(readSetting("erased", "index.store.snapshot.snapshot_name")).isEmpty();
+        client.send("DELETE", "/_pit", Map.of("id", pointInTime)).requireSuccess();
+        waitForArchive("erased");
+        assertThat(client.get("/erased/_count").requireSuccess().path("count").asInt())
+                .isOne();
+    }
+
+    @Test
     void reportsADamagedStoreInsteadOfFewerHits() throws IOException {
         fillLogs("damaged");
         String snapshot = archiveIndex("damaged", /* merges= */ true);

@@ -242,7 +242,7 @@ public final class Repository {
     }
 
     /** One listing can omit a snapshot, whose increments would then pass for unused. */
-    private Set<String> listSnapshotNamesTwice() throws IOException {
+    Set<String> listSnapshotNamesTwice() throws IOException {
         Set<String> names = new TreeSet<>(listSnapshotNames());
         names.addAll(listSnapshotNames());
         return names;

@@ -63,10 +63,10 @@ public record Snapshot(
     /**
      * What retention relies on, so that one wrong clock deletes no snapshot.
      *
-     * @param metadataVersion orders the snapshots of a cluster
+     * @param sequenceNumber orders the snapshots of a cluster. It is at least the metadata version, which release 0.4.0 stores here.
      * @param latestClockMillis the latest of several clocks at the start, from which the age counts
      */
-    public record PolicyRun(String policyName, long metadataVersion, long latestClockMillis) {}
+    public record PolicyRun(String policyName, long sequenceNumber, long latestClockMillis) {}
 
     /** Only a successful snapshot can be restored. */
     public enum State {

@@ -48,7 +48,7 @@ final class SnapshotFile {
                     .writeBoolean(run != null);
             if (run != null) {
                 writer.writeString(run.policyName())
-                        .writeVarLong(run.metadataVersion())
+                        .writeVarLong(run.sequenceNumber())
                         .writeLong(run.latestClockMillis());
             }
         });

@@ -73,7 +73,9 @@ public record SnapshotPolicy(
         List<String> names = new ArrayList<>();
         int successCount = 0;
         for (Candidate candidate : candidates.stream()
-                .sorted(Comparator.<Candidate>comparingLong(other -> other.run.metadataVersion())
+                .sorted(Comparator.<Candidate>comparingLong(other -> other.run.sequenceNumber())
+                        // Release 0.4.0 can give two snapshots the same number.
+                        .thenComparingLong(other -> other.run.latestClockMillis())
                         .reversed())
                 .toList()) {
             boolean isOld = nowMillis - candidate.run.latestClockMillis() > expiryMillis;

@@ -47,7 +47,6 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -235,17 +234,17 @@ public final class SnapshotService implements AutoCloseable {
         indices.forEach(index -> authorizer.accept(index.name()));
         Set<String> requiredNames = options.listRequiredNames();
         indices.stream().filter(index -> requiredNames.contains(index.name())).forEach(RestoreBlock::requireRestored);
-        Snapshot started = describeSnapshot(
-                        Repository.validateName(name), metadata, indices, options.includesGlobalState())
-                .withPolicyRun(policyRun);
+        Snapshot described =
+                describeSnapshot(Repository.validateName(name), metadata, indices, options.includesGlobalState());
         BlobStore.Lock lock = repository.acquireLock();
         try {
-            Map<ShardId, Snapshot.Shard> previousShards = findPreviousShards(repository, lock, started.clusterUuid());
+            EarlierSnapshots earlier = EarlierSnapshots.readSnapshots(repository, lock, described.clusterUuid());
+            Snapshot started = described.withPolicyRun(policyRun == null ? null : earlier.orderRun(policyRun));
             repository.beginSnapshot(started, lock);
             return runInBackground("snapshot [" + name + "]", () -> {
                 try (lock) {
                     return completeSnapshot(
-                            repository, lock, started, requiredNames, previousShards, options.verifiesReusedFiles());
+                            repository, lock, started, requiredNames, earlier.shards(), options.verifiesReusedFiles());
                 }
             });
         } catch (IOException | RuntimeException e) {
@@ -279,28 +278,6 @@ public final class SnapshotService implements AutoCloseable {
                             .collect(Collectors.toMap(MetadataEntry::name, MetadataEntry::json))));
         }
         return Snapshot.describeIndices(name, metadata, indices, IndexGroup.ENTRIES.getValues(metadata), globalEntries);
-    }
-
-    /** Returns what the latest snapshot of each shard holds. */
-    private static Map<ShardId, Snapshot.Shard> findPreviousShards(
-            Repository repository, BlobStore.Lock lock, String clusterUuid) throws IOException {
-        Map<ShardId, Snapshot.Shard> shards = new HashMap<>();
-        Map<Long, Long> startMillisByIndexId = new HashMap<>();
-        for (String name : repository.listSnapshotNames()) {
-            Snapshot snapshot = repository.readEndedSnapshot(name, lock);
-            for (Snapshot.Index index :
-                    snapshot.clusterUuid().equals(clusterUuid) ? snapshot.indices() : List.<Snapshot.Index>of()) {
-                if (!index.shards().isEmpty()
-                        && startMillisByIndexId.merge(index.indexId(), snapshot.startMillis(), Math::max)
-                                == snapshot.startMillis()) {
-                    IntStream.range(0, index.shards().size())
-                            .forEach(number -> shards.put(
-                                    new ShardId(index.indexId(), number),
-                                    index.shards().get(number)));
-                }
-            }
-        }
-        return shards;
     }
 
     private Snapshot completeSnapshot(

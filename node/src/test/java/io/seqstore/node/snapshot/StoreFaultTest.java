@@ -10,6 +10,7 @@ import io.seqstore.node.snapshot.blob.FaultyStore;
 import io.seqstore.node.snapshot.blob.FaultyStore.Fault;
 import io.seqstore.node.snapshot.blob.FaultyStore.Kind;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -17,7 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import org.apache.lucene.util.IOConsumer;
+import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.extension.AnnotatedElementContext;
+import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.io.TempDirFactory;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -28,10 +33,20 @@ import org.junit.jupiter.params.provider.EnumSource;
 class StoreFaultTest {
     private static final IOConsumer<Scenario> NO_WORK = _ -> {};
 
-    @TempDir
+    @TempDir(factory = MemoryDirectoryFactory.class)
     Path directory;
 
-    private int scenarioCount;
+    /** On a disk, the tests would spend most of their time in fsync. */
+    static final class MemoryDirectoryFactory implements TempDirFactory {
+        @Override
+        public Path createTempDirectory(AnnotatedElementContext element, ExtensionContext extension)
+                throws IOException {
+            Path parent = Path.of("/dev/shm");
+            return Files.isWritable(parent)
+                    ? Files.createTempDirectory(parent, "store-")
+                    : Files.createTempDirectory("store-");
+        }
+    }
 
     @ParameterizedTest
     @EnumSource
@@ -73,6 +88,21 @@ class StoreFaultTest {
                 scenario -> assertThat(scenario.takeSnapshot("a")).isFalse(),
                 NO_WORK,
                 NO_WORK);
+    }
+
+    /** Both runs have read the same metadata version and clock. */
+    @ParameterizedTest
+    @EnumSource
+    void laterRunOfAPolicyHasAHigherNumber(Kind kind) throws IOException {
+        Snapshot.PolicyRun run = new Snapshot.PolicyRun("nightly", 7, 0);
+        injectEachFault(
+                kind,
+                scenario -> scenario.takeSnapshot("a", run),
+                scenario -> scenario.takeSnapshot("b", run),
+                NO_WORK,
+                scenario -> assertThat(scenario.listSuccesses())
+                        .allSatisfy(snapshot -> assertThat(snapshot.policyRun().sequenceNumber())
+                                .isEqualTo(snapshot.name().equals("a") ? 7 : 8)));
     }
 
     @ParameterizedTest
@@ -241,8 +271,9 @@ class StoreFaultTest {
         int faultCount = 0;
         for (Fault fault : Fault.values()) {
             for (int step = 0; ; step++, faultCount++) {
-                Scenario scenario = new Scenario(
-                        new ArchiveModel(kind, directory.resolve("store-" + scenarioCount++), featureLevel));
+                Path location = directory.resolve("store");
+                IOUtils.rm(location);
+                Scenario scenario = new Scenario(new ArchiveModel(kind, location, featureLevel));
                 FaultyStore faults = scenario.model.faults;
                 setup.accept(scenario);
                 faults.scheduleFault(
@@ -284,18 +315,23 @@ class StoreFaultTest {
             repository.createDirectories();
         }
 
-        /** Follows {@link SnapshotService#startSnapshot}, and reuses the first increment of the other snapshots. */
         boolean takeSnapshot(String name) {
+            return takeSnapshot(name, null);
+        }
+
+        /** Follows {@link SnapshotService#startSnapshot}, and reuses the first increment of the latest snapshot. */
+        boolean takeSnapshot(String name, Snapshot.PolicyRun run) {
             return model.runTolerantly(() -> {
                 try (BlobStore.Lock lock = repository.acquireLock()) {
+                    EarlierSnapshots earlier = EarlierSnapshots.readSnapshots(
+                            repository, lock, model.catalog.getMetadata().getClusterUuid());
                     List<Snapshot.Increment> increments = new ArrayList<>();
-                    for (String otherName : repository.listSnapshotNames()) {
-                        repository.readEndedSnapshot(otherName, lock).listIncrements().stream()
-                                .limit(1 - increments.size())
-                                .forEach(increments::add);
-                    }
-                    Snapshot started =
-                            Snapshot.describeIndices(name, model.catalog.getMetadata(), List.of(), Map.of(), Map.of());
+                    earlier.shards()
+                            .values()
+                            .forEach(shard -> increments.add(shard.increments().getFirst()));
+                    Snapshot started = Snapshot.describeIndices(
+                                    name, model.catalog.getMetadata(), List.of(), Map.of(), Map.of())
+                            .withPolicyRun(run == null ? null : earlier.orderRun(run));
                     repository.beginSnapshot(started, lock);
                     UUID fileId = UUID.randomUUID();
                     try {

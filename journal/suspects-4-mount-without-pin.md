@@ -9,3 +9,5 @@ Found by the test of earlier leads. The write of the pin got `InvalidAccessKeyId
 **Cost.** A few requests per mount when that node changes. A read-only cluster retries each pin, at growing intervals of up to 10 minutes.
 
 **Test.** `StoreFaultTest.archiveStaysOnceAnotherClusterHasMountedIt`, `S3BlobStoreTest.onlyADenialOfPermissionMeansReadOnly` and `RepositoryLockIT.mountIsPinnedUntilItIsDeleted`.
+
+**Failed attempt.** `FileStore.isReadOnly` was false for a read-only bind mount, so a mount from it never completed. The check now asks for write access to the directory. That case has no test, because it needs root, and was run once with a script.

@@ -17,6 +17,7 @@ import java.nio.file.AccessDeniedException;
 import java.nio.file.AccessMode;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.BasicFileAttributes;
@@ -109,14 +110,21 @@ record DirectoryBlobStore(Path root) implements BlobStore {
             output.flush();
             channel.force(false);
         } catch (FileSystemException failure) {
-            // A read-only mount or export and a full disk throw the same class.
-            if (Files.getFileStore(directory).isReadOnly()) {
-                throw new AccessDeniedException(path.toString(), null, failure.getReason());
-            }
-            directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
+            requireWriteAccess(directory);
             throw failure;
         }
         DISK.syncDirectory(directory);
+    }
+
+    /** A read-only mount and a full disk fail a write with the same class, but only the former fails this check. */
+    private static void requireWriteAccess(Path directory) throws IOException {
+        try {
+            directory.getFileSystem().provider().checkAccess(directory, AccessMode.WRITE);
+        } catch (FileSystemException failure) {
+            throw failure instanceof NoSuchFileException
+                    ? failure
+                    : new AccessDeniedException(directory.toString(), null, failure.getReason());
+        }
     }
 
     @Override

@@ -13,4 +13,4 @@ Between searches, only one weighted cache of 1/16 of the heap keeps them. A fiel
 **Rejected.** Charging the postings to the tail's budget acts too late: one search allocates them in all tails before any is written. Not caching absent terms leaves the other structures, and rescans a busy tail for each refresh.
 `QueryContext.reserveBytes` can pause its thread, which must not happen under the field's monitor, so it has a variant that does not.
 
-**Tests.** `TailMemoryTest`.
+**Tests.** `TailMemoryTest`. On one processor it first failed 12 of 20 runs, because the serial collector counts dead objects as used except after every fourth collection.

@@ -1,5 +1,6 @@
 package io.seqstore.search.execution;
 
+import static io.seqstore.search.index.HeapUsage.measureLiveHeapBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,7 +8,6 @@ import io.seqstore.search.index.SearchView;
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.task.SearchTask;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -78,10 +78,5 @@ class TailMemoryTest extends LocalSearchTestBase {
 
     private static int countMatches(SearchView view, int field, String term) throws IOException {
         return view.getSearcher().count(view.getField("field" + field).newTermQuery(new BytesRef(term)));
-    }
-
-    private static long measureLiveHeapBytes() {
-        ManagementFactory.getMemoryMXBean().gc();
-        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 }

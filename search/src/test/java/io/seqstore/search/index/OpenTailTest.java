@@ -1,10 +1,10 @@
 package io.seqstore.search.index;
 
+import static io.seqstore.search.index.HeapUsage.measureLiveHeapBytes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.Closeable;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -140,10 +140,5 @@ class OpenTailTest {
         SortedNumericDocValues counts = view.getField("counts").getNumericValues(tail);
         assertThat(counts.advanceExact(0)).isTrue();
         assertThat(counts.nextValue()).isOne();
-    }
-
-    private static long measureLiveHeapBytes() {
-        ManagementFactory.getMemoryMXBean().gc();
-        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 }

@@ -10,5 +10,5 @@ uploaded only from write-blocked, settled shards. If the policy deletes the arch
 **Cost.** While the store fails, such indices stay on the nodes.
 
 **Test.** `ExpiryPlannerTest.overdueIndexIsArchivedBeforeItsDeletion`. `ExpirySimulationTest` runs random histories through the real planners, and judges each deletion by a separate
-record of what clients asked for. With one fix of this series removed at a time, it failed within 35 seeds for 10 of 12; scripted tests cover the other two. Its first version missed a removed write fence,
+record of what clients asked for. With one fix of this series removed at a time, its 300 seeds failed for 10 of 12; scripted tests cover the other two. Its first version missed a removed write fence,
 because a write too rarely fell between a plan and its commit. It now puts one there in a quarter of the steps.

@@ -100,6 +100,21 @@ class ExpiryPlannerTest {
     }
 
     @Test
+    void snapshotWhoseClockIsAheadPermitsNoDeletionOfLaterWrites() {
+        IndexMetadata index = createOverdueIndex(WAITING_FOR_SNAPSHOT);
+        var evidence = new SnapshotEvidence(
+                "nightly", Long.MAX_VALUE, Map.of(index.indexId(), List.of(new ShardPosition(1, 0))));
+
+        assertThat(ExpiryPlanner.decideDeletion(
+                        stream.getMetadata(),
+                        index,
+                        stream.catalog.getNowMillis(),
+                        evidence,
+                        List.of(new ShardPosition(1, 1))))
+                .isEqualTo(ExpiryPlanner.Decision.WAIT_FOR_SNAPSHOT);
+    }
+
+    @Test
     void rolloverRefusesTheWritesOfAStaleCoordinator() {
         createOverdueIndex(DELETING);
 

@@ -56,6 +56,7 @@ public final class CustomAnalyzer extends Analyzer {
     private final boolean hasOverlappingTokens;
 
     private CustomAnalyzer(JsonNode binding) {
+        super(TokenizerBuffers.SOFT_REUSE);
         isNormalizer = binding.path("kind").asText().equals(AnalysisSettings.NORMALIZER);
         JsonFields parameters = new JsonFields(binding.path("kind").asText(), binding.path("parameters"));
         String type = isNormalizer ? parameters.getChoice("type", "custom") : parameters.getString("type", "custom");
@@ -191,7 +192,7 @@ public final class CustomAnalyzer extends Analyzer {
         TokenStream tokens = tokenizer instanceof PathHierarchyTokenizer
                 ? new LimitTokenCountFilter(tokenizer, MAX_PATH_TOKEN_COUNT)
                 : tokenizer;
-        return new TokenStreamComponents(tokenizer, applyTokenFilters(tokens, false));
+        return new TokenStreamComponents(TokenizerBuffers.createSource(tokenizer), applyTokenFilters(tokens, false));
     }
 
     @Override

@@ -13,6 +13,10 @@ public final class LinearPattern {
     private static final int MAX_LENGTH = 1000;
     private static final int MAX_PROGRAM_SIZE = 1000;
     private static final long MAX_EXPANDED_LENGTH = 1_000_000;
+
+    /** Bounds the heap of compiling to some megabytes. The compiler simplifies, so an estimate can be many times the program. */
+    private static final int MAX_ESTIMATED_PROGRAM_SIZE = 50_000;
+
     private static final int MAX_READS_PER_CHARACTER = 64;
     private static final Pattern GROUP_REPETITION = Pattern.compile("\\)\\{(?:\\d*,)?(\\d{1,9}),?\\}");
 
@@ -38,13 +42,15 @@ public final class LinearPattern {
                 default -> throw new IllegalArgumentException("flag [" + flag + "] is not supported");
             };
         }
-        // The compiler unrolls counted repetitions, and nested ones multiply.
+        // Release 0.4.0 refuses a pattern above this length, and must be able to open each mapping.
         double expandedLength = expression.length() * 100.0;
         for (Matcher repetition = GROUP_REPETITION.matcher(expression); repetition.find(); ) {
             expandedLength *= Math.max(1, Integer.parseInt(repetition.group(1)));
         }
         try {
-            if (expression.length() <= MAX_LENGTH && expandedLength <= MAX_EXPANDED_LENGTH) {
+            if (expression.length() <= MAX_LENGTH
+                    && expandedLength <= MAX_EXPANDED_LENGTH
+                    && ProgramSizeEstimator.estimateProgramSize(expression) <= MAX_ESTIMATED_PROGRAM_SIZE) {
                 Pattern pattern = Pattern.compile(expression, flags);
                 if (pattern.programSize() <= MAX_PROGRAM_SIZE) {
                     return new LinearPattern(pattern);

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.ref.Reference;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,7 +16,10 @@ import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.lucene.analysis.Analyzer;
+import org.apache.lucene.analysis.CharArraySet;
 import org.apache.lucene.analysis.TokenStream;
+import org.apache.lucene.analysis.email.UAX29URLEmailAnalyzer;
+import org.apache.lucene.analysis.standard.StandardAnalyzer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 import org.apache.lucene.analysis.tokenattributes.OffsetAttribute;
 import org.apache.lucene.analysis.tokenattributes.PositionIncrementAttribute;
@@ -35,6 +40,8 @@ class CustomAnalyzerTest {
             analyzer.a.tokenizer=standard analyzer.a.char_filter=c char_filter.c.type=mapping char_filter.c.mappings_path=x # mappings_path
             analyzer.a.type=pattern analyzer.a.pattern=(?<=a)b # RE2
             analyzer.a.type=pattern analyzer.a.pattern=((a{1000}){1000}){1000} # repetitions
+            analyzer.a.type=pattern analyzer.a.pattern=a{1000}\\Q\\E{1000}\\Q\\E{1000} # repetitions
+            analyzer.a.type=pattern analyzer.a.pattern=a{1000,}\\Q\\E*\\Q\\E{0,1000}\\Q\\E{1000} # repetitions
             analyzer.a.type=standard analyzer.a.max_token_length=99999999 # maxTokenLength
             analyzer.a.tokenizer=keyword analyzer.a.filter=f filter.f.type=pattern_replace filter.f.pattern=a filter.f.replacement=$1 # group 1
             """)
@@ -59,6 +66,61 @@ class CustomAnalyzerTest {
                 + " char_filter.m.type=mapping char_filter.m.mappings=a=>" + "a".repeat(60));
 
         assertThat(listTerms(analyzer, "a".repeat(1000)).getFirst()).hasSize(8 * 1000 + 4096);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"\\x{1000}{900}", "a\\Q\\E{100}b\\Q\\E{100}c\\Q\\E{100}", "(?:a|b|c){700}", "(?:a{1000}){0}b"})
+    void acceptsAPatternWithASmallProgram(String pattern) throws IOException {
+        assertThat(listTerms(createAnalyzer("analyzer.a.type=pattern analyzer.a.pattern=" + pattern), "x"))
+                .containsExactly("x");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"standard", "classic", "uax_url_email", "whitespace"})
+    void retainsNoBufferAsLongAsTheTokenLimit(String type) throws IOException {
+        List<Analyzer> analyzers = new ArrayList<>();
+        long initialBytes = measureLiveBytes();
+
+        for (int index = 0; index < 100; index++) {
+            analyzers.add(createAnalyzer("analyzer.a.tokenizer=t tokenizer.t.type=" + type
+                    + " tokenizer.t.max_token_length=" + ((1 << 20) - index)));
+            assertThat(listTerms(analyzers.getLast(), "disk full")).containsExactly("disk", "full");
+        }
+
+        try {
+            assertThat(measureLiveBytes() - initialBytes).isLessThan(analyzers.size() * (512L << 10));
+        } finally {
+            Reference.reachabilityFence(analyzers);
+        }
+    }
+
+    @Test
+    void emitsTheTermsOfLuceneWithALongTokenLimit() throws IOException {
+        Random random = new Random(1);
+        List<String> pieces = List.of("a", "𝐀", " ", "@", ".", "1");
+        for (int maxLength : new int[] {1025, 3000, 1 << 20}) {
+            StandardAnalyzer standard = new StandardAnalyzer();
+            standard.setMaxTokenLength(maxLength);
+            UAX29URLEmailAnalyzer email = new UAX29URLEmailAnalyzer(CharArraySet.EMPTY_SET);
+            email.setMaxTokenLength(maxLength);
+            for (var entry :
+                    Map.of("standard", standard, "uax_url_email", email).entrySet()) {
+                Analyzer analyzer = createAnalyzer("analyzer.a.tokenizer=t tokenizer.t.type=" + entry.getKey()
+                        + " tokenizer.t.max_token_length=" + maxLength);
+                for (int iteration = 0; iteration < 40; iteration++) {
+                    String text = random.ints(1 + random.nextInt(3), 0, pieces.size())
+                            .mapToObj(index -> pieces.get(index).repeat(index < 2 ? 1020 + random.nextInt(8) : 1))
+                            .collect(Collectors.joining());
+                    assertThat(listTerms(analyzer, text)).isEqualTo(listTerms(entry.getValue(), text));
+                }
+            }
+        }
+    }
+
+    private static long measureLiveBytes() {
+        ManagementFactory.getMemoryMXBean().gc();
+        return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed();
     }
 
     @Test

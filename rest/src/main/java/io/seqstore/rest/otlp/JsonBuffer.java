@@ -42,6 +42,18 @@ final class JsonBuffer {
         return this;
     }
 
+    /** Cuts the JSON string that begins at {@code start} and ends the buffer to about {@code maxBytes}, after a whole character or escape. */
+    void truncateString(int start, int maxBytes) {
+        if (length - start <= maxBytes) {
+            return;
+        }
+        int end = start + 1;
+        while (end < length - 1 && (end - start < maxBytes || (bytes[end] & 0xc0) == 0x80)) {
+            end += bytes[end] != '\\' ? 1 : bytes[end + 1] == 'u' ? 6 : 2;
+        }
+        truncate(Math.min(end, length - 1)).appendByte('"');
+    }
+
     boolean matchRange(int start, int end, byte[] expectedBytes) {
         return Arrays.equals(bytes, start, end, expectedBytes, 0, expectedBytes.length);
     }

@@ -11,6 +11,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +22,13 @@ final class JsonReader implements MessageReader, Closeable {
     private static final JsonFactory FACTORY = JsonFactory.builder()
             .disable(JsonFactory.Feature.CHARSET_DETECTION)
             .streamReadConstraints(StreamReadConstraints.builder()
-                    .maxNestingDepth(MAX_DEPTH)
+                    .maxNestingDepth(Integer.MAX_VALUE)
                     .maxStringLength(1000)
                     .build())
             .build();
+
+    /** The parser keeps an object for each level that it has reached. */
+    private static final long MEMORY_BYTES_PER_LEVEL = 64;
 
     private static final List<String> SEVERITIES = List.of("TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL");
     private static final Pattern SEVERITY_NAME =
@@ -34,6 +38,8 @@ final class JsonReader implements MessageReader, Closeable {
     private final int offset;
     private final int end;
     private final JsonParser parser;
+    private final LongConsumer memoryReserver;
+    private int reservedLevelCount = 2 * MAX_DEPTH;
 
     /** By depth, the repeated field whose array is open. */
     private final @Nullable OtlpField[] openFields = new OtlpField[MAX_DEPTH + 1];
@@ -41,8 +47,9 @@ final class JsonReader implements MessageReader, Closeable {
     private int depth;
     private OtlpField currentField = OtlpField.RESOURCE_LOGS;
 
-    JsonReader(byte[] bytes, int start, int length) throws IOException {
+    JsonReader(byte[] bytes, int start, int length, LongConsumer memoryReserver) throws IOException {
         this.bytes = bytes;
+        this.memoryReserver = memoryReserver;
         end = start + length;
         offset = new JsonValidator(bytes, end, /* isLineDelimited= */ false).skipByteOrderMark(start);
         parser = FACTORY.createParser(bytes, offset, end - offset);
@@ -71,7 +78,7 @@ final class JsonReader implements MessageReader, Closeable {
             OtlpField field = type.findField(name);
             JsonToken value = parser.nextToken();
             if (field == null || value == JsonToken.VALUE_NULL) {
-                parser.skipChildren();
+                skipValue();
                 continue;
             }
             currentField = field;
@@ -87,6 +94,24 @@ final class JsonReader implements MessageReader, Closeable {
     public void enterMessage() throws IOException {
         requireToken(JsonToken.START_OBJECT, "an object");
         depth++;
+    }
+
+    @Override
+    public void skipMessage() throws IOException {
+        requireToken(JsonToken.START_OBJECT, "an object");
+        skipValue();
+    }
+
+    /** The parser throws at the end of the input if a level is open. */
+    private void skipValue() throws IOException {
+        for (int openCount = parser.currentToken().isStructStart() ? 1 : 0; openCount > 0; ) {
+            JsonToken token = parser.nextToken();
+            openCount += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+            if (openCount > reservedLevelCount) {
+                memoryReserver.accept(MEMORY_BYTES_PER_LEVEL * MAX_DEPTH);
+                reservedLevelCount += MAX_DEPTH;
+            }
+        }
     }
 
     @Override

@@ -24,7 +24,7 @@ final class LogsDecoder {
     private static final int MEMORY_BYTES_PER_NAME = 1024;
     private static final int RESERVATION_STEP_RECORDS = 64;
 
-    /** Longer values are cut anyway, even if each character is escaped. */
+    /** A name keeps only 100 bytes of its value, which lie within these even if each character is escaped. */
     private static final int MAX_NAME_VALUE_BYTES = 4096;
 
     private static final byte[] TYPE_KEY = encodeText("'data_stream.type':");
@@ -265,13 +265,10 @@ final class LogsDecoder {
         }
 
         private void changeName(boolean isDataset, int valueStart) throws IOException {
+            members.truncateString(valueStart, MAX_NAME_VALUE_BYTES);
             NameChange change = recentChanges[isDataset ? 0 : 1];
             int end = members.getLength();
             if (change == null || !change.before.equals(name) || !members.matchRange(valueStart, end, change.value)) {
-                if (end - valueStart > MAX_NAME_VALUE_BYTES) {
-                    throw new IOException("attribute [data_stream." + (isDataset ? "dataset" : "namespace")
-                            + "] exceeds " + MAX_NAME_VALUE_BYTES + " bytes");
-                }
                 memoryReserver.accept(MEMORY_BYTES_PER_NAME);
                 byte[] value = Arrays.copyOfRange(members.getBytes(), valueStart, end);
                 String text = Json.MAPPER.readValue(value, String.class);

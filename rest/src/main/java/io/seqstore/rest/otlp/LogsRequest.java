@@ -57,7 +57,7 @@ public final class LogsRequest {
                 ProtobufReader reader = new ProtobufReader(body, offset, length);
                 return new LogsDecoder(reader, memoryReserver, length + length / 2, nowNanos).decodeRequest();
             }
-            try (JsonReader reader = new JsonReader(body, offset, length)) {
+            try (JsonReader reader = new JsonReader(body, offset, length, memoryReserver)) {
                 return new LogsDecoder(reader, memoryReserver, length, nowNanos).decodeRequest();
             }
         } catch (IOException failure) {

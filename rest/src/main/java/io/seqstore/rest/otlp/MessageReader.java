@@ -5,7 +5,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A cursor over a request in either encoding. After {@link #nextField}, exactly one of the other methods consumes the value. */
 sealed interface MessageReader permits ProtobufReader, JsonReader {
-    /** The nesting of messages. It is above what a document of 100 levels needs, so that such a record is rejected alone. */
+    /** The nesting of entered messages. {@link ValueDecoder} skips the values that would exceed it. */
     int MAX_DEPTH = 512;
 
     /**
@@ -18,6 +18,9 @@ sealed interface MessageReader permits ProtobufReader, JsonReader {
     OtlpField nextField(OtlpField.MessageType type) throws IOException;
 
     void enterMessage() throws IOException;
+
+    /** Skips a message of any depth. */
+    void skipMessage() throws IOException;
 
     /** Reads an integer or an enum. The result of an unsigned 64-bit field has its bits. */
     long readInteger() throws IOException;

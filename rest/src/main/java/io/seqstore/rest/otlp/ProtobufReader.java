@@ -38,10 +38,12 @@ final class ProtobufReader implements MessageReader {
 
     @Override
     public void enterMessage() throws IOException {
-        if (depth == MAX_DEPTH) {
-            throw new IOException("messages are nested more than " + MAX_DEPTH + " levels deep");
-        }
         outerLimits[depth++] = input.pushLimit(input.readRawVarint32());
+    }
+
+    @Override
+    public void skipMessage() throws IOException {
+        input.skipRawBytes(input.readRawVarint32());
     }
 
     @Override

@@ -16,6 +16,7 @@ import io.opentelemetry.proto.logs.v1.LogRecord;
 import io.opentelemetry.proto.logs.v1.SeverityNumber;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
+import io.seqstore.common.column.JsonValidator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -146,7 +147,7 @@ class LogsRequestTest {
     }
 
     @Test
-    void boundsNestingAndRepeatedResources() {
+    void boundsNestingAndRepeatedResources() throws IOException {
         AnyValue nested = AnyValue.getDefaultInstance();
         for (int depth = 0; depth < 300; depth++) {
             nested = AnyValue.newBuilder()
@@ -158,8 +159,15 @@ class LogsRequestTest {
                 .addScopeLogsBuilder()
                 .addLogRecordsBuilder()
                 .setBody(nested);
-        assertThatThrownBy(() -> decodeRequest(Encoding.PROTOBUF, deep.build().toByteArray()))
-                .hasMessageContaining("nested more than");
+        deep.getResourceLogsBuilder(0)
+                .getScopeLogsBuilder(0)
+                .addLogRecordsBuilder()
+                .setBody(createString("valid"));
+        assertOnlyFirstRecordIsTooDeep(Encoding.PROTOBUF, deep.build().toByteArray());
+        assertOnlyFirstRecordIsTooDeep(
+                Encoding.JSON,
+                wrapRecord("{'body':" + "{'kvlistValue':{'values':[{'key':'k','value':".repeat(5000) + "{}"
+                        + "}]}}".repeat(5000) + "},{'body':{'stringValue':'valid'}}"));
 
         ExportLogsServiceRequest.Builder wide = ExportLogsServiceRequest.newBuilder();
         var scopeLogs =
@@ -173,6 +181,39 @@ class LogsRequestTest {
                         LogsRequest.decodeBody(Encoding.PROTOBUF, body, 0, body.length, reservedBytes::addAndGet, 0))
                 .hasMessageContaining("each with its resource and scope, exceed");
         assertThat(reservedBytes.get()).isBetween(1L << 20, 8L << 20);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"a,a", "é,é", "😀,😀", "\\u0061,a", "\\\\,_"})
+    void cutsADataStreamNameOfAnyLength(String encodedCharacter, String expectedCharacter) {
+        for (int offset = 0; offset < 6; offset++) {
+            String value = encodedCharacter.repeat(200) + "b".repeat(offset) + encodedCharacter.repeat(5000);
+            byte[] body = wrapRecord(
+                    "{'attributes':[{'key':'data_stream.namespace','value':{'stringValue':'" + value + "'}}]}");
+
+            assertThat(decodeRequest(Encoding.JSON, body).getDataStreamName(0))
+                    .isEqualTo("logs-generic.otel-"
+                            + expectedCharacter.repeat(100 / expectedCharacter.getBytes(UTF_8).length));
+        }
+    }
+
+    @Test
+    void reservesTheLevelsOfASkippedValue() {
+        byte[] body = wrapRecord("{'unknown':" + "[".repeat(100_000) + "]".repeat(100_000) + "}");
+        AtomicLong reservedBytes = new AtomicLong();
+
+        LogsRequest.decodeBody(Encoding.JSON, body, 0, body.length, reservedBytes::addAndGet, 0);
+
+        assertThat(reservedBytes.get()).isGreaterThan(48 * 100_000L);
+    }
+
+    private static void assertOnlyFirstRecordIsTooDeep(Encoding encoding, byte[] body) throws IOException {
+        List<JsonNode> documents = decodeDocuments(encoding, body);
+        byte[] first = Json.MAPPER.writeValueAsBytes(documents.getFirst());
+
+        assertThatThrownBy(() -> new JsonValidator(first, first.length, false).validateDocument(0))
+                .hasMessageContaining("100 levels");
+        assertThat(documents.get(1).at("/body/text").asText()).isEqualTo("valid");
     }
 
     private static byte[] createFullRequest() {

@@ -64,6 +64,11 @@ public class StoreException extends RuntimeException {
         return status;
     }
 
+    /** Returns whether shippers send a write again after this error. They discard it after any other. */
+    public boolean isRetryable() {
+        return status == 429 || status >= 500;
+    }
+
     public String getType() {
         return type;
     }

@@ -7,6 +7,7 @@ import io.seqstore.search.task.SearchTask;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +65,18 @@ final class Evaluation {
         long previousBytes = temporaryBytes;
         action.run();
         temporaryBytes = previousBytes;
+    }
+
+    /** Runs {@code computation} with a consumer of the total heap that it needs. That heap is released when it ends. */
+    <T> T callWithScratchMemory(Function<LongConsumer, T> computation) {
+        checkActive(32L * Page.CAPACITY);
+        long previousBytes = temporaryBytes;
+        try {
+            return computation.apply(
+                    byteCount -> reserveTemporaryBytes(Math.max(0, previousBytes + byteCount - temporaryBytes)));
+        } finally {
+            temporaryBytes = previousBytes;
+        }
     }
 
     /** Records the first reason for which the expression at {@code location} became null. */

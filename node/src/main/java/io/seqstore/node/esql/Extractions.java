@@ -30,8 +30,8 @@ final class Extractions {
         if (dissect.hasReferenceKeys()) {
             throw location.createSyntaxError("DISSECT does not support reference keys");
         }
-        Expression match = Variable.cacheExpression(
-                text.bindValues(DataType.INTERNAL, values -> dissect.findFields((String) values[0])));
+        Expression match = Variable.cacheExpression(text.bindValues(
+                DataType.INTERNAL, values -> dissect.findFields((String) values[0], StringFunctions::checkLength)));
         Map<String, Expression> columns = new LinkedHashMap<>();
         dissect.listFieldNames().forEach(name -> columns.put(name, selectField(text, match, name, DataType.KEYWORD)));
         return columns;
@@ -45,16 +45,15 @@ final class Extractions {
         Grok grok = text.location().compileArgument(() -> new Grok(patterns, Map.of()));
         Expression match =
                 Variable.cacheExpression(text.bind(DataType.INTERNAL, Kernel.ofCostlyValues((values, evaluation) -> {
-                    String line = (String) values[0];
-                    Map<String, List<String>> captures = new HashMap<>();
-                    StringFunctions.runRegex(
-                            line,
-                            evaluation,
-                            () -> grok.forEachCapture(
-                                    line,
-                                    (name, value) -> captures.computeIfAbsent(name, _ -> new ArrayList<>(1))
-                                            .add(value)));
-                    return captures;
+                    return evaluation.callWithScratchMemory(scratchReserver -> {
+                        Map<String, List<String>> captures = new HashMap<>();
+                        grok.forEachCapture(
+                                (String) values[0],
+                                scratchReserver,
+                                (name, value) -> captures.computeIfAbsent(name, _ -> new ArrayList<>(1))
+                                        .add(value));
+                        return captures;
+                    });
                 })));
         Map<String, Expression> columns = new LinkedHashMap<>();
         text.location()

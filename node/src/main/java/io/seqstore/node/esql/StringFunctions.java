@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.StringJoiner;
 import java.util.function.BiFunction;
 import java.util.function.BiPredicate;
+import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 
 /** The functions on strings. Positions and lengths count code points, and positions start at 1. */
@@ -140,7 +141,7 @@ final class StringFunctions {
         return result.toString();
     }
 
-    private static void checkLength(long length) {
+    static void checkLength(long length) {
         if (length > MAX_RESULT_LENGTH) {
             throw new IllegalArgumentException(
                     "the result exceeds the limit of [" + MAX_RESULT_LENGTH + "] characters");
@@ -189,36 +190,26 @@ final class StringFunctions {
         String pattern = typed.requireString(1);
         BoundedRegex regex = invocation.location().compileArgument(() -> new BoundedRegex(pattern));
         return typed.bind(STRING, Kernel.ofCostlyValues((values, evaluation) -> {
-            String text = (String) values[0];
-            StringBuilder result = new StringBuilder();
-            runRegex(
-                    text,
-                    evaluation,
-                    () -> regex.forEachMatch(
-                            text, result::append, groups -> appendReplacement((String) values[2], groups, result)));
-            return result.toString();
+            String replacement = (String) values[2];
+            return evaluation.callWithScratchMemory(scratchReserver -> regex.replaceMatches(
+                    (String) values[0],
+                    (output, groups) -> appendReplacement(replacement, groups, regex.getGroupCount(), output),
+                    scratchReserver));
         }));
     }
 
-    /** Runs {@code matching} with the heap that backtracking over {@code text} can take. */
-    static void runRegex(String text, Evaluation evaluation, Runnable matching) {
-        evaluation.runPage(() -> {
-            evaluation.reserveTemporaryBytes(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
-            matching.run();
-        });
-    }
-
     /** {@code $1} stands for a group, and a backslash makes the next character literal. */
-    private static void appendReplacement(String replacement, List<String> groups, StringBuilder result) {
+    private static void appendReplacement(
+            String replacement, IntFunction<String> groups, int groupCount, StringBuilder result) {
         for (int index = 0; index < replacement.length(); index++) {
             char character = replacement.charAt(index);
             boolean hasNext = index + 1 < replacement.length();
             if (character == '$') {
                 int number = hasNext ? Character.digit(replacement.charAt(++index), 10) : -1;
-                if (number < 0 || number >= groups.size()) {
+                if (number < 0 || number > groupCount) {
                     throw new IllegalArgumentException("the replacement refers to a group that the pattern lacks");
                 }
-                result.append(groups.get(number));
+                result.append(groups.apply(number));
             } else {
                 result.append(character == '\\' && hasNext ? replacement.charAt(++index) : character);
             }

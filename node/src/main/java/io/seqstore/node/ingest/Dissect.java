@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -59,7 +60,7 @@ public final class Dissect {
     }
 
     void extractFields(String text, IngestDocument document) {
-        Map<String, String> fields = findFields(text);
+        Map<String, String> fields = findFields(text, document::checkAddedBytes);
         if (fields == null) {
             throw StoreException.ofIllegalArgument(
                     "dissect pattern [" + pattern + "] does not match the field's value");
@@ -67,13 +68,17 @@ public final class Dissect {
         fields.forEach((name, value) -> document.setValue(FieldPath.parse(name), TextNode.valueOf(value)));
     }
 
-    /** Returns null if the pattern does not match. */
-    public @Nullable Map<String, String> findFields(String text) {
+    /**
+     * Returns null if the pattern does not match.
+     *
+     * @param growthCheck receives the total length of the separators before they are inserted, and throws to refuse them
+     */
+    public @Nullable Map<String, String> findFields(String text, LongConsumer growthCheck) {
         List<String> values = splitText(text);
         if (values == null) {
             return null;
         }
-        Map<String, String> fields = new LinkedHashMap<>();
+        Map<String, List<String>> partsByName = new LinkedHashMap<>();
         Map<String, String> referencedNames = new HashMap<>();
         Map<String, String> referencedValues = new LinkedHashMap<>();
         for (int index : outputOrder) {
@@ -83,21 +88,35 @@ public final class Dissect {
                 case "?" -> {}
                 case "*" -> referencedNames.put(key.name, value);
                 case "&" -> referencedValues.put(key.name, value);
-                case "+" -> fields.merge(key.name, value, (first, second) -> first + appendSeparator + second);
-                default -> fields.put(key.name, value);
+                case "+" ->
+                    partsByName
+                            .computeIfAbsent(key.name, _ -> new ArrayList<>())
+                            .add(value);
+                default -> partsByName.put(key.name, new ArrayList<>(List.of(value)));
             }
         }
+        long separatorCount = 0;
+        for (List<String> parts : partsByName.values()) {
+            separatorCount += parts.size() - 1;
+        }
+        growthCheck.accept(separatorCount * appendSeparator.length());
+        Map<String, String> fields = new LinkedHashMap<>();
+        partsByName.forEach((name, parts) ->
+                fields.put(name, parts.size() == 1 ? parts.getFirst() : String.join(appendSeparator, parts)));
         referencedValues.forEach(
                 (name, value) -> fields.put(FieldPath.SOURCE_PREFIX + referencedNames.get(name), value));
         return fields;
     }
 
     private @Nullable List<String> splitText(String text) {
+        if (!text.startsWith(prefix)) {
+            return null;
+        }
         List<String> values = new ArrayList<>(keys.size());
         int position = prefix.length();
         for (Key key : keys) {
             int end = key.delimiter.isEmpty() ? text.length() : text.indexOf(key.delimiter, position);
-            if (end < position || !text.startsWith(prefix)) {
+            if (end < position) {
                 return null;
             }
             values.add(text.substring(position, end));

@@ -7,7 +7,6 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import com.maxmind.db.DatabaseRecord;
 import com.maxmind.db.Reader;
 import io.seqstore.common.Json;
-import io.seqstore.common.StoreException;
 import io.seqstore.common.settings.Setting;
 import io.seqstore.common.settings.Settings;
 import java.io.IOException;
@@ -110,7 +109,7 @@ public final class GeoIpDatabases {
             try {
                 entry = reader.getRecord(address, Map.class);
             } catch (IOException | RuntimeException failure) {
-                throw StoreException.ofIllegalArgument("cannot read the GeoIP database: " + failure);
+                throw new UnavailablePipelineException("cannot read the GeoIP database: " + failure);
             }
             ObjectNode description = Json.MAPPER.createObjectNode();
             if (entry.data() == null) {

@@ -16,6 +16,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -56,8 +57,8 @@ public final class Grok {
     }
 
     /** Passes the field and text of each capture, if the patterns match. */
-    public void forEachCapture(String text, BiConsumer<String, String> consumer) {
-        List<BoundedRegex.Capture> captures = regex.findCaptures(text);
+    public void forEachCapture(String text, LongConsumer scratchReserver, BiConsumer<String, String> consumer) {
+        List<BoundedRegex.Capture> captures = regex.findCaptures(text, scratchReserver);
         if (captures != null) {
             captures.forEach(
                     capture -> consumer.accept(getTarget(capture.name()).path.text(), capture.text()));
@@ -66,8 +67,7 @@ public final class Grok {
 
     /** Sets a field for each capture. Of several for one field, the first counts. */
     void extractFields(String text, IngestDocument document) {
-        document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
-        List<BoundedRegex.Capture> captures = regex.findCaptures(text);
+        List<BoundedRegex.Capture> captures = regex.findCaptures(text, document::reserveScratchMemory);
         if (captures == null) {
             throw StoreException.ofIllegalArgument("the grok patterns do not match the field's value");
         }

@@ -63,6 +63,12 @@ public final class IngestDocument {
 
     /** Parses one JSON value. A duplicate key is an error unless allowed, because a tree would silently lose one value. */
     public static JsonNode parseJson(byte[] bytes, int offset, int length, boolean allowsDuplicateKeys) {
+        // Jackson would take a NUL among the first bytes for a sign of UTF-16 or UTF-32.
+        for (int position = offset; position < offset + Math.min(length, Integer.BYTES); position++) {
+            if (bytes[position] == 0) {
+                throw StoreException.ofIllegalArgument("invalid JSON: it contains a NUL character");
+            }
+        }
         try (JsonParser parser = Json.MAPPER.createParser(bytes, offset, length)) {
             parser.configure(JsonParser.Feature.STRICT_DUPLICATE_DETECTION, !allowsDuplicateKeys);
             JsonNode value = parser.nextToken() == null ? null : Json.readExactTree(parser);
@@ -211,7 +217,12 @@ public final class IngestDocument {
     /** Throws once the processors have added too much. */
     public void addBytes(long byteCount) {
         addedBytes += byteCount;
-        if (addedBytes > maxAddedBytes) {
+        checkAddedBytes(0);
+    }
+
+    /** Precedes the creation of a value of at least {@code byteCount} bytes, and throws if it could not be added. */
+    void checkAddedBytes(long byteCount) {
+        if (addedBytes + byteCount > maxAddedBytes) {
             throw StoreException.ofIllegalArgument(
                     "the pipeline adds more than " + maxAddedBytes + " bytes to the document");
         }

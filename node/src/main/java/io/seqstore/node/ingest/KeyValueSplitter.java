@@ -11,6 +11,7 @@ final class KeyValueSplitter {
     private final BoundedRegex pairSeparator;
     private final BoundedRegex valueSeparator;
     private final String pathPrefix;
+    private final int keyPrefixLength;
     private final Set<String> includedKeys;
     private final Set<String> excludedKeys;
     private final String keyPadding;
@@ -23,6 +24,7 @@ final class KeyValueSplitter {
         String targetField = options.getString("target_field");
         pathPrefix =
                 (targetField == null ? FieldPath.SOURCE_PREFIX : targetField + ".") + options.getString("prefix", "");
+        keyPrefixLength = pathPrefix.length() - pathPrefix.lastIndexOf('.') - 1;
         includedKeys = Set.copyOf(options.getStrings("include_keys"));
         excludedKeys = Set.copyOf(options.getStrings("exclude_keys"));
         keyPadding = options.getString("trim_key", "");
@@ -31,18 +33,19 @@ final class KeyValueSplitter {
     }
 
     void extractFields(String text, IngestDocument document) {
-        document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
-        List<String> pairs = pairSeparator.splitText(text, Integer.MAX_VALUE);
+        List<String> pairs = pairSeparator.splitText(text, Integer.MAX_VALUE, document::reserveScratchMemory);
         while (pairs.size() > 1 && pairs.getLast().isEmpty()) {
             pairs.removeLast();
         }
         for (String pair : pairs) {
-            List<String> parts = valueSeparator.splitText(pair, 2);
+            List<String> parts = valueSeparator.splitText(pair, 2, document::reserveScratchMemory);
             if (parts.size() != 2) {
                 throw StoreException.ofIllegalArgument("a pair of the field's value does not contain [value_split]");
             }
             String key = removePadding(parts.getFirst(), keyPadding);
             if ((includedKeys.isEmpty() || includedKeys.contains(key)) && !excludedKeys.contains(key)) {
+                // Each new key repeats the prefix.
+                document.addBytes(keyPrefixLength);
                 FieldPath path = FieldPath.parse(pathPrefix + key);
                 TextNode value = TextNode.valueOf(removePadding(removeBrackets(parts.getLast()), valuePadding));
                 if (document.findValue(path).isMissingNode()) {

@@ -12,6 +12,7 @@ import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.node.catalog.transaction.EntryType;
 import io.seqstore.search.json.JsonFields;
 import java.time.DateTimeException;
@@ -34,7 +35,7 @@ public final class Pipeline {
     private static final LoadingCache<JsonNode, Pipeline> COMPILED =
             Caffeine.newBuilder().weakKeys().build(Pipeline::new);
 
-    private static final Duration FOREACH_TIMEOUT = Duration.ofSeconds(2);
+    private static final Duration FOREACH_CPU_LIMIT = Duration.ofSeconds(2);
 
     private record Step(
             String type,
@@ -44,7 +45,14 @@ public final class Pipeline {
             boolean ignoresFailure,
             List<Step> handlers) {}
 
-    private record Failure(Step step, String reason) {}
+    /** @param isUnavailable whether an {@link UnavailablePipelineException} caused it */
+    private record Failure(Step step, String reason, boolean isUnavailable) {
+        StoreException createError(String description) {
+            return isUnavailable
+                    ? new UnavailablePipelineException(description)
+                    : StoreException.ofIllegalArgument(description);
+        }
+    }
 
     private final List<Step> steps;
     private final List<Step> handlers;
@@ -56,6 +64,18 @@ public final class Pipeline {
         steps = compileSteps(fields.requireNode("processors"));
         handlers = compileSteps(fields.getNode("on_failure"));
         fields.rejectUnreadKeys();
+    }
+
+    /** Throws a status 400 error if no pipeline can be stored under {@code name}. */
+    public static void validateName(String name) {
+        if (name.isEmpty()
+                || name.startsWith("_")
+                || name.length() > IndexNames.MAX_NAME_BYTES
+                || name.contains("*")
+                || name.contains(",")) {
+            throw StoreException.ofIllegalArgument("pipeline id [" + name + "] must have 1 to "
+                    + IndexNames.MAX_NAME_BYTES + " characters, and must not start with '_' or contain ',' or '*'");
+        }
     }
 
     /** Returns the stored and built-in names. */
@@ -84,18 +104,26 @@ public final class Pipeline {
 
     public static @Nullable Pipeline findPipeline(ClusterMetadata metadata, String name) {
         JsonNode definition = findDefinition(metadata, name);
-        return definition == null ? null : COMPILED.get(definition);
+        try {
+            return definition == null ? null : COMPILED.get(definition);
+        } catch (StoreException failure) {
+            throw new UnavailablePipelineException(
+                    "pipeline with id [" + name + "] is invalid: " + failure.getReason());
+        }
     }
 
     public static StoreException createMissingError(String name) {
-        return StoreException.ofIllegalArgument("pipeline with id [" + name + "] does not exist");
+        return new UnavailablePipelineException("pipeline with id [" + name + "] does not exist");
     }
 
-    /** Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes, or 429 or 503 for one that a retry can cure. */
+    /**
+     * Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes, or a retryable error, which no
+     * handler sees. Requires a platform thread; see {@link CpuBudget}.
+     */
     public void processDocument(IngestDocument document) {
         Failure failure = handleFailure(runSteps(steps, document), handlers, document);
         if (failure != null) {
-            throw StoreException.ofIllegalArgument("processor [" + failure.step.type + "]"
+            throw failure.createError("processor [" + failure.step.type + "]"
                     + (failure.step.tag == null ? "" : " with tag [" + failure.step.tag + "]") + " failed: "
                     + failure.reason);
         }
@@ -108,13 +136,15 @@ public final class Pipeline {
                 if (!document.isDropped() && step.condition.test(document)) {
                     step.processor.accept(document);
                 }
-            } catch (StoreException | IllegalArgumentException | DateTimeException e) {
-                if (e instanceof StoreException overload
-                        && (overload.getStatus() == 429 || overload.getStatus() == 503)) {
-                    throw overload;
+            } catch (RuntimeException | StackOverflowError e) {
+                // Libraries report an unusual value by any type of exception.
+                if (e instanceof StoreException known && known.isRetryable()) {
+                    throw known;
                 }
-                Failure failure =
-                        new Failure(step, e instanceof StoreException known ? known.getReason() : e.toString());
+                Failure failure = new Failure(
+                        step,
+                        e instanceof StoreException known ? known.getReason() : e.toString(),
+                        e instanceof UnavailablePipelineException);
                 Failure unhandled = step.ignoresFailure ? null : handleFailure(failure, step.handlers, document);
                 if (unhandled != null) {
                     return unhandled;
@@ -171,11 +201,11 @@ public final class Pipeline {
             List<String> keys = value.propertyStream().map(Map.Entry::getKey).toList();
             List<JsonNode> elements = value.valueStream().toList();
             JsonNode results = value.isArray() ? Json.MAPPER.createArrayNode() : Json.MAPPER.createObjectNode();
-            long deadlineNanos = System.nanoTime() + FOREACH_TIMEOUT.toNanos();
+            CpuBudget budget = new CpuBudget(FOREACH_CPU_LIMIT);
             for (int index = 0; index < elements.size(); index++) {
-                if (System.nanoTime() - deadlineNanos > 0) {
+                if (budget.isExhausted()) {
                     throw StoreException.ofIllegalArgument(
-                            "[foreach] was interrupted after " + FOREACH_TIMEOUT.toMillis() + " ms");
+                            "[foreach] was interrupted after " + FOREACH_CPU_LIMIT.toMillis() + " ms of CPU time");
                 }
                 ObjectNode fields = Json.MAPPER.createObjectNode().set("_value", elements.get(index));
                 if (!keys.isEmpty()) {
@@ -183,7 +213,7 @@ public final class Pipeline {
                 }
                 Failure failure = runWithIngestFields(fields, document, () -> runSteps(body, document));
                 if (failure != null) {
-                    throw StoreException.ofIllegalArgument(failure.reason);
+                    throw failure.createError(failure.reason);
                 }
                 if (results instanceof ArrayNode array) {
                     array.add(fields.get("_value"));
@@ -208,6 +238,7 @@ public final class Pipeline {
                     ? pipeline
                     : document.getEnvironment().confirmedPipelines().apply(name);
             if (pipeline == null) {
+                validateName(name);
                 throw createMissingError(name);
             }
             document.callPipeline(name, pipeline);

@@ -99,7 +99,7 @@ final class Processors {
         boolean keepsTrailing = options.getBoolean("preserve_trailing", false);
         return compileTextReader(options, (text, document) -> {
             document.reserveScratchMemory(2 * BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
-            List<String> parts = separator.splitText(text, Integer.MAX_VALUE);
+            List<String> parts = separator.splitText(text, Integer.MAX_VALUE, document::reserveScratchMemory);
             while (!keepsTrailing
                     && !text.isEmpty()
                     && !parts.isEmpty()

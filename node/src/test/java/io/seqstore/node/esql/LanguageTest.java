@@ -87,6 +87,22 @@ class LanguageTest {
     }
 
     @Test
+    void boundsTheHeapOfPatterns() throws Exception {
+        String row = "ROW a = REPEAT(\"a\", 1000000) ";
+
+        assertThat(runQuery(row + "| EVAL a = REPLACE(a, \"" + "(".repeat(700) + ".*" + ")".repeat(700) + "\", \"\")")
+                        .rows()
+                        .getFirst())
+                .containsExactly("");
+        assertError(row + "| GROK a \"" + "(?=(?<g>.*))".repeat(700) + "\"", 429, "");
+        assertError(row + "| GROK a \"" + "(?<g>".repeat(300) + ".*" + ")".repeat(300) + "\"", 429, "");
+        ResultTable dissected = runQuery("ROW a = REPEAT(\"a \", 2000) | DISSECT a \"" + "%{+b} ".repeat(2000)
+                + "\" APPEND_SEPARATOR=\"" + "x".repeat(245_000) + "\" | KEEP b");
+        assertThat(dissected.rows().getFirst()).containsOnlyNulls();
+        assertThat(dissected.warnings()).anyMatch(warning -> warning.contains("[1048576] characters"));
+    }
+
+    @Test
     void evaluatesQueriesAtTheLimits() throws Exception {
         String expansions = "| MV_EXPAND a | WHERE a > 0 ".repeat(95);
         assertThat(runQuery("ROW a = 1 " + expansions + "| EVAL b = " + "ABS(".repeat(63) + "a" + "+1".repeat(200)

@@ -14,11 +14,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessorsTest {
     private static final String SCRIPT_INPUT =
@@ -77,6 +82,58 @@ class ProcessorsTest {
         assertThatThrownBy(() -> runProcessors(calls, "{'p':'absent'}")).hasMessageContaining("does not exist");
         assertThatThrownBy(() -> runProcessors((calls + ",").repeat(100) + calls, "{'p':'inner'}"))
                 .hasMessageContaining("100 other calls");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"\\u0000\\u0000\\u0000\\u0000\\u0000{}", "\\u0000{\\u0000}", "\\u0000\\u0000{\\u0000"})
+    void treatsNulCharactersAsInvalidJson(String text) {
+        String processor =
+                "{'json':{'field':'a','on_failure':[{'set':{'field':'a','value':'{{_ingest.on_failure_message}}'}}]}}";
+
+        assertThat(runProcessors(processor, "{'a':'" + text + "'}")
+                        .getSource()
+                        .path("a")
+                        .asText())
+                .startsWith("invalid JSON");
+    }
+
+    @Test
+    void passesAnyExceptionOfAProcessorToItsHandler() {
+        IngestDocument document = new IngestDocument(
+                Json.MAPPER.createObjectNode().put("a", "x"), "index", null, null, Instant.EPOCH, 1 << 20, _ -> {
+                    throw new IndexOutOfBoundsException();
+                });
+
+        compilePipeline("{'split':{'field':'a','separator':'-','on_failure':[{'drop':{}}]}}")
+                .processDocument(document);
+
+        assertThat(document.isDropped()).isTrue();
+    }
+
+    @Test
+    void distinguishesAMissingPipelineUnlessAHandlerTakesIt() {
+        pipelines.put("outer", compilePipeline("{'foreach':{'field':'a','processor':{'pipeline':{'name':'absent'}}}}"));
+
+        assertThatThrownBy(() -> runProcessors("{'pipeline':{'name':'outer'}}", "{'a':[1]}"))
+                .isInstanceOf(UnavailablePipelineException.class);
+        assertThat(runProcessors("{'pipeline':{'name':'outer','on_failure':[{'drop':{}}]}}", "{'a':[1]}")
+                        .isDropped())
+                .isTrue();
+    }
+
+    @Test
+    @Timeout(60)
+    void boundsRepeatedSeparatorsAndPrefixes() {
+        String longText = "x".repeat(1 << 20);
+        String pairs = IntStream.range(0, 5000).mapToObj("k%d=v "::formatted).collect(Collectors.joining());
+
+        for (String processor : List.of(
+                "{'dissect':{'field':'a','pattern':'" + "%{+b} ".repeat(5000) + "','append_separator':'" + longText
+                        + "'}}",
+                "{'kv':{'field':'a','field_split':' ','value_split':'=','prefix':'" + longText + "'}}")) {
+            assertThatThrownBy(() -> runProcessors(processor, "{'a':'" + pairs + "'}"))
+                    .hasMessageContaining("adds more than");
+        }
     }
 
     @Test

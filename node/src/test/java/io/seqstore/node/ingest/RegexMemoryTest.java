@@ -8,6 +8,7 @@ import io.seqstore.common.StoreException;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class RegexMemoryTest {
@@ -36,6 +37,34 @@ class RegexMemoryTest {
     void refusesGroupsThatOverflowTheStack() {
         assertThatThrownBy(() -> new BoundedRegex("(".repeat(90_000) + ")".repeat(90_000)))
                 .isInstanceOf(StoreException.class);
+    }
+
+    @Test
+    void reservesTheBacktrackingStackAsItGrows() {
+        AtomicLong reservedBytes = new AtomicLong();
+
+        List<BoundedRegex.Capture> captures = new BoundedRegex("(?=.*)".repeat(10) + "(?<first>.)")
+                .findCaptures("a".repeat(10_000), byteCount -> reservedBytes.accumulateAndGet(byteCount, Math::max));
+
+        assertThat(captures).containsExactly(new BoundedRegex.Capture("first", "a"));
+        assertThat(reservedBytes.get() / BoundedRegex.SCRATCH_BYTES_PER_CHARACTER)
+                .isBetween(100_000L, 200_000L);
+    }
+
+    @Test
+    void boundsTheBacktrackingStack() {
+        assertThatThrownBy(() -> new BoundedRegex("(?=.*)".repeat(700)).findCaptures("a".repeat(10_000), _ -> {}))
+                .hasMessageContaining("backtracking entries");
+    }
+
+    @Test
+    void reservesOverlappingCaptures() {
+        AtomicLong reservedBytes = new AtomicLong();
+
+        new BoundedRegex("(?<g>".repeat(100) + ".*" + ")".repeat(100))
+                .findCaptures("a".repeat(10_000), byteCount -> reservedBytes.accumulateAndGet(byteCount, Math::max));
+
+        assertThat(reservedBytes.get()).isGreaterThan(100 * 10_000L * Character.BYTES);
     }
 
     private static IngestDocument createDocument(StoreException reservationFailure) {

@@ -80,7 +80,7 @@ final class OtlpExport {
                 .exceptionally(failure -> {
                     StoreException error = StoreException.from(failure);
                     // Exporters never resend a partial success, and a 429 promises that nothing was applied.
-                    throw acceptedCount > 0 && isRetryable(error)
+                    throw acceptedCount > 0 && error.isRetryable()
                             ? StoreException.ofUnavailableShard("only " + acceptedCount + " of "
                                     + records.getRecordCount() + " log records are stored: " + error.getReason())
                             : error;
@@ -177,7 +177,7 @@ final class OtlpExport {
             }
             StoreException failure = results.getFailure(index);
             acceptedCount--;
-            if (!isRetryable(failure)) {
+            if (!failure.isRetryable()) {
                 rejectedCount++;
                 firstRejection = firstRejection == null ? failure : firstRejection;
             } else if (retryableFailure == null || failure.getStatus() >= 500) {
@@ -187,9 +187,5 @@ final class OtlpExport {
         if (retryableFailure != null) {
             throw retryableFailure;
         }
-    }
-
-    private static boolean isRetryable(StoreException failure) {
-        return failure.getStatus() == 429 || failure.getStatus() >= 500;
     }
 }

@@ -11,8 +11,8 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
-import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.node.catalog.transaction.MetadataAccess;
+import io.seqstore.node.ingest.CpuBudget;
 import io.seqstore.node.ingest.Environment;
 import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.ingest.IngestDocument;
@@ -27,6 +27,7 @@ import io.seqstore.search.json.JsonFields;
 import java.time.Instant;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongConsumer;
 
@@ -55,13 +56,7 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
 
     private RestResponse putPipeline(RestRequest request) {
         String name = request.getRequiredParameter("id");
-        if (name.startsWith("_")
-                || name.length() > IndexNames.MAX_NAME_BYTES
-                || name.contains("*")
-                || name.contains(",")) {
-            throw StoreException.ofIllegalArgument("pipeline id [" + name + "] must have at most "
-                    + IndexNames.MAX_NAME_BYTES + " characters, and must not start with '_' or contain ',' or '*'");
-        }
+        Pipeline.validateName(name);
         ObjectNode definition = request.parseJsonBody();
         var _ = new Pipeline(definition);
         metadataAccess.commitChanges(metadata -> List.of(Pipeline.ENTRIES.createChange(metadata, name, definition)));
@@ -106,7 +101,7 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
         String name = request.getParameter("id");
         Pipeline pipeline = name == null
                 ? new Pipeline(fields.requireNode("pipeline"))
-                : Pipeline.findPipeline(metadataAccess.fetchConfirmedMetadata().join(), name);
+                : Pipeline.findPipeline(fetchConfirmedMetadata(), name);
         if (pipeline == null) {
             throw Pipeline.createMissingError(String.valueOf(name));
         }
@@ -130,13 +125,15 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
             IngestDocument document = parseDocument(input, scratchReserver);
             document.setEnvironment(new Environment(
                     called -> Pipeline.findPipeline(metadataAccess.getMetadata(), called),
-                    called -> Pipeline.findPipeline(
-                            metadataAccess.fetchConfirmedMetadata().join(), called),
+                    called -> Pipeline.findPipeline(fetchConfirmedMetadata(), called),
                     geoIpDatabases));
             try {
-                pipeline.processDocument(document);
+                boolean isDropped = CpuBudget.callOnPlatformThread(() -> {
+                    pipeline.processDocument(document);
+                    return document.isDropped();
+                });
                 results.add(
-                        document.isDropped()
+                        isDropped
                                 ? null
                                 : Json.MAPPER
                                         .createObjectNode()
@@ -150,6 +147,14 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
             LargeResponses.reserveMemory(request, Json.TREE_BYTES_PER_JSON_BYTE * document.getAddedBytes());
         }
         return LargeResponses.ofJson(request, 200, response);
+    }
+
+    private ClusterMetadata fetchConfirmedMetadata() {
+        try {
+            return metadataAccess.fetchConfirmedMetadata().join();
+        } catch (CompletionException failure) {
+            throw StoreException.from(failure);
+        }
     }
 
     private static IngestDocument parseDocument(JsonNode input, LongConsumer scratchReserver) {

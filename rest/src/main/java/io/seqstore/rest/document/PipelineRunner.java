@@ -10,6 +10,7 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.column.JsonValidator;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexSettings;
@@ -19,6 +20,7 @@ import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.ingest.IngestDocument;
 import io.seqstore.node.ingest.LogsPipeline;
 import io.seqstore.node.ingest.Pipeline;
+import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.rest.http.RequestBody;
 import io.seqstore.rest.http.RestRequest;
@@ -26,6 +28,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -41,11 +44,14 @@ import org.jspecify.annotations.Nullable;
  * each time slice, so a slow pattern delays no write without a pipeline, and no other request by more than one document.
  *
  * <p>Once an item is refused with a status that clients retry, all later items are refused too, because they could otherwise
- * reach its document first. One thread uses it at a time.
+ * reach its document first. The exception is an item without an id that waits for an operator. One thread uses it at a time.
  */
 final class PipelineRunner {
     /** The error type of an item that fits only in a smaller request. */
     static final String OVERSIZED_TYPE = "content_too_long_exception";
+
+    private static final String DOCUMENT_MISSING_TYPE =
+            StoreException.ofDocumentMissing("").getType();
 
     private static final Duration TIME_SLICE = Duration.ofMillis(5);
 
@@ -76,6 +82,9 @@ final class PipelineRunner {
 
     private @Nullable StoreException earlierSliceRefusal;
 
+    /** By the body of an update whose upsert a pipeline did not pass, the result that it gets if its document is missing. */
+    private final IdentityHashMap<byte[], StoreException> upsertResults = new IdentityHashMap<>();
+
     PipelineRunner(
             MetadataAccess metadataAccess,
             GeoIpDatabases geoIpDatabases,
@@ -101,8 +110,7 @@ final class PipelineRunner {
         if (hasAllPipelines) {
             pass.scheduleTimeSlice();
         } else {
-            // A shipper discards an item with status 400, so only confirmed metadata may say that a pipeline is
-            // missing.
+            // The local metadata can lack a pipeline that was just stored.
             var _ = metadataAccess.fetchConfirmedMetadata().whenComplete((confirmed, failure) -> {
                 if (failure == null) {
                     pass.metadata = confirmed;
@@ -116,13 +124,24 @@ final class PipelineRunner {
     }
 
     /** Called once the items of a slice have their results, which need no source. */
-    void finishSlice(WriteItems items) {
+    void finishSlice(WriteItems items, BulkResults results) {
+        for (int itemIndex = 0; !upsertResults.isEmpty() && itemIndex < items.getItemCount(); itemIndex++) {
+            StoreException upsertResult =
+                    upsertResults.remove(items.getItem(itemIndex).source());
+            if (upsertResult != null
+                    && results.getOutcome(itemIndex) == WriteOutcome.FAILED
+                    && results.getFailure(itemIndex).getType().equals(DOCUMENT_MISSING_TYPE)) {
+                results.failItems(new int[] {itemIndex}, upsertResult);
+            }
+        }
+        upsertResults.clear();
         request.getBody().releaseMemory(reservedBytes);
         reservedBytes = 0;
         reservedWorkingBytes = 0;
         earlierSliceRefusal = IntStream.range(0, items.getItemCount())
-                .mapToObj(itemIndex -> items.getItem(itemIndex).failure())
-                .filter(failure -> failure != null && isRetryable(failure))
+                .mapToObj(items::getItem)
+                .filter(item -> item.failure() != null && blocksLaterItems(item, item.failure()))
+                .map(WriteItems.Item::failure)
                 .findFirst()
                 .orElse(earlierSliceRefusal);
     }
@@ -134,8 +153,8 @@ final class PipelineRunner {
         }
     }
 
-    private static boolean isRetryable(StoreException failure) {
-        return failure.getStatus() == 429 || failure.getStatus() == 503;
+    private static boolean blocksLaterItems(WriteItems.Item item, StoreException failure) {
+        return failure.isRetryable() && (item.header().item().id() != null || !RejectionPolicy.isDeferral(failure));
     }
 
     /** Throws a status 429 error, or 413 if the item would not fit in a smaller bulk either. */
@@ -230,13 +249,26 @@ final class PipelineRunner {
             hasStartedDocument = true;
             try {
                 transformItem(itemIndex, item);
-            } catch (StoreException failure) {
-                if (isRetryable(failure)) {
+            } catch (StoreException cause) {
+                StoreException failure = RejectionPolicy.convertPipelineFailure(cause);
+                if (blocksLaterItems(item, failure)) {
                     throw failure;
                 }
+                items.failItem(itemIndex, reserveFailure(failure));
+            }
+        }
+
+        /** Returns the failure to report. One whose reason never fits is replaced, because its 413 must reach no other item. */
+        private StoreException reserveFailure(StoreException failure) {
+            try {
                 reserveMemory(
                         (long) MEMORY_BYTES_PER_CHARACTER * failure.getReason().length());
-                items.failItem(itemIndex, failure);
+                return failure;
+            } catch (StoreException refusal) {
+                if (refusal.isRetryable()) {
+                    throw refusal;
+                }
+                return refusal;
             }
         }
 
@@ -247,19 +279,20 @@ final class PipelineRunner {
                     && LogsPipeline.leavesUnchanged(item.source(), item.sourceOffset(), item.sourceLength())) {
                 return;
             }
-            long treeBytes = (long) Json.TREE_BYTES_PER_JSON_BYTE * item.sourceLength();
+            boolean isUpdate = header.action() == WriteAction.UPDATE;
+            long treeBytes = (isUpdate ? 2L : 1L) * Json.TREE_BYTES_PER_JSON_BYTE * item.sourceLength();
             reserveWorkingMemory(treeBytes);
-            JsonNode root = IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false);
-            // As in Elasticsearch, a pipeline sees only the document that an update would create.
-            JsonNode source = header.action() != WriteAction.UPDATE
-                    ? root
-                    : root.path(root.path("doc_as_upsert").asBoolean() ? "doc" : "upsert");
-            if (!(source instanceof ObjectNode object)) {
+            if (!(IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false)
+                    instanceof ObjectNode root)) {
+                return;
+            }
+            ObjectNode source = isUpdate ? separateUpsert(root) : root;
+            if (source == null) {
                 return;
             }
             String targetName = header.target().getName().text();
             IngestDocument document = new IngestDocument(
-                    object,
+                    source,
                     targetName,
                     header.item().id(),
                     header.item().routing(),
@@ -267,26 +300,49 @@ final class PipelineRunner {
                     (long) ADDED_BYTES_PER_DOCUMENT_BYTE * item.sourceLength() + MIN_ADDED_BYTES,
                     scratchBytes -> reserveWorkingMemory(treeBytes + scratchBytes));
             document.setEnvironment(environment);
-            runPipeline(header.target().getFirstPipeline(), document);
-            String indexName = requireNonNullElse(document.findMetadataText("_index"), "");
-            boolean isRedirected = !indexName.equals(targetName);
-            if (!isRedirected) {
-                runPipeline(header.target().getFinalPipeline(), document);
-                if (!targetName.equals(document.findMetadataText("_index"))) {
-                    throw StoreException.ofIllegalArgument("a final pipeline must not change [_index]");
-                }
-            }
-            if (document.isDropped()) {
-                items.failItem(itemIndex, dropResult);
+            StoreException rejection = runPipelines(header.target(), document);
+            if (rejection != null && !isUpdate) {
+                items.failItem(itemIndex, rejection);
                 return;
             }
-            WriteHeader changed = applyKeys(header, document);
+            if (rejection != null) {
+                // Only the primary knows whether the document exists, in which case the update applies.
+                root.remove("upsert");
+            }
+            // A failure leaves the keys in an intermediate state.
+            boolean hasFailed = rejection != null && rejection.getStatus() != BulkWrite.DROPPED_STATUS;
+            String indexName = hasFailed ? targetName : requireNonNullElse(document.findMetadataText("_index"), "");
+            boolean isRedirected = !indexName.equals(targetName);
+            WriteHeader changed = hasFailed ? header : applyKeys(header, document);
             byte[] output = encodeOutput(root);
             // The output of a first pipeline is replaced by that of the final one.
             int replacedBytes = header.target().getName().isChosenByPipeline() ? item.sourceLength() : 0;
             reserveMemory(Math.max(0, output.length - replacedBytes));
             items.replaceItem(
                     itemIndex, isRedirected ? redirectHeader(changed, indexName) : changed, output, !isRedirected);
+            if (rejection != null) {
+                upsertResults.put(output, rejection);
+            }
+        }
+
+        /** Returns the drop or the failure that the document's content causes, if any. Throws any other failure. */
+        private @Nullable StoreException runPipelines(WriteTarget target, IngestDocument document) {
+            String targetName = target.getName().text();
+            try {
+                runPipeline(target.getFirstPipeline(), document);
+                if (targetName.equals(document.findMetadataText("_index"))) {
+                    runPipeline(target.getFinalPipeline(), document);
+                    if (!targetName.equals(document.findMetadataText("_index"))) {
+                        throw StoreException.ofIllegalArgument("a final pipeline must not change [_index]");
+                    }
+                }
+            } catch (StoreException failure) {
+                if (RejectionPolicy.convertPipelineFailure(failure).isRetryable()) {
+                    throw failure;
+                }
+                return reserveFailure(failure);
+            }
+            return document.isDropped() ? dropResult : null;
         }
 
         private @Nullable Pipeline findPipeline(String name) {
@@ -306,7 +362,7 @@ final class PipelineRunner {
         }
 
         private void runPipeline(String name, IngestDocument document) {
-            if (!name.equals(IndexSettings.NO_PIPELINE)) {
+            if (!name.equals(IndexSettings.NO_PIPELINE) && !document.isDropped()) {
                 Pipeline pipeline = findPipeline(name);
                 if (pipeline == null) {
                     throw metadataFailure != null ? metadataFailure : Pipeline.createMissingError(name);
@@ -350,6 +406,21 @@ final class PipelineRunner {
             chosenTargets.add(redirected.target());
             return redirected;
         }
+    }
+
+    /**
+     * Returns the document that {@code update} would create, which is all that a pipeline sees. It becomes the member {@code upsert}, so
+     * that {@code doc} reaches an existing document unchanged.
+     */
+    private static @Nullable ObjectNode separateUpsert(ObjectNode update) {
+        if (update.path("doc_as_upsert").booleanValue()) {
+            if (!(update.get("doc") instanceof ObjectNode partialDocument)) {
+                return null;
+            }
+            update.remove("doc_as_upsert");
+            update.set("upsert", partialDocument.deepCopy());
+        }
+        return update.get("upsert") instanceof ObjectNode upsert ? upsert : null;
     }
 
     /** The output must keep the limits of any other stored source. */

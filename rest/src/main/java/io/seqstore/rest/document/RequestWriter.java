@@ -34,6 +34,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -140,7 +141,7 @@ final class RequestWriter {
                         : pinVerifier.verifyRefusals(items, results))
                 .thenApply(results -> {
                     if (pipelineRunner != null) {
-                        pipelineRunner.finishSlice(items);
+                        pipelineRunner.finishSlice(items, results);
                     }
                     deferRedirects(results);
                     return new WriteResponse(
@@ -197,12 +198,12 @@ final class RequestWriter {
                 .filter(index -> !items.getHeader(index).target().isFormerIndex())
                 .sorted()
                 .toArray();
-        if (itemIndices.length == 0) {
-            return CompletableFuture.completedFuture(results);
-        }
         StoreException earlierFailure = metadataFailure;
-        if (earlierFailure != null) {
-            results.failItems(itemIndices, earlierFailure);
+        if (itemIndices.length == 0 || earlierFailure != null) {
+            if (earlierFailure != null) {
+                results.failItems(itemIndices, earlierFailure);
+            }
+            convertBlockRefusals(items, results);
             return CompletableFuture.completedFuture(results);
         }
         return rewriteItems(
@@ -215,6 +216,19 @@ final class RequestWriter {
                         }
                     }
                 }));
+    }
+
+    /** A request that pins an index has named it. */
+    private void convertBlockRefusals(WriteItems items, BulkResults results) {
+        if (pinnedIndex == null) {
+            results.findBlockRefusals()
+                    .boxed()
+                    .collect(Collectors.groupingBy(
+                            index -> items.getHeader(index).target()))
+                    .forEach((target, indices) -> results.failItems(
+                            indices.stream().mapToInt(Integer::intValue).toArray(),
+                            RejectionPolicy.convertBlockRefusal(results.getFailure(indices.getFirst()), target)));
+        }
     }
 
     /** Each round resolves the targets and selects the shards again. The body stays charged to the request's memory budget. */

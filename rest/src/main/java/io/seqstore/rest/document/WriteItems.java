@@ -9,6 +9,7 @@ import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.node.catalog.name.IndexOptions;
+import io.seqstore.node.ingest.Pipeline;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.node.write.RetryCancellation;
 import java.util.ArrayList;
@@ -72,6 +73,9 @@ final class WriteItems {
         WriteItem item;
         try {
             String pipeline = options.apply("pipeline");
+            if (pipeline != null && !pipeline.isEmpty() && !pipeline.equals(IndexSettings.NO_PIPELINE)) {
+                Pipeline.validateName(pipeline);
+            }
             name = new WriteTarget.Name(
                     parseTargetName(indexName),
                     IndexOptions.parseFlag(options, "require_alias", false),
@@ -161,7 +165,10 @@ final class WriteItems {
     /** Fails an item whose source is too large, and otherwise lets it create its index. */
     private Item admitItem(Item item) {
         WriteHeader header = item.header;
-        if (item.sourceLength > maxDocumentBytes) {
+        // A pipeline can add an upsert to an update, whose primary checks the size of the resulting document.
+        boolean hasAddedUpsert = header.action() == WriteAction.UPDATE
+                && (item.isProcessed || header.target().getName().isChosenByPipeline());
+        if (item.sourceLength > (hasAddedUpsert ? 2L : 1L) * maxDocumentBytes) {
             return item.withState(
                     header,
                     StoreException.ofIllegalArgument("document of " + item.sourceLength

@@ -11,7 +11,6 @@ import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
-import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.catalog.name.IndexGroup;
@@ -119,17 +118,15 @@ final class WriteTarget {
                     if (error.getCause() instanceof TimeoutException) {
                         markTimedOut(createTimeoutError("[" + name.text + "]"));
                     } else {
-                        failure = convertCapacityError(StoreException.from(error));
+                        failure = RejectionPolicy.convertTargetFailure(
+                                StoreException.from(error),
+                                isCreationAllowed
+                                        && !name.requireAlias
+                                        && !name.requireDataStream
+                                        && pinnedIndex == null);
                     }
                     return null;
                 });
-    }
-
-    /** Shippers discard an item with status 400, but this one is valid, and succeeds once an operator has acted. */
-    private static StoreException convertCapacityError(StoreException failure) {
-        return CapacityLimit.isExceededIn(failure)
-                ? new StoreException(429, "cluster_block_exception", failure.getReason())
-                : failure;
     }
 
     static StoreException createTimeoutError(String targetDescription) {

@@ -158,6 +158,57 @@ class IngestPipelineIT {
     }
 
     @Test
+    void defersOnlyTheItemsOfAMissingPipeline() {
+        putPipeline("caller", "{'pipeline':{'name':'later'}}").requireSuccess();
+        String items = """
+                {'index':{'pipeline':'later'}}
+                {}
+                {'index':{'pipeline':'caller'}}
+                {}
+                {'index':{}}
+                {}
+                {'index':{'_id':'1','pipeline':'later'}}
+                {}
+                {'delete':{'_id':'1'}}
+                """;
+
+        assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
+                .containsExactly("429", "429", "201", "429", "429");
+        assertThat(client.post("/deferred/_doc?pipeline=later", "{}").status()).isEqualTo(429);
+        putPipeline("later", "{'set':{'field':'a','value':1}}").requireSuccess();
+        assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
+                .containsExactly("201", "201", "201", "201", "200");
+    }
+
+    @Test
+    void appliesAPipelineOnlyToTheDocumentThatAnUpdateCreates() {
+        putPipeline("upserts", """
+                {'drop':{'if':'ctx.n == 1'}},{'fail':{'if':'ctx.n == 2','message':'refused'}},
+                {'set':{'field':'level','value':'info','override':false}}""").requireSuccess();
+        StringBuilder items = new StringBuilder();
+        for (int number = 1; number <= 3; number++) {
+            client.put("/upserts/_doc/stored-" + number, Map.of("level", "error"))
+                    .requireSuccess();
+            for (String state : List.of("stored", "missing")) {
+                items.append("{'update':{'_id':'%s-%d'}}\n{'doc':{'n':%d},'doc_as_upsert':true}\n"
+                        .formatted(state, number, number));
+            }
+        }
+
+        JsonNode response = sendBulk("/upserts/_bulk?pipeline=upserts", items.toString());
+
+        assertThat(response.findValuesAsText("status")).containsExactly("200", "200", "200", "400", "200", "201");
+        assertThat(response.findValuesAsText("result"))
+                .containsExactly("updated", "noop", "updated", "updated", "created");
+        assertThat(response.at("/items/3/update/error/reason").asText()).contains("refused");
+        for (int number = 1; number <= 3; number++) {
+            assertSource("/upserts/_source/stored-" + number, "{'level':'error','n':" + number + "}");
+        }
+        assertThat(client.get("/upserts/_doc/missing-1").status()).isEqualTo(404);
+        assertSource("/upserts/_source/missing-3", "{'n':3,'level':'info'}");
+    }
+
+    @Test
     void writesOnlyToAPinnedIndex() {
         putPipeline(
                         "pinned",

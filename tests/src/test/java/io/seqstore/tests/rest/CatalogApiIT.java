@@ -284,7 +284,7 @@ class CatalogApiIT extends SharedCluster {
         first.checkError("PUT /green/_alias/current {'routing':'a'}", 400, "routing");
         first.checkError("PUT /green/_alias/blue", 400, "invalid_alias_name_exception");
         first.sendRequest("PUT /green/_alias/current");
-        second.checkError("POST /current/_doc {}", 400, "no write index");
+        second.checkError("POST /current/_doc {}", 429, "no write index");
         first.checkStatus(
                 "POST /_aliases {'actions':[{'remove_index':{'index':'blue'}},{'add':{'index':'absent','alias':'x'}}]}",
                 404);

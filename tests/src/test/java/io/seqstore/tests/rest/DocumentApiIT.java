@@ -289,7 +289,7 @@ class DocumentApiIT extends SharedCluster {
                   {'update':{'status':200,'_version':2}},
                   {'delete':{'status':404,'result':'not_found'}},
                   {'index':{'status':400,'error':{'type':'invalid_index_name_exception'}}},
-                  {'index':{'status':400}},
+                  {'index':{'status':429}},
                   {'index':{'status':400}},
                   {'index':{'_id':'é','status':201}},
                   {'index':{'status':400}}]}""");

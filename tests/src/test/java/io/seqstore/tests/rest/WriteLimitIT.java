@@ -152,7 +152,7 @@ class WriteLimitIT {
         assertThat(first.countDocuments("late")).isOne();
         assertThat(first.countDocuments(oldIndexName)).isZero();
         first.sendRequest("PUT /late/_block/write");
-        first.checkError("POST /late/_doc {}", 403, "blocked by: [FORBIDDEN/8/index write (api)];");
+        first.checkError("POST /late/_doc {}", 429, "blocked by: [FORBIDDEN/8/index write (api)];");
     }
 
     @Test

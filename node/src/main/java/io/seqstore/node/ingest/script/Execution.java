@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.seqstore.common.StoreException;
+import io.seqstore.node.ingest.CpuBudget;
 import io.seqstore.node.ingest.IngestDocument;
 import java.time.Duration;
 import java.util.Collections;
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * shared and circular parts. Not thread-safe.
  */
 final class Execution {
-    private static final Duration TIMEOUT = Duration.ofSeconds(1);
+    private static final Duration CPU_LIMIT = Duration.ofSeconds(1);
     private static final int STEPS_PER_CLOCK_CHECK = 256;
     private static final int MAX_DEPTH = 200;
     private static final int BYTES_PER_NODE = 64;
@@ -42,7 +43,7 @@ final class Execution {
 
     private final Set<JsonNode> constantContainers;
     private final boolean isReadOnly;
-    private long deadlineNanos;
+    private @Nullable CpuBudget budget;
     private long stepCount;
     private long nextCheckStep = STEPS_PER_CLOCK_CHECK;
     private long allocatedBytes;
@@ -63,10 +64,10 @@ final class Execution {
         stepCount += count;
         if (stepCount >= nextCheckStep) {
             nextCheckStep = stepCount + STEPS_PER_CLOCK_CHECK;
-            if (deadlineNanos == 0) {
-                deadlineNanos = System.nanoTime() + TIMEOUT.toNanos();
-            } else if (System.nanoTime() - deadlineNanos > 0) {
-                throw new LimitException("a script was interrupted after " + TIMEOUT.toMillis() + " ms");
+            if (budget == null) {
+                budget = new CpuBudget(CPU_LIMIT);
+            } else if (budget.isExhausted()) {
+                throw new LimitException("a script was interrupted after " + CPU_LIMIT.toMillis() + " ms of CPU time");
             }
         }
     }

@@ -1,0 +1,17 @@
+# open-7: A missing pipeline gave a status that shippers discard
+
+The manual recorded it, as Elasticsearch's behavior. The independent tests of shippers and of data streams found more valid lines that got 400, 403 or 404 because of the cluster's state.
+
+**Cause.** Errors that were written for an operator's request reached the items of a write unchanged. Only the limits on shards and metadata were converted.
+
+**Fix.** `RejectionPolicy` decides for bulks, single writes and OTLP. These become 429: a missing or invalid stored pipeline, a damaged GeoIP file, any 400 of resolving or creating a
+target except an invalid name, a 404 for a target that the request creates, and a block on the write index of a data stream or alias. A pipeline name that cannot be stored stays a 400,
+and a named blocked index a 403. A handler still takes the failure of a missing called pipeline, since its author asked for that.
+
+Other refusals in a pipeline also refuse all later items, to keep their order. A missing pipeline lasts for hours, and would have stopped a shipper's other lines, so it does that only for an item with an id.
+
+**Cost.** A client with a misspelled pipeline retries instead of failing. An OTLP export in which only some records wait gets 503, and each retry stores the others again.
+
+**Wrong guess.** The first version gave 429 for every unknown name. `BulkApiIT`, which uses a name of 10,000 characters, showed that no operator can cure some.
+
+**Test.** `IngestPipelineIT.defersOnlyTheItemsOfAMissingPipeline` and `RejectionPolicyTest`. `DocumentApiIT` (a missing pipeline), `CatalogApiIT` (an alias without a write index) and `WriteLimitIT` (a blocked data stream) now expect 429.

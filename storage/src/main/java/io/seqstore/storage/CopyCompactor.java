@@ -6,6 +6,7 @@ import io.seqstore.storage.history.Compaction;
 import io.seqstore.storage.history.CompactionPlan;
 import io.seqstore.storage.history.FileSet;
 import io.seqstore.storage.history.StableHistory;
+import io.seqstore.storage.idindex.IdEntry;
 import io.seqstore.storage.idindex.IdRun;
 import io.seqstore.storage.idindex.IdRunMerger;
 import io.seqstore.storage.io.CopyDirectory;
@@ -14,9 +15,11 @@ import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Merges a copy's id runs, and compacts it when its {@link CompactionTrigger} decides so, while appends and flushes continue. */
@@ -126,24 +129,54 @@ final class CopyCompactor {
                 runMutation(() -> runCompaction(nowMillis, /* isForced= */ true));
             } while (history.getFiles().hasUnfinishedCompaction()
                     && history.getFiles().getSizeBytes() < previousBytes);
+            if (!trigger.lacksSpace() && !history.getFiles().hasUnfinishedCompaction()) {
+                runMutation(this::dropExpiredTombstones);
+            }
             if (trigger.lacksSpace() || history.getFiles().hasUnfinishedCompaction()) {
                 throw new IOException("the disk lacks the free space to compact " + directory.path());
             }
         });
     }
 
+    /** Drops the id entries of tombstones that expired after the compaction that dropped their operations. */
+    private void dropExpiredTombstones() throws IOException {
+        FileSet files = history.getFiles();
+        long maxSeqNo = Math.min(files.compactedSeqNo(), expiredTombstoneSeqNo);
+        if (maxSeqNo < 0) {
+            return;
+        }
+        AtomicBoolean hasExpiredEntry = new AtomicBoolean();
+        for (IdRun run : files.runs()) {
+            run.forEachEntry(entry -> {
+                guard.checkNotCancelled();
+                if (entry.isTombstoneThrough(maxSeqNo)) {
+                    hasExpiredEntry.set(true);
+                }
+            });
+        }
+        long outputBytes = files.runs().stream().mapToLong(IdRun::getSizeBytes).sum();
+        if (hasExpiredEntry.get() && reserveSpace(outputBytes, /* isForced= */ true) && checkFreeSpace(outputBytes)) {
+            mergeRuns(files.runs(), entry -> !entry.isTombstoneThrough(maxSeqNo));
+            writer.flush();
+        }
+    }
+
     void mergeRunsIfDue() {
         runIfUnlocked(() -> {
             List<IdRun> runs = IdRunMerger.selectRuns(history.getFiles().runs());
             if (!runs.isEmpty()) {
-                IdRun mergedRun = IdRunMerger.mergeRuns(directory, runs, entry -> {
-                    guard.checkNotCancelled();
-                    return true;
-                });
-                FaultPoints.hit("compaction.runs_merged");
-                writer.publishMerge(runs, mergedRun);
+                mergeRuns(runs, _ -> true);
             }
         });
+    }
+
+    private void mergeRuns(List<IdRun> runs, Predicate<IdEntry> entryFilter) throws IOException {
+        IdRun mergedRun = IdRunMerger.mergeRuns(directory, runs, entry -> {
+            guard.checkNotCancelled();
+            return entryFilter.test(entry);
+        });
+        FaultPoints.hit("compaction.runs_merged");
+        writer.publishMerge(runs, mergedRun);
     }
 
     void compactIfDue(long nowMillis) {
@@ -203,6 +236,7 @@ final class CopyCompactor {
                 limitSeqNo,
                 context.config.segmentBytes(),
                 context.canWriteColumnFormat() ? context.config.sealingPolicy() : null,
+                context.rewriteBudget,
                 guard::checkNotCancelled);
     }
 
@@ -222,14 +256,7 @@ final class CopyCompactor {
             return;
         }
         long maxOutputBytes = history.getFiles().getSizeBytes() + history.getHeapBytes();
-        while (!reservation.tryReserve(maxOutputBytes, getMaxOutputBytes())) {
-            if (!isForced) {
-                return;
-            }
-            guard.checkNotCancelled();
-            LockSupport.parkNanos(RESERVATION_POLL_NANOS);
-        }
-        if (!checkFreeSpace(history.getHeapBytes())) {
+        if (!reserveSpace(maxOutputBytes, isForced) || !checkFreeSpace(history.getHeapBytes())) {
             return;
         }
         Manifest input = writer.flushAndSeal();
@@ -272,6 +299,18 @@ final class CopyCompactor {
                 sealer.recordCompaction();
             }
         }
+    }
+
+    /** A forced task waits for the reservations of the others. */
+    private boolean reserveSpace(long maxOutputBytes, boolean isForced) throws IOException {
+        while (!reservation.tryReserve(maxOutputBytes, getMaxOutputBytes())) {
+            if (!isForced) {
+                return false;
+            }
+            guard.checkNotCancelled();
+            LockSupport.parkNanos(RESERVATION_POLL_NANOS);
+        }
+        return true;
     }
 
     private boolean writeOutput(Compaction compaction, long nowMillis) throws IOException {

@@ -7,6 +7,7 @@ import io.seqstore.storage.SealedBatchSource.Offer;
 import io.seqstore.storage.SealedBatchSource.Request;
 import io.seqstore.storage.history.BatchRanges;
 import io.seqstore.storage.history.FileSet;
+import io.seqstore.storage.history.RewriteBudget;
 import io.seqstore.storage.history.SealingPolicy;
 import io.seqstore.storage.history.SealingPolicy.Action;
 import io.seqstore.storage.history.SealingPolicy.Group;
@@ -321,22 +322,37 @@ final class CopySealer {
         private boolean writeGroup(Group current, Action action, HistorySegmentAppender appender) throws IOException {
             guard.checkNotCancelled();
             boolean isFinished = current.state() == SealingPolicy.State.FINISHED;
-            Offer offer = isFinished ? Offer.NONE : fetchOffer(current, action, context.canShareInputs());
-            Adoption adoption = adoptOffer(offer, action, appender);
-            if (adoption == Adoption.INCOMPLETE) {
-                offer = fetchOffer(current, action, /* mayShareInputs= */ false);
-                adoption = adoptOffer(offer, action, appender);
+            long offeredSeqNo;
+            try (var _ = reserveHeap(policy.estimateAdoptionBytes(current))) {
+                Offer offer = isFinished ? Offer.NONE : fetchOffer(current, action, context.canShareInputs());
+                Adoption adoption = adoptOffer(offer, action, appender);
+                if (adoption == Adoption.INCOMPLETE) {
+                    offer = fetchOffer(current, action, /* mayShareInputs= */ false);
+                    adoption = adoptOffer(offer, action, appender);
+                }
+                if (adoption == Adoption.ADOPTED) {
+                    return true;
+                }
+                offeredSeqNo = offer.lastSeqNo();
             }
-            if (adoption == Adoption.ADOPTED) {
-                return true;
-            }
-            if (offer.lastSeqNo() < 0 && !isForced && !hasEncoderTimedOut()) {
+            if (offeredSeqNo < 0 && !isForced && !hasEncoderTimedOut()) {
                 return false;
             }
             // Ending where the encoder's batch ends lets this copy adopt the next one.
-            long endSeqNo = offer.lastSeqNo() > lastSeqNo && offer.lastSeqNo() < current.lastSeqNo()
-                    ? findRequestEnd(offer.lastSeqNo())
+            long endSeqNo = offeredSeqNo > lastSeqNo && offeredSeqNo < current.lastSeqNo()
+                    ? findRequestEnd(offeredSeqNo)
                     : current.lastSeqNo();
+            try (var _ = reserveHeap(isFinished ? current.size().encodedBytes() : current.estimateEncodingBytes())) {
+                return writeOwnBatches(endSeqNo, isFinished, action, appender);
+            }
+        }
+
+        private RewriteBudget.Reservation reserveHeap(long bytes) {
+            return context.rewriteBudget.reserveBytes(bytes, guard::checkNotCancelled);
+        }
+
+        private boolean writeOwnBatches(
+                long endSeqNo, boolean isFinished, Action action, HistorySegmentAppender appender) throws IOException {
             List<Batch> inputs = readInputs(endSeqNo, Integer.MAX_VALUE);
             List<Batch> outputs = isFinished || inputs.isEmpty() ? inputs : encodeInputs(inputs);
             if (action == Action.MERGE && !outputs.getFirst().isSealed()) {

@@ -6,6 +6,7 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.replication.port.DetachedCopy;
 import io.seqstore.storage.history.MetadataCache;
 import io.seqstore.storage.history.OperationCache;
+import io.seqstore.storage.history.RewriteBudget;
 import io.seqstore.storage.wal.RecordRange;
 import io.seqstore.storage.wal.WriteAheadLog;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class StorageContext {
     final SharedRangeCache sharedRanges = new SharedRangeCache();
     final AtomicLong heapBytes = new AtomicLong();
     final DiskReservations diskReservations = new DiskReservations();
+    final RewriteBudget rewriteBudget = new RewriteBudget(Runtime.getRuntime().maxMemory() / 5 * 2);
     final LongAdder flushCount = new LongAdder();
     final LongAdder compactionCount = new LongAdder();
     final LongAdder encodedOperationCount = new LongAdder();

@@ -38,7 +38,7 @@ public final class StorageThreads implements AutoCloseable {
 
     private static final int MAX_SEALING_THREAD_COUNT = 3;
 
-    /** A sealing thread holds a group, its output, and the encoder's tables, which do not shrink with the heap. */
+    /** More threads would only wait for {@link StorageContext#rewriteBudget}. */
     private static final long HEAP_BYTES_PER_SEALING_THREAD = 512 << 20;
 
     /** A flush is a series of about five fsyncs, so a node with hundreds of copies needs several at once. */

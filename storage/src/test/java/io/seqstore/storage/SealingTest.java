@@ -1,5 +1,6 @@
 package io.seqstore.storage;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -416,6 +417,37 @@ class SealingTest {
             assertThat(primary.copy.readBatches(0, Long.MAX_VALUE, Integer.MAX_VALUE))
                     .allMatch(batch -> batch.getSources().getSourceCount() == batch.getOperationCount());
         }
+    }
+
+    @Test
+    void forcedCompactionErasesTheIdOfATombstoneThatExpiredAfterTheLastOne() throws IOException {
+        String erasedId = "jane.doe@example.org";
+        primary.writeDocuments(20, "kept", erasedId);
+        BatchBuilder builder = new BatchBuilder(1, 1);
+        builder.addOperation(
+                new Operation(
+                        2, OperationType.DELETE, erasedId, null, 2, 1, RequestId.generate(0, primary.random, 0, 1), 0),
+                builder.addSource(new byte[0], 0, 0));
+        primary.copy.appendBatch(builder.build());
+        primary.storage.commitLog();
+        primary.copy.advanceGlobalCheckpoint(2);
+        primary.writeDocuments(20, "later");
+        primary.copy.compact();
+        primary.copy.compact();
+        assertThat(primary.copy.findVersion(erasedId).deleted()).isTrue();
+
+        primary.copy.expireTombstones(2);
+        primary.copy.compact();
+
+        for (Path path : primary.findFiles(".ids")) {
+            try (DiskFile file = primary.disk.openForRead(path)) {
+                assertThat(new String(file.readBytes(0, (int) file.getSize()), ISO_8859_1))
+                        .doesNotContain(erasedId);
+            }
+        }
+        primary.restartAfterPowerLoss();
+        assertThat(primary.copy.findVersion(erasedId)).isNull();
+        assertThat(primary.copy.findVersion("kept").seqNo()).isZero();
     }
 
     private static StorageConfig withCompactionPause(long pauseMillis) {

@@ -243,7 +243,8 @@ public final class BatchBuilder {
         void writeColumn(BatchColumn column, boolean hasColumnFormat, WireWriter writer);
     }
 
-    private void reserveOperations(int count) {
+    /** Makes room for {@code count} more operations. */
+    void reserveOperations(int count) {
         if (operationCount + count > columns[0].length) {
             int capacity =
                     Math.max(operationCount + count, Math.max(4, operationCount * (operationCount < 1024 ? 4 : 2)));

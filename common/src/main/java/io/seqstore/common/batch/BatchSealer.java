@@ -14,6 +14,12 @@ public final class BatchSealer {
 
     private BatchSealer() {}
 
+    /** Returns a high estimate of the heap that {@link #sealBatches} takes, besides its encoded input and output and a decoded row block. */
+    public static long estimateHeapBytes(long operationCount, long sourceBytes) {
+        return operationCount * BatchColumn.ALL.size() * Long.BYTES
+                + SealedBlocksBuilder.estimateHeapBytes(sourceBytes);
+    }
+
     /** As {@link #sealBatches(List, LongPredicate)}, with every operation. */
     public static Batch sealBatches(List<Batch> batches) {
         return sealBatches(batches, _ -> true);
@@ -26,7 +32,10 @@ public final class BatchSealer {
      * @param batches at least one, of one term and mapping version, with ascending ranges
      */
     public static Batch sealBatches(List<Batch> batches, LongPredicate seqNoFilter) {
-        return sealBatches(batches, seqNoFilter, ColumnBlockWriter.createSealingEncoder());
+        return sealBatches(
+                batches,
+                seqNoFilter,
+                ColumnBlockWriter.createSealingEncoder(SealedBlocksBuilder.MAX_TEMPLATE_STEP_COUNT));
     }
 
     static Batch sealBatches(List<Batch> batches, LongPredicate seqNoFilter, Function<ColumnTable, byte[]> encoder) {
@@ -85,7 +94,11 @@ public final class BatchSealer {
     }
 
     private static BatchBuilder createBuilder(List<Batch> batches) {
-        return new BatchBuilder(batches.getFirst().getTerm(), batches.getFirst().getMappingVersion()).markSealed();
+        BatchBuilder builder = new BatchBuilder(
+                batches.getFirst().getTerm(), batches.getFirst().getMappingVersion());
+        builder.reserveOperations(
+                batches.stream().mapToInt(Batch::getOperationCount).sum());
+        return builder.markSealed();
     }
 
     private static Batch buildBatch(BatchBuilder builder, List<Batch> batches) {

@@ -7,6 +7,7 @@ import io.seqstore.common.column.SourceAssembler;
 import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.column.SplitSources;
 import io.seqstore.common.column.TableConcatenator;
+import io.seqstore.common.column.message.MessageEncoder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -23,6 +24,26 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
 
     /** Assembling a few rows decodes a page of each column. */
     private static final int DECODED_ROWS_PER_SEEK = 256;
+
+    /** A heap below 1 GiB gets smaller blocks. See {@link #estimateHeapBytes}. */
+    private static final int HEAP_MEBIBYTES =
+            (int) Math.min(Runtime.getRuntime().maxMemory() >> 20, 1024);
+
+    /** At least one variable per 5 bytes of a full block's text. Denser text compresses less (journal/columns-2-sealing-lists-of-numbers.md). */
+    static final int MAX_TEMPLATE_STEP_COUNT =
+            (int) Math.min(Runtime.getRuntime().maxMemory() / 640, 1 << 21);
+
+    /** The decoded input, its concatenation, and the decoded output. */
+    private static final int HEAP_BYTES_PER_VALUE = 40;
+
+    /** The decoded input, and up to twice its length in a dictionary's table, the concatenation and the pages. */
+    private static final int HEAP_BYTES_PER_TEXT_BYTE = 8;
+
+    /** The splitter's values, or the objects of a template graph. */
+    private static final int HEAP_BYTES_PER_SPLIT_BYTE = 12;
+
+    /** The hash tables and page buffers of an encoder. */
+    private static final int MIN_HEAP_BYTES = 2 << 20;
 
     private final Function<ColumnTable, byte[]> encoder;
     private TableConcatenator tables = new TableConcatenator();
@@ -43,11 +64,8 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     private record Size(int rowCount, int sourceBytes, long valueCount, long textBytes) {
         static final Size ZERO = new Size(0, 0, 0, 0);
 
-        /** Encoding a full block takes about 100 MB, so a heap below 1 GiB gets smaller blocks. */
-        static final long HEAP_MEBIBYTES = Math.min(Runtime.getRuntime().maxMemory() >> 20, 1024);
-
         static final Size LIMIT =
-                new Size(ColumnBlock.MAX_ROW_COUNT, 40 << 20, HEAP_MEBIBYTES << 10, (7 * HEAP_MEBIBYTES) << 10);
+                new Size(ColumnBlock.MAX_ROW_COUNT, 40 << 20, (long) HEAP_MEBIBYTES << 10, (7L * HEAP_MEBIBYTES) << 10);
 
         static Size measureTable(ColumnTable table, int sourceBytes) {
             long valueCount =
@@ -74,6 +92,15 @@ final class SealedBlocksBuilder extends ColumnBlocksBuilder {
     SealedBlocksBuilder(long expectedSourceBytes, Function<ColumnTable, byte[]> encoder) {
         super(expectedSourceBytes, encoder);
         this.encoder = encoder;
+    }
+
+    /** Returns a high estimate of the heap that encoding one block takes. A value or a variable has at least two of {@code sourceBytes}. */
+    static long estimateHeapBytes(long sourceBytes) {
+        return MIN_HEAP_BYTES
+                + HEAP_BYTES_PER_SPLIT_BYTE * Math.min(sourceBytes, MAX_SPLIT_BYTES)
+                + HEAP_BYTES_PER_VALUE * Math.min(sourceBytes / 2, Size.LIMIT.valueCount)
+                + HEAP_BYTES_PER_TEXT_BYTE * Math.min(sourceBytes, Size.LIMIT.textBytes)
+                + MessageEncoder.HEAP_BYTES_PER_STEP * Math.min(sourceBytes / 2, MAX_TEMPLATE_STEP_COUNT);
     }
 
     void setInputSealed(boolean isSealed) {

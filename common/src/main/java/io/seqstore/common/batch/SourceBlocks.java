@@ -58,6 +58,15 @@ public final class SourceBlocks {
         return total;
     }
 
+    /** Returns the largest payload of a row block, which is decoded whole. */
+    public int getMaxRowBlockBytes() {
+        int maxBytes = 0;
+        for (Block block : blocks) {
+            maxBytes = Math.max(maxBytes, block.columns() == null ? block.rawLength() : 0);
+        }
+        return maxBytes;
+    }
+
     public int getStoredBytes() {
         int total = 0;
         for (Block block : blocks) {

@@ -105,9 +105,9 @@ public final class ColumnBlockWriter {
         return new ColumnBlockWriter(table, templateEncoder, new HashSet<>()).writeBlock();
     }
 
-    /** Returns an encoder for the consecutive blocks of one sealed batch. It is not thread-safe. */
-    public static Function<ColumnTable, byte[]> createSealingEncoder() {
-        MessageEncoder templateEncoder = new MessageEncoder();
+    /** Returns an encoder for the consecutive blocks of one sealed batch. It is not thread-safe. See {@link MessageEncoder#MessageEncoder}. */
+    public static Function<ColumnTable, byte[]> createSealingEncoder(int maxStepCount) {
+        MessageEncoder templateEncoder = new MessageEncoder(maxStepCount);
         Set<JsonPath> templatePaths = new HashSet<>();
         return table -> new ColumnBlockWriter(table, templateEncoder, templatePaths).writeBlock();
     }

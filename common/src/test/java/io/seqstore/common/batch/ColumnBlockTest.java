@@ -36,7 +36,8 @@ class ColumnBlockTest {
     private static SourceBlocks writeBlock(List<String> sources, boolean isSealed) {
         DocumentSplitter splitter = new DocumentSplitter(0);
         sources.forEach(source -> splitter.addSource(source.getBytes(ISO_8859_1), 0, source.length()));
-        byte[] stored = ColumnBlockWriter.writeBlock(splitter.buildTable(), isSealed ? new MessageEncoder() : null);
+        byte[] stored =
+                ColumnBlockWriter.writeBlock(splitter.buildTable(), isSealed ? new MessageEncoder(1 << 20) : null);
         SourceBlocks.Builder blocks = new SourceBlocks.Builder();
         SourceDigest digest = new SourceDigest();
         sources.forEach(source -> digest.addSource(source.getBytes(ISO_8859_1), 0, source.length()));

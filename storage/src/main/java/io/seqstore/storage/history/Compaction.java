@@ -172,20 +172,27 @@ public final class Compaction {
                     : new CompactionSealer(
                             plan.sealingPolicy,
                             appender,
-                            plan::keepsOperation,
+                            plan,
                             Math.max(input.unreplayableSeqNo(), getHighestDroppedSeqNo()) + 1);
             input.withSegments(segments).visitBatches(0, Long.MAX_VALUE, (segment, location) -> {
                 cancellationCheck.run();
-                Batch batch = segment.readBatch(location);
-                if (sealer != null && plan.leavesBatchToSealing(batch)) {
-                    sealer.writeGroup();
-                    appender.appendUnchanged(batch);
+                Batch metadata = segment.readMetadata(location);
+                if (sealer != null && !plan.leavesBatchToSealing(metadata)) {
+                    sealer.addBatch(segment, location, metadata);
+                    return true;
                 } else if (sealer != null) {
-                    sealer.addBatch(batch, plan.changesBatch(batch));
-                } else if (plan.changesBatch(batch)) {
-                    appender.appendOperations(batch, plan::keepsOperation);
-                } else {
-                    appender.appendBatch(batch);
+                    sealer.writeGroup();
+                }
+                try (var _ = plan.reserveHeap(
+                        sealer != null ? location.length() : SealingPolicy.estimateEncodingBytes(metadata))) {
+                    Batch batch = segment.readBatch(location);
+                    if (sealer != null) {
+                        appender.appendUnchanged(batch);
+                    } else if (plan.changesBatch(batch)) {
+                        appender.appendOperations(batch, plan::keepsOperation);
+                    } else {
+                        appender.appendBatch(batch);
+                    }
                 }
                 return true;
             });

@@ -28,6 +28,7 @@ public final class CompactionPlan {
 
     private final FileSet files;
     private final long limitSeqNo;
+    private final RewriteBudget budget;
     private final Runnable cancellationCheck;
 
     /** The bytes that each rewritten segment releases, by file number. */
@@ -41,11 +42,13 @@ public final class CompactionPlan {
             long limitSeqNo,
             int segmentBytes,
             @Nullable SealingPolicy sealingPolicy,
+            RewriteBudget budget,
             Runnable cancellationCheck)
             throws IOException {
         this.files = files;
         this.limitSeqNo = limitSeqNo;
         this.sealingPolicy = sealingPolicy;
+        this.budget = budget;
         this.cancellationCheck = cancellationCheck;
         Compaction.findDroppable(files, files.compactedSeqNo() + 1, limitSeqNo, droppedSeqNos::addLong);
         if (droppedSeqNos.isEmpty()) {
@@ -77,8 +80,10 @@ public final class CompactionPlan {
                     cancellationCheck.run();
                     Batch batch = segment.readMetadata(location);
                     if (changesBatch(batch)) {
-                        releasedBytesByFile.merge(
-                                segment.getFileNumber(), location.length() - measureKeptBytes(batch), Long::sum);
+                        try (var _ = reserveHeap(SealingPolicy.estimateEncodingBytes(batch))) {
+                            releasedBytesByFile.merge(
+                                    segment.getFileNumber(), location.length() - measureKeptBytes(batch), Long::sum);
+                        }
                     }
                     return true;
                 });
@@ -169,6 +174,10 @@ public final class CompactionPlan {
                         && IntStream.range(0, batch.getOperationCount())
                                 .anyMatch(index -> droppedSeqNos.contains(batch.getSeqNo(index))))
                 || batch.getSources().getSourceCount() > batch.getOperationCount();
+    }
+
+    RewriteBudget.Reservation reserveHeap(long bytes) {
+        return budget.reserveBytes(bytes, cancellationCheck);
     }
 
     boolean keepsOperation(long seqNo) {

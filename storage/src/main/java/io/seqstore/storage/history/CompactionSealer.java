@@ -2,6 +2,8 @@ package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.BatchSealer;
+import io.seqstore.storage.segment.BatchLocation;
+import io.seqstore.storage.segment.HistorySegment;
 import io.seqstore.storage.segment.HistorySegmentAppender;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -14,17 +16,19 @@ import org.jspecify.annotations.Nullable;
 final class CompactionSealer {
     private final SealingPolicy policy;
     private final HistorySegmentAppender appender;
-    private final LongPredicate seqNoFilter;
+    private final CompactionPlan plan;
     private final long sparseSeqNo;
-    private final List<Batch> inputs = new ArrayList<>();
+    private final List<Input> inputs = new ArrayList<>();
     private SealingPolicy.@Nullable Group group;
     private boolean hasChangedInput;
 
-    CompactionSealer(
-            SealingPolicy policy, HistorySegmentAppender appender, LongPredicate seqNoFilter, long sparseSeqNo) {
+    /** A batch is read only once the heap for its whole group is reserved. */
+    private record Input(HistorySegment segment, BatchLocation location, boolean isSealed) {}
+
+    CompactionSealer(SealingPolicy policy, HistorySegmentAppender appender, CompactionPlan plan, long sparseSeqNo) {
         this.policy = policy;
         this.appender = appender;
-        this.seqNoFilter = seqNoFilter;
+        this.plan = plan;
         this.sparseSeqNo = sparseSeqNo;
     }
 
@@ -32,9 +36,10 @@ final class CompactionSealer {
         return IntStream.range(0, batch.getOperationCount()).anyMatch(index -> seqNoFilter.test(batch.getSeqNo(index)));
     }
 
-    /** @param isChanged whether {@code batch} holds a source that the output must not */
-    void addBatch(Batch batch, boolean isChanged) throws IOException {
-        if (isChanged && !hasSurvivor(batch, seqNoFilter)) {
+    /** @param batch the metadata of the batch at {@code location} */
+    void addBatch(HistorySegment segment, BatchLocation location, Batch batch) throws IOException {
+        boolean isChanged = plan.changesBatch(batch);
+        if (isChanged && !hasSurvivor(batch, plan::keepsOperation)) {
             return;
         }
         SealingPolicy.Group extended = policy.extendGroup(group, batch, sparseSeqNo);
@@ -43,7 +48,7 @@ final class CompactionSealer {
             extended = policy.extendGroup(null, batch, sparseSeqNo);
         }
         group = extended;
-        inputs.add(batch);
+        inputs.add(new Input(segment, location, batch.isSealed()));
         hasChangedInput |= isChanged;
         if (extended.isClosed()) {
             writeGroup();
@@ -52,12 +57,17 @@ final class CompactionSealer {
 
     void writeGroup() throws IOException {
         if (group != null) {
-            appender.appendUnchanged(
-                    inputs.size() == 1
-                                    && !hasChangedInput
-                                    && (inputs.getFirst().isSealed() || group.state() == SealingPolicy.State.FINISHED)
-                            ? inputs.getFirst()
-                            : BatchSealer.sealBatches(inputs, seqNoFilter));
+            boolean isCopied = inputs.size() == 1
+                    && !hasChangedInput
+                    && (inputs.getFirst().isSealed || group.state() == SealingPolicy.State.FINISHED);
+            try (var _ = plan.reserveHeap(isCopied ? group.size().encodedBytes() : group.estimateEncodingBytes())) {
+                List<Batch> batches = new ArrayList<>();
+                for (Input input : inputs) {
+                    batches.add(input.segment.readBatch(input.location));
+                }
+                appender.appendUnchanged(
+                        isCopied ? batches.getFirst() : BatchSealer.sealBatches(batches, plan::keepsOperation));
+            }
         }
         group = null;
         inputs.clear();

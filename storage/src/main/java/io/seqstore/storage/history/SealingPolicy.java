@@ -1,6 +1,7 @@
 package io.seqstore.storage.history;
 
 import io.seqstore.common.batch.Batch;
+import io.seqstore.common.batch.BatchSealer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,6 +28,12 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
         /** The metadata of an unmerged batch, so that a request counts the same before and after a merge. */
         private static final int REQUEST_BYTES = 64;
 
+        /** The input, the blocks of the output, and the output. */
+        private static final int ENCODED_COPY_COUNT = 3;
+
+        /** A decoded row block, the payload that it joins, and the output of the compressor. */
+        private static final int ROW_BLOCK_COPY_COUNT = 3;
+
         static Size of(Batch batch) {
             return new Size(
                     batch.getOperationCount(),
@@ -45,6 +52,12 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
                     metadataBytes + other.metadataBytes);
         }
 
+        long estimateEncodingBytes(int maxRowBlockBytes) {
+            return ENCODED_COPY_COUNT * encodedBytes
+                    + (long) ROW_BLOCK_COPY_COUNT * maxRowBlockBytes
+                    + BatchSealer.estimateHeapBytes(operationCount, sourceBytes);
+        }
+
         /** Returns the highest ratio of a component to that of {@code limit}. */
         double computeRatio(Size limit) {
             return Math.max(
@@ -57,15 +70,27 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
      * Consecutive batches of one term and mapping version, of which the last ends at {@code lastSeqNo}.
      *
      * @param mergedOperationCount the operations of the first batch if an earlier merge produced it, and otherwise 0
+     * @param maxRowBlockBytes the largest decoded row block, which one large source can make exceed every limit
      */
     public record Group(
-            long term, long mappingVersion, long lastSeqNo, Size size, int mergedOperationCount, State state) {
+            long term,
+            long mappingVersion,
+            long lastSeqNo,
+            Size size,
+            int mergedOperationCount,
+            int maxRowBlockBytes,
+            State state) {
+        /** Returns the heap for reading the group and encoding it. */
+        public long estimateEncodingBytes() {
+            return size.estimateEncodingBytes(maxRowBlockBytes);
+        }
+
         public boolean isClosed() {
             return state != State.OPEN;
         }
 
         private Group withState(State newState) {
-            return new Group(term, mappingVersion, lastSeqNo, size, mergedOperationCount, newState);
+            return new Group(term, mappingVersion, lastSeqNo, size, mergedOperationCount, maxRowBlockBytes, newState);
         }
     }
 
@@ -97,6 +122,16 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
                 60_000);
     }
 
+    /** Returns the heap for another copy's batch, its restored form, and the inputs that it spans, which can take twice the limit. */
+    public long estimateAdoptionBytes(Group group) {
+        return 4 * limit.encodedBytes + group.maxRowBlockBytes;
+    }
+
+    /** Returns the heap for reading {@code batch} and encoding it alone. */
+    static long estimateEncodingBytes(Batch batch) {
+        return Size.of(batch).estimateEncodingBytes(batch.getSources().getMaxRowBlockBytes());
+    }
+
     /**
      * Returns the open or absent {@code group} with {@code batch}, or closed without it.
      *
@@ -118,6 +153,9 @@ public record SealingPolicy(Size limit, long idleMillis, long encoderTimeoutMill
                 batch.getLastSeqNo(),
                 size,
                 group != null ? group.mergedOperationCount : batch.isSealed() ? batch.getOperationCount() : 0,
+                Math.max(
+                        group == null ? 0 : group.maxRowBlockBytes,
+                        batch.getSources().getMaxRowBlockBytes()),
                 isFinished(batch) ? State.FINISHED : size.computeRatio(limit) >= 1 ? State.CLOSED : State.OPEN);
     }
 

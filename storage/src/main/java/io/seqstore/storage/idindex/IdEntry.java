@@ -63,6 +63,12 @@ public record IdEntry(byte[] buffer, int offset, int keyOffset, int tagOffset, l
         return IdKey.decodeRequestMillis(buffer, keyOffset);
     }
 
+    /** Returns whether this is the entry of a document that was deleted at or below {@code maxSeqNo}. */
+    public boolean isTombstoneThrough(long maxSeqNo) {
+        DocumentVersion value = decodeValue();
+        return value.deleted() && value.seqNo() <= maxSeqNo && getRequestMillis() < 0;
+    }
+
     /** Requires the entry of a request. */
     public RequestId decodeRequestId() {
         return RequestId.readFrom(new WireReader(buffer, keyOffset + 1, 2 * Long.BYTES));

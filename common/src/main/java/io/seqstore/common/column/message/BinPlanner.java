@@ -105,9 +105,9 @@ final class BinPlanner {
     /** Stores the id of each value in {@code ids}, and returns the unsigned maximum less the minimum. */
     private long countDistinct(long[] values, int[] indexes, int count, int[] ids) {
         if (distinctValues.length < count) {
-            distinctValues = new long[values.length];
-            distinctCounts = new int[values.length];
-            distinctBinIds = new int[values.length];
+            distinctValues = new long[count];
+            distinctCounts = new int[count];
+            distinctBinIds = new int[count];
         }
         int tableBits = Math.min(MAX_TABLE_BITS, Words.countBits(count) + 1);
         int mask = (1 << tableBits) - 1;

@@ -25,12 +25,20 @@ public final class MessageEncoder {
     /** The share of the bytes so far by which a graph may grow beyond that. */
     private static final double MAX_GRAPH_GROWTH = 0.25;
 
-    private final TemplateBuilder builder = new TemplateBuilder();
+    /** A step takes 16 bytes, each of its two symbols 28, and the planning of its model 20. */
+    public static final int HEAP_BYTES_PER_STEP = 92;
+
+    private final TemplateBuilder builder;
     private final SymbolEncoder symbols = new SymbolEncoder();
 
     /** The input of {@link MessageDictionary#readFrom}, and that of {@link MessageDecoder#openPage} for each page. */
     @SuppressWarnings("ArrayRecordComponent") // The caller owns the arrays.
     public record EncodedMessages(byte[] dictionary, List<byte[]> pages) {}
+
+    /** @param maxStepCount bounds the heap. Each variable takes a step; a column's values beyond the limit are stored as text. */
+    public MessageEncoder(int maxStepCount) {
+        builder = new TemplateBuilder(maxStepCount);
+    }
 
     /**
      * Returns null if the values have too few repeated templates, which usually shows within their first 64 KiB.
@@ -68,16 +76,16 @@ public final class MessageEncoder {
     /** Fills {@code pageStepEnds}. Returns the length of the longest value, or -1 if templates do not pay. */
     private int buildGraph(byte[] bytes, int[] valueEnds, int[] pageEnds, int[] pageStepEnds) {
         int valueCount = pageEnds.length == 0 ? 0 : pageEnds[pageEnds.length - 1];
-        if (valueCount == 0) {
+        builder.reset(bytes);
+        if (valueCount == 0 || !builder.canSplitValue(valueCount)) {
             return -1;
         }
-        builder.reset(bytes);
         double maxGraphBytes = MAX_GRAPH_SHARE * valueEnds[valueCount - 1];
         int maxValueLength = 0;
         for (int page = 0, index = 0, start = 0; page < pageEnds.length; page++) {
             for (; index < pageEnds[page]; start = valueEnds[index++]) {
                 int end = valueEnds[index];
-                builder.addPath(start, end);
+                builder.addPath(start, end, valueCount - index);
                 maxValueLength = Math.max(maxValueLength, end - start);
                 if (builder.getGraphBytes() > Math.min(maxGraphBytes, GRAPH_WARM_UP_BYTES + MAX_GRAPH_GROWTH * end)) {
                     return -1;
@@ -100,7 +108,13 @@ public final class MessageEncoder {
             choices[id] = edge.index();
             targetIds[id] = edge.target().id;
         }
-        symbols.reset(2 * formats.length);
+        int symbolCount = 0;
+        for (int step = 0; step < builder.getStepCount(); step++) {
+            int edgeId = builder.getStepEdgeId(step);
+            symbolCount +=
+                    (choiceModelIds[edgeId] >= 0 ? 1 : 0) + (formats[targetIds[edgeId]] != VariableFormat.NONE ? 1 : 0);
+        }
+        symbols.reset(2 * formats.length, symbolCount);
         List<WireWriter> pageTexts = new ArrayList<>();
         int step = 0;
         for (int pageStepEnd : pageStepEnds) {

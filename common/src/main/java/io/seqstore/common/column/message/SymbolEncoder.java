@@ -16,9 +16,9 @@ final class SymbolEncoder {
     private final BinPlanner binPlanner = new BinPlanner();
 
     /** The model of each symbol, and after {@link #writeModel} its bin in {@link #binPlanner}. */
-    private int[] modelIds = new int[1024];
+    private int[] modelIds = new int[0];
 
-    private long[] values = new long[1024];
+    private long[] values = new long[0];
     private int symbolCount;
     private int[] pageEnds = new int[16];
     private int pageCount;
@@ -37,18 +37,28 @@ final class SymbolEncoder {
     private int[] unmatchedIndexes = new int[0];
     private byte[] stream = new byte[0];
 
-    void reset(int modelCount) {
+    void reset(int modelCount, int maxSymbolCount) {
+        if (values.length < maxSymbolCount) {
+            // The old arrays become garbage first. The margin serves the next block of the column, which is about as
+            // large.
+            allocateSymbols(0);
+            allocateSymbols(maxSymbolCount + maxSymbolCount / 32);
+        }
         groupEnds = new int[modelCount];
         symbolCount = 0;
         pageCount = 0;
         binPlanner.reset();
     }
 
+    private void allocateSymbols(int capacity) {
+        modelIds = new int[capacity];
+        values = new long[capacity];
+        groupedIndexes = new int[capacity];
+        residuals = new long[capacity];
+        pageStarts = new int[capacity];
+    }
+
     void addSymbol(int modelId, long value) {
-        if (symbolCount == values.length) {
-            modelIds = Arrays.copyOf(modelIds, 2 * symbolCount);
-            values = Arrays.copyOf(values, 2 * symbolCount);
-        }
         modelIds[symbolCount] = modelId;
         values[symbolCount++] = value;
         groupEnds[modelId]++;
@@ -62,12 +72,6 @@ final class SymbolEncoder {
     }
 
     void groupByModel() {
-        if (groupedIndexes.length < symbolCount) {
-            groupedIndexes = new int[values.length];
-            residuals = new long[values.length];
-            pageStarts = new int[values.length];
-            unmatchedIndexes = new int[values.length];
-        }
         for (int modelId = 0, start = 0; modelId < groupEnds.length; modelId++) {
             int count = groupEnds[modelId];
             groupEnds[modelId] = start;
@@ -87,6 +91,9 @@ final class SymbolEncoder {
         int end = groupEnds[modelId];
         int predictor = choosePredictor(start, end);
         int matchBinId = binPlanner.getBinCount();
+        if (unmatchedIndexes.length < end - start) {
+            unmatchedIndexes = new int[end - start];
+        }
         int unmatchedCount = 0;
         for (int position = start; position < end; position++) {
             int index = groupedIndexes[position];

@@ -19,7 +19,9 @@ final class TemplateBuilder {
 
     private static final int JOIN_SUFFIX_BYTES = 12;
     private static final int MAX_CONSTANT_BYTES = 64;
-    private static final int MAX_STEPS = 1 << 21;
+
+    /** The steps of a value that is stored as one text variable. */
+    private static final int TEXT_STEP_COUNT = 2;
 
     /** What an edge and its node count in {@link #getGraphBytes}, beyond their text. */
     private static final int EDGE_OVERHEAD_BYTES = 4;
@@ -66,6 +68,7 @@ final class TemplateBuilder {
     /** The edge at {@code index} among those that leave {@code source}. */
     record Edge(Node source, int index, int literalId, Node target) {}
 
+    private final int maxStepCount;
     private final VariableScanner scanner = new VariableScanner();
     private final ByteTable literals = new ByteTable();
     private final ByteTable joinSuffixes = new ByteTable();
@@ -82,6 +85,15 @@ final class TemplateBuilder {
     private int[] stepLengths = new int[1024];
     private int stepCount;
 
+    TemplateBuilder(int maxStepCount) {
+        this.maxStepCount = maxStepCount;
+    }
+
+    /** Returns whether the limit on steps leaves room for {@code valueCount} more values, of which one is split. */
+    boolean canSplitValue(int valueCount) {
+        return stepCount + TemplateGraph.MAX_PATH_EDGES + (long) TEXT_STEP_COUNT * valueCount <= maxStepCount;
+    }
+
     /** Starts a graph of values that are in {@code text}. */
     void reset(byte[] text) {
         bytes = text;
@@ -97,10 +109,10 @@ final class TemplateBuilder {
         createNode(VariableFormat.NONE);
     }
 
-    /** Appends the steps of a value. */
-    void addPath(int start, int end) {
+    /** Appends the steps of a value. {@code remainingValueCount} includes it. */
+    void addPath(int start, int end, int remainingValueCount) {
         Node node = nodes.get(ROOT_ID);
-        if (stepCount >= MAX_STEPS) {
+        if (!canSplitValue(remainingValueCount)) {
             addText(node, start, end);
             return;
         }
@@ -244,9 +256,10 @@ final class TemplateBuilder {
 
     private void appendStep(int edgeId, long value, int length) {
         if (stepCount == stepEdgeIds.length) {
-            stepEdgeIds = Arrays.copyOf(stepEdgeIds, 2 * stepCount);
-            stepValues = Arrays.copyOf(stepValues, 2 * stepCount);
-            stepLengths = Arrays.copyOf(stepLengths, 2 * stepCount);
+            int capacity = Math.min(2 * stepCount, maxStepCount);
+            stepEdgeIds = Arrays.copyOf(stepEdgeIds, capacity);
+            stepValues = Arrays.copyOf(stepValues, capacity);
+            stepLengths = Arrays.copyOf(stepLengths, capacity);
         }
         stepEdgeIds[stepCount] = edgeId;
         stepValues[stepCount] = value;

@@ -3,8 +3,10 @@ package io.seqstore.common.column.message;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.seqstore.common.column.message.MessageEncoder.EncodedMessages;
 import io.seqstore.common.wire.WireReader;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -15,7 +17,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class MessageCodecTest {
-    private final MessageEncoder encoder = new MessageEncoder();
+    private MessageEncoder encoder = new MessageEncoder(1 << 21);
     private final MessageDecoder decoder = new MessageDecoder();
     private final Random random = new Random(1);
 
@@ -64,6 +66,39 @@ class MessageCodecTest {
                         .collect(Collectors.joining(" ")));
 
         assertThat(decodeMessages(encodeMessages(messages, 512))).isEqualTo(messages);
+    }
+
+    /** Each number has two symbols: its value, and whether the list ends. */
+    @Test
+    void heapFollowsTheLimitOnStepsAndNotTheNumberOfVariables() {
+        int maxStepCount = 1 << 17;
+        List<String> messages = generateMessages(
+                8000,
+                _ -> random.ints(random.nextInt(1, 400), 0, 10)
+                        .mapToObj(Integer::toString)
+                        .collect(Collectors.joining(",")));
+        long textBytes = messages.stream().mapToLong(String::length).sum();
+        encoder = new MessageEncoder(maxStepCount);
+        ThreadMXBean threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long earlierBytes = threads.getCurrentThreadAllocatedBytes();
+        EncodedMessages encoded = encodeMessages(messages, 256);
+        long allocatedBytes = threads.getCurrentThreadAllocatedBytes() - earlierBytes;
+
+        assertThat(decodeMessages(encoded)).isEqualTo(messages);
+        // The total includes garbage, and the copies of the text that this test makes.
+        assertThat(allocatedBytes)
+                .isLessThan((long) MessageEncoder.HEAP_BYTES_PER_STEP * maxStepCount + 10 * textBytes);
+    }
+
+    @Test
+    void refusesMoreValuesThanTheLimitOnStepsCanHold() {
+        encoder = new MessageEncoder(10_000);
+
+        assertThat(encodeMessages(generateMessages(4000, index -> "request number " + index), 512))
+                .isNotNull();
+        assertThat(encodeMessages(generateMessages(5000, index -> "request number " + index), 512))
+                .isNull();
     }
 
     @Test

@@ -21,6 +21,7 @@ import io.seqstore.node.catalog.template.ComposedMappings;
 import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.catalog.template.Templates;
 import io.seqstore.node.catalog.transaction.ClockSample;
+import io.seqstore.node.fields.MappedFieldsReader;
 import io.seqstore.replication.primary.AliasFence;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.mapping.Mapping;
@@ -387,7 +388,7 @@ public final class IndexPlanner {
                 ReplicaExpansion.applyToNewIndex(defaults.withOverrides(definition), metadata)
                         .withSettings(createDateSettings(LifecyclePolicy.START_DATE))
                         .settings(),
-                ComposedMappings.getJson(definition)));
+                MappedFieldsReader.applyFeatureLevel(metadata, ComposedMappings.getJson(definition))));
     }
 
     private void requireUnusedName(String name) {

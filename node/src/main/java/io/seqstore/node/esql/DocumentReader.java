@@ -148,10 +148,8 @@ final class DocumentReader {
         if (name.equals(Field.ID) || name.equals(Field.VERSION)) {
             return _ -> (_, page) -> StoredValueReader.selectCells(name, type, page);
         }
-        SearchField stored = type == DataType.UNSUPPORTED || name.equals(Field.INDEX)
-                ? null
-                : context.getView().getField(name);
-        if (stored == null) {
+        SearchField stored = type == DataType.UNSUPPORTED || name.equals(Field.INDEX) ? null : findField(name);
+        if (stored == null || (stored.isFlattenedKey() && !type.isString())) {
             Object cell = name.equals(Field.INDEX) ? context.getIndex().name() : null;
             return _ -> (_, page) -> CellBlock.ofConstant(type, cell, page);
         }
@@ -171,6 +169,12 @@ final class DocumentReader {
                     ? (_, page) -> StoredValueReader.selectCells(name, type, page)
                     : (documents, page) -> sources.readField(field, opened, documents, page);
         };
+    }
+
+    private @Nullable SearchField findField(String name) {
+        return context.getView().getCatalog().hasPrecedingKey(name)
+                ? context.resolveVariants(name).getFirst()
+                : context.getView().getField(name);
     }
 
     /** Returns whether the values of {@code keyword} follow from each source and the current mapping. */

@@ -30,6 +30,26 @@ record Field(String name, DataType type, String problem, String indexedName, int
         };
     }
 
+    /** Returns null unless {@code name} can refer to a key of a flattened field. */
+    static @Nullable Field findFlattenedKey(String name, MappedFields catalog) {
+        return catalog.hasPrecedingKey(name)
+                        && catalog.getMapping().getNestedPath(name).isEmpty()
+                ? new Field(name, DataType.KEYWORD, "", "", 0)
+                : null;
+    }
+
+    /** A flattened field resolves every {@code key}, whether or not a document has it, so it must not change the type. */
+    Field mergeFlattenedKey(Field key) {
+        return type.isString() || type == DataType.UNSUPPORTED
+                ? merge(key)
+                : new Field(
+                        name,
+                        type,
+                        problem.isEmpty() ? "can also be a key of a flattened field, whose values are null" : problem,
+                        "",
+                        0);
+    }
+
     /** Returns null if the index lacks the field. */
     static @Nullable Field findInCatalog(String name, MappedFields catalog) {
         if (MappedFields.isMetadataName(name)
@@ -38,7 +58,7 @@ record Field(String name, DataType type, String problem, String indexedName, int
         }
         List<FieldMapping> variants = catalog.getVariants(name);
         if (variants.isEmpty()) {
-            return catalog.findFlattenedField(name) == null ? null : new Field(name, DataType.KEYWORD, "", "", 0);
+            return null;
         }
         FieldMapping first = variants.getFirst();
         DataType type = getType(first);

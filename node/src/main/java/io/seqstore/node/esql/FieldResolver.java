@@ -5,8 +5,10 @@ import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.seqstore.common.Wildcards;
 import io.seqstore.search.mapping.MappedFields;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -44,6 +46,7 @@ final class FieldResolver {
                 }
             }
         }
+        catalogs.forEach(catalog -> addFlattenedKeys(patterns, catalog, fields));
         // An index past its field limit can have values for any name, in a form that only queries read.
         for (MappedFields catalog : catalogs) {
             if (catalog.isLimitReached()) {
@@ -53,5 +56,23 @@ final class FieldResolver {
             }
         }
         return fields;
+    }
+
+    private static void addFlattenedKeys(
+            Collection<String> patterns, MappedFields catalog, SortedMap<String, Field> fields) {
+        if (!catalog.getMapping().hasFlattenedField()) {
+            return;
+        }
+        Set<String> names = new HashSet<>(patterns);
+        names.removeIf(Wildcards::isPattern);
+        catalog.listFlattenedNames()
+                .forEach(name ->
+                        names.addAll(fields.subMap(name + ".", name + "/").keySet()));
+        for (String name : names) {
+            Field key = Field.findFlattenedKey(name, catalog);
+            if (key != null) {
+                fields.merge(name, key, Field::mergeFlattenedKey);
+            }
+        }
     }
 }

@@ -10,6 +10,7 @@ import io.seqstore.search.aggregation.Aggregations;
 import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.fetch.HitRenderer;
 import io.seqstore.search.fetch.StoredDocument;
+import io.seqstore.search.index.SearchField;
 import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.QueryDefinition;
@@ -67,11 +68,12 @@ public final class PlannedSearch implements QueryDefinition {
 
     @Override
     public Query toQuery(QueryContext context) {
-        checkFields(context.getView().getFields());
+        checkFields(context);
         return query.toQuery(context);
     }
 
-    private void checkFields(ViewFields view) {
+    private void checkFields(QueryContext context) {
+        ViewFields view = context.getView().getFields();
         Set<String> patterns = plan.parsedQuery.fieldPatterns();
         if (!view.unsettledSegments().isEmpty()) {
             // These throw for a field whose type is undecided.
@@ -82,12 +84,34 @@ public final class PlannedSearch implements QueryDefinition {
         Map<String, Field> shardFields = FieldResolver.resolveFields(patterns, List.of(view.catalog()));
         for (Field planned : plan.definition.fields()) {
             Field actual = shardFields.remove(planned.name());
+            if (actual != null && view.catalog().hasPrecedingKey(planned.name())) {
+                checkFlattenedKey(planned, context);
+                actual = Field.findInCatalog(planned.name(), view.catalog());
+            }
             if (actual != null && !planned.merge(actual).equals(planned)) {
                 throw createStaleFieldError(planned.name());
             }
         }
         if (plan.definition.requiresAllFields() && !shardFields.isEmpty()) {
             throw createStaleFieldError(shardFields.keySet().iterator().next());
+        }
+    }
+
+    /** Resolving the name in the query phase also tells the other shards whether this one has the key. */
+    private static void checkFlattenedKey(Field planned, QueryContext context) {
+        for (SearchField field : context.resolveVariants(planned.name())) {
+            if (field.isFlattenedKey()
+                    && !planned.indexedName().isEmpty()
+                    && !planned.type().isString()
+                    && context.getView().getFields().hasFlattenedKey(field.getName())) {
+                throw createStaleFieldError(planned.name());
+            }
+            if (field.isUntyped()
+                    && field.getKind().isNumeric()
+                    && planned.type().isString()) {
+                throw StoreException.ofIllegalArgument("field [" + field.getName()
+                        + "] is past [index.mapping.total_fields.limit]; raise the limit or map the field");
+            }
         }
     }
 

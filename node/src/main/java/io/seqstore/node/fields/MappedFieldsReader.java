@@ -6,8 +6,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.seqstore.common.Release;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexArchive;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MappingVersion;
@@ -91,12 +93,25 @@ public final class MappedFieldsReader {
                 getMapping(index, index.getMappingVersion()), fields.listVariants(), addedFields, update);
         List<MetadataChange> changes = new ArrayList<>();
         changes.add(new MetadataChange.PutMapping(
-                index.indexId(), index.getMappingVersion(), updated.toJson().toString()));
+                index.indexId(),
+                index.getMappingVersion(),
+                applyFeatureLevel(metadata, updated).toJson().toString()));
         changes.addAll(
                 addedFields.isEmpty()
                         ? FieldEntries.planRewrite(metadata, index.indexId(), fields)
                         : FieldEntries.planUpdate(metadata, index.indexId(), builder.build()));
         return changes;
+    }
+
+    /** Returns the JSON that a new index stores for the validated {@code mappingJson}. */
+    public static String applyFeatureLevel(ClusterMetadata metadata, String mappingJson) {
+        Mapping mapping = applyFeatureLevel(metadata, MAPPINGS.get(mappingJson));
+        return mapping.hasTypedSiblings() ? mapping.toJson().toString() : mappingJson;
+    }
+
+    /** Release 0.4.0 indexes the siblings of a flattened field as its keys, and all copies must agree. */
+    private static Mapping applyFeatureLevel(ClusterMetadata metadata, Mapping mapping) {
+        return FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0) ? mapping.withTypedSiblings() : mapping;
     }
 
     /** As {@link #planMappingUpdate}, but adds a version even if the mapping is unchanged, to take the number of a lost one. */

@@ -22,6 +22,7 @@ import io.seqstore.search.fetch.HitRenderer;
 import io.seqstore.search.query.QueryContext;
 import io.seqstore.search.query.sort.Hit;
 import io.seqstore.search.task.SearchTask;
+import io.seqstore.search.value.FieldTypes;
 import io.seqstore.search.value.TypedValue;
 import io.seqstore.transport.InboundMessage;
 import java.io.IOException;
@@ -46,6 +47,9 @@ final class QueryHandler {
 
     /** Bounds the blocks that a fetch requests from a store at once. */
     private static final int PREFETCHED_HIT_COUNT = 512;
+
+    /** @param knownTypes those of the query phase, so that both phases resolve a short name alike */
+    record Fetch(SearchSource source, FieldTypes knownTypes) {}
 
     private final ShardRunner runner;
     private final Supplier<ClusterMetadata> metadata;
@@ -85,7 +89,7 @@ final class QueryHandler {
     /** Renders some of the node's hits, shards in parallel, and appends them and the timing to {@code response}. */
     private CompletableFuture<WireWriter> fetchHits(
             SearchContext context,
-            SearchSource source,
+            Fetch fetch,
             List<Hit> hits,
             SearchTask task,
             WireWriter response,
@@ -99,7 +103,7 @@ final class QueryHandler {
                             context.viewsByShardIndex.get(shardHits.getFirst().shardIndex()));
                     return CompletableFuture.runAsync(
                             () -> Cancellation.createScope(task::checkActive)
-                                    .run(() -> renderHits(source, shardHits, shard, task, renderedHits::put)),
+                                    .run(() -> renderHits(fetch, shardHits, shard, task, renderedHits::put)),
                             shard.findArchive() == null
                                     ? progress.createExecutor(shard.index().indexId())
                                     : progress.createArchiveExecutor(
@@ -114,10 +118,12 @@ final class QueryHandler {
     }
 
     private void renderHits(
-            SearchSource source, List<Hit> hits, ShardView shard, SearchTask task, BiConsumer<Hit, byte[]> consumer) {
+            Fetch fetch, List<Hit> hits, ShardView shard, SearchTask task, BiConsumer<Hit, byte[]> consumer) {
+        SearchSource source = fetch.source;
         try (var _ = statistics.fetches.startShard();
                 QueryContext queryContext =
                         new QueryContext(shard.view(), shard.index(), shard.indexNames(), source.nowMillis(), task)) {
+            queryContext.setKnownTypes(fetch.knownTypes, new FieldTypes());
             shard.view().runGuarded(() -> {
                 for (List<Hit> group : groupHits(shard, hits)) {
                     ArchivedShard archive = shard.findArchive();
@@ -214,10 +220,11 @@ final class QueryHandler {
             // The body's timeout limits only the query phase.
             boolean fetchesNow = hitCount <= (source.timeout() == null ? request.eagerFetchLimit() : 0);
             response.writeBoolean(fetchesNow);
+            Fetch fetch = new Fetch(source, request.state().knownTypes());
             if (fetchesNow) {
-                return fetchHits(context, source, result.getHits(), task, response, progress);
+                return fetchHits(context, fetch, result.getHits(), task, response, progress);
             }
-            context.setPendingFetch(task, source);
+            context.setPendingFetch(task, fetch);
             return CompletableFuture.completedFuture(progress.getTiming().appendTo(response));
         }
     }

@@ -1,6 +1,5 @@
 package io.seqstore.node.search;
 
-import io.seqstore.search.execution.SearchSource;
 import io.seqstore.search.task.SearchTask;
 import java.time.Duration;
 import java.util.List;
@@ -37,7 +36,7 @@ final class SearchContext {
     private volatile long expiryNanos;
     private SearchTask task;
     private SearchContexts.@Nullable Reservation reservation;
-    private @Nullable SearchSource pendingFetch;
+    private QueryHandler.@Nullable Fetch pendingFetch;
     private int referenceCount = 2;
 
     SearchContext(SearchTask task, String shareKey, @Nullable SearchContext lender) {
@@ -98,7 +97,7 @@ final class SearchContext {
     }
 
     /** Ignores the outcome of a request that a retry has replaced, which could otherwise overwrite that of the retry. */
-    synchronized void setPendingFetch(SearchTask requestTask, SearchSource fetch) {
+    synchronized void setPendingFetch(SearchTask requestTask, QueryHandler.Fetch fetch) {
         if (requestTask.equals(task)) {
             pendingFetch = fetch;
         }
@@ -108,8 +107,8 @@ final class SearchContext {
         return pendingFetch != null;
     }
 
-    synchronized @Nullable SearchSource takePendingFetch() {
-        SearchSource fetch = pendingFetch;
+    synchronized QueryHandler.@Nullable Fetch takePendingFetch() {
+        QueryHandler.Fetch fetch = pendingFetch;
         pendingFetch = null;
         return fetch;
     }

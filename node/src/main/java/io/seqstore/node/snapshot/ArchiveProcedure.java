@@ -55,6 +55,9 @@ final class ArchiveProcedure {
         final long locationVersion;
         final Map<ShardId, IndexArchive.Shard> uploadedShards = new ConcurrentSkipListMap<>();
 
+        /** The paths whose flattened keys {@link #uploadedShards} are known to have under a type. */
+        List<String> typedSiblingPaths = List.of();
+
         /** True from a write of the description until the next mark. No blob is deleted meanwhile. */
         boolean mayBeComplete;
 
@@ -146,6 +149,10 @@ final class ArchiveProcedure {
 
     private void uploadShards(ClusterMetadata metadata, OwnAttempt own, ArchiveSnapshot target) throws IOException {
         target.createDirectory();
+        if (hasOutdatedUploads(metadata, own)) {
+            own.uploadedShards.clear();
+            own.typedSiblingPaths = listTypedSiblingPaths(metadata);
+        }
         own.uploadedShards.values().retainAll(Set.copyOf(target.selectStoredShards(own.listShards())));
         if (!own.mayBeComplete) {
             target.deleteOtherBlobs(own.listShards());
@@ -160,12 +167,25 @@ final class ArchiveProcedure {
                 .join();
     }
 
+    /** The upload of one shard can give a type to a flattened key of another, and an archive cannot index it again. */
+    private boolean hasOutdatedUploads(ClusterMetadata metadata, OwnAttempt own) {
+        return !own.typedSiblingPaths.equals(listTypedSiblingPaths(metadata));
+    }
+
+    private List<String> listTypedSiblingPaths(ClusterMetadata metadata) {
+        return MappedFieldsReader.getCatalog(metadata, metadata.getIndex(indexId))
+                .listTypedSiblingPaths();
+    }
+
     private boolean completeAttempt(OwnAttempt own, ArchiveSnapshot target) throws IOException {
         // The uploads have decided every field.
         ClusterMetadata metadata = ports.fetchConfirmedMetadata();
         IndexMetadata index = findIndexOfAttempt(metadata, own.attempt);
         if (index == null) {
             return false;
+        }
+        if (hasOutdatedUploads(metadata, own)) {
+            uploadShards(metadata, own, target);
         }
         Snapshot started = Snapshot.describeIndices(
                 target.name(), metadata, List.of(index), ArchivePlanner.findGroups(metadata, index), Map.of());

@@ -161,6 +161,9 @@ public final class QueryPhase {
             if (hasPreviousRelease) {
                 context.assumePreviousRelease();
             }
+            if (source.size() > 0) {
+                context.recordPresentKeys(source.fetchOptions().listFieldPatterns());
+            }
             QueryDefinition query =
                     source.query() instanceof TailQuery tail ? tail.restrictToShard(shardIndex) : source.query();
             ShardAggregator aggregator =

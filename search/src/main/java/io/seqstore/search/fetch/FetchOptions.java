@@ -95,4 +95,12 @@ public record FetchOptions(
                 .map(element -> FieldRequest.parse(key, element))
                 .toList();
     }
+
+    /** Returns the names and patterns of {@code fields}, {@code docvalue_fields} and the highlights. */
+    public List<String> listFieldPatterns() {
+        return Stream.concat(
+                        Stream.concat(fields.stream(), docValueFields.stream()).map(FieldRequest::pattern),
+                        highlights.stream().map(HighlightOptions::fieldPattern))
+                .toList();
+    }
 }

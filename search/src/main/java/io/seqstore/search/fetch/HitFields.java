@@ -105,7 +105,7 @@ final class HitFields {
 
     private List<SourceField> resolveSourceField(FetchOptions.FieldRequest request, String name) {
         SearchView view = context.getView();
-        return view.getFieldVariants(name).stream()
+        return context.resolveVariants(name).stream()
                 .filter(field -> isRenderable(field.getMapping()))
                 .map(field -> new SourceField(
                         field.getMapping(),

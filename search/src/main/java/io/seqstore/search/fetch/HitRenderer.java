@@ -65,7 +65,7 @@ public final class HitRenderer {
     }
 
     private void addHighlighter(HighlightOptions highlight, String name, Map<String, HighlightedField> fields) {
-        for (SearchField field : context.getView().getFieldVariants(name)) {
+        for (SearchField field : context.resolveVariants(name)) {
             HighlightTerms terms = queryTerms.selectField(field, highlight.requiresFieldMatch());
             if (!terms.isEmpty() && (field.getKind() == FieldKind.TEXT || field.getKind() == FieldKind.KEYWORD)) {
                 fields.put(

@@ -26,6 +26,10 @@ record PathDictionary(List<IndexLeaf> segments, FieldMapping field) {
         return new PathDictionary(segments, KeyedFields.UNDECIDED_OBJECTS);
     }
 
+    static PathDictionary ofFlattenedKeys(List<IndexLeaf> segments) {
+        return new PathDictionary(segments, KeyedFields.FLATTENED_PATHS);
+    }
+
     static PathDictionary ofUntypedPaths(List<IndexLeaf> segments) {
         return new PathDictionary(segments, KeyedFields.UNTYPED_PATHS);
     }

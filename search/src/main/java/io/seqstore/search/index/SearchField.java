@@ -82,6 +82,10 @@ public final class SearchField {
         return untyped;
     }
 
+    public boolean isFlattenedKey() {
+        return keyedTerms != null && !untyped;
+    }
+
     /** Returns the field name in this field's queries. */
     public String getIndexedName() {
         return indexedName;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Compares the segments of one copy with the catalog of their index. A segment is <em>unsettled</em> if it has an untyped
- * value at a path that has a type or can get one, an undecided object that no longer is past the field limit, or a field that the catalog lacks. Searches that need such a path are
+ * value at a path that has a type or can get one, a flattened key whose path has a type, an undecided object that no longer is past the field limit, or a field that the catalog lacks. Searches that need such a path are
  * refused until the segment is indexed again or the catalog catches up. Both conditions are read from the segment itself,
  * so they survive merges, transfers and restarts. Thread-safe.
  */
@@ -30,6 +30,9 @@ final class TypeVerifier {
 
     /** The segments whose fields are all in {@link #knownFields}. */
     private final Map<SegmentInfo, State> states = new WeakHashMap<>();
+
+    /** The latest catalog that gives no flattened key of a segment a type. */
+    private final Map<SegmentInfo, WeakReference<MappedFields>> keyCatalogs = new WeakHashMap<>();
 
     private DynamicFields knownFields = DynamicFields.EMPTY;
     private volatile boolean foundUnsettledSegment;
@@ -68,7 +71,7 @@ final class TypeVerifier {
     synchronized void verifyUntypedValues(List<? extends IndexLeaf> segments, MappedFields catalog) {
         for (IndexLeaf segment : segments) {
             State state = states.get(segment.getInfo());
-            if (state != null && !hasSettledValues(segment, state, catalog)) {
+            if (state != null && !(hasSettledValues(segment, state, catalog) && hasSettledKeys(segment, catalog))) {
                 foundUnsettledSegment = true;
             }
         }
@@ -78,7 +81,8 @@ final class TypeVerifier {
     synchronized @Nullable ViewFields findTypedFields(ShardIndexState snapshot, MappedFields catalog) {
         boolean isTyped = catalog.getDynamicFields().equals(knownFields);
         for (int index = 0; isTyped && index < snapshot.readers.size(); index++) {
-            isTyped = isTyped(snapshot.readers.get(index));
+            IndexLeaf segment = snapshot.readers.get(index);
+            isTyped = isTyped(segment) && hasVerifiedKeys(segment, catalog);
         }
         foundUnsettledSegment &= !isTyped;
         return isTyped ? new ViewFields(catalog, snapshot.readers, List.of(), List.of(), Set.of(), null) : null;
@@ -121,7 +125,7 @@ final class TypeVerifier {
             if (state.hasUntypedValues) {
                 untypedSegments.add(segment);
             }
-            if (!names.isEmpty() || !hasSettledValues(segment, state, catalog)) {
+            if (!names.isEmpty() || !hasSettledValues(segment, state, catalog) || !hasSettledKeys(segment, catalog)) {
                 unsettledSegments.add(segment);
                 unknownNames.addAll(names);
             }
@@ -132,11 +136,32 @@ final class TypeVerifier {
         return new ViewFields(catalog, snapshot.readers, untypedSegments, unsettledSegments, unknownNames, null);
     }
 
+    private boolean hasVerifiedKeys(IndexLeaf segment, MappedFields catalog) {
+        if (catalog.listTypedSiblingPaths().isEmpty()) {
+            return true;
+        }
+        WeakReference<MappedFields> verifiedCatalog = keyCatalogs.get(segment.getInfo());
+        return verifiedCatalog != null && verifiedCatalog.refersTo(catalog);
+    }
+
+    private boolean hasSettledKeys(IndexLeaf segment, MappedFields catalog) {
+        if (hasVerifiedKeys(segment, catalog)) {
+            return true;
+        }
+        boolean settled = catalog.listTypedSiblingPaths().stream()
+                .noneMatch(PathDictionary.ofFlattenedKeys(List.of(segment))::hasPath);
+        if (settled) {
+            keyCatalogs.put(segment.getInfo(), new WeakReference<>(catalog));
+        }
+        return settled;
+    }
+
     private boolean hasSettledValues(IndexLeaf segment, State state, MappedFields catalog) {
         if (!state.hasUntypedValues || (state.settledCatalog != null && state.settledCatalog.refersTo(catalog))) {
             return true;
         }
         PathDictionary paths = PathDictionary.ofUntypedPaths(List.of(segment));
+        PathDictionary keys = PathDictionary.ofFlattenedKeys(List.of(segment));
         boolean settled = catalog.isLimitReached()
                 ? Stream.concat(
                                 catalog.getMapping().getFields().stream(),
@@ -144,7 +169,10 @@ final class TypeVerifier {
                         .noneMatch(field -> paths.hasPath(field.name())
                                 || (field.isFlattened()
                                         && field.equals(catalog.getMapping().getField(field.name()))
-                                        && paths.hasPrefix(field.name() + ".")))
+                                        && paths.anyPathMatches(
+                                                field.name() + ".",
+                                                path -> !catalog.getMapping().isSiblingPath(path)
+                                                        || !keys.hasPath(path))))
                 : !paths.hasPrefix("");
         DynamicFieldsBuilder fields = new DynamicFieldsBuilder(catalog);
         settled = settled

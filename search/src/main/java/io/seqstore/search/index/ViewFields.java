@@ -75,7 +75,7 @@ public record ViewFields(
             }
             return catalog.getVariants(name).stream().map(SearchField::new).toList();
         }
-        for (String path : catalog.listCandidatePaths(name)) {
+        for (String path : orderCandidatePaths(name, this::hasFlattenedKey)) {
             List<SearchField> variants = getPathVariants(name, path);
             // Each shard has other untyped paths, so those must not hide a field of the catalog.
             if (!variants.isEmpty()
@@ -85,6 +85,39 @@ public record ViewFields(
             }
         }
         return List.of();
+    }
+
+    /**
+     * As {@link MappedFields#listCandidatePaths}. A flattened field resolves every key, so one that {@code isKeyPresent}
+     * rejects is last, where it hides no other path.
+     */
+    public List<String> orderCandidatePaths(String name, Predicate<String> isKeyPresent) {
+        List<String> paths = catalog.listCandidatePaths(name);
+        List<String> keyPaths = paths.size() == 1 ? List.of() : catalog.listKeyPaths(name);
+        if (keyPaths.isEmpty()
+                || (keyPaths.size() == 1
+                        && !catalog.isLimitReached()
+                        && catalog.getVariants(name).isEmpty())) {
+            return paths;
+        }
+        List<String> absentPaths =
+                keyPaths.stream().filter(isKeyPresent.negate()).toList();
+        if (!unsettledSegments.isEmpty()) {
+            // This throws for a key whose values are not indexed as such yet.
+            absentPaths.forEach(path -> getPathVariants(name, path));
+        }
+        return Stream.concat(paths.stream().filter(path -> !absentPaths.contains(path)), absentPaths.stream())
+                .toList();
+    }
+
+    /** Deleted documents do not count, because merges remove them at different times on each copy. */
+    public boolean hasFlattenedKey(String path) {
+        return PathDictionary.ofFlattenedKeys(segments).hasLivePath(path);
+    }
+
+    /** Passes the full paths of the keys of the flattened field {@code name}, possibly more than once. */
+    public void forEachFlattenedKey(String name, Consumer<String> consumer) {
+        PathDictionary.ofFlattenedKeys(segments).forEachPath(name + ".", consumer);
     }
 
     /** As {@link #getVariants}, for a full path, which is no alias or short name. */
@@ -104,10 +137,7 @@ public record ViewFields(
                     : unknownNames.contains(path);
             requireSettled(name, path, mayBeFlattened && hasUndecidedPath(path + "."), isUnknown);
         }
-        FieldMapping flattened = catalog.findFlattenedField(path);
-        if (flattened != null && variants.isEmpty()) {
-            variants.add(SearchField.ofFlattenedKey(MappedFields.createKeyField(flattened, path)));
-        }
+        FieldMapping flattened = variants.isEmpty() ? catalog.findFlattenedField(path) : null;
         if (!untypedSegments.isEmpty() && catalog.isPastLimit(path)) {
             List<IndexLeaf> pathSegments = untypedSegments.stream()
                     .filter(segment -> {
@@ -120,6 +150,10 @@ public record ViewFields(
                 variants.addAll(createUntypedVariants(
                         path, kind -> hasUntypedValues(pathSegments, createDefaultField(path, kind), ranges)));
             }
+        }
+        // An untyped keyword has the same terms as the key.
+        if (flattened != null && variants.stream().noneMatch(variant -> variant.getKind() == FieldKind.KEYWORD)) {
+            variants.add(SearchField.ofFlattenedKey(MappedFields.createKeyField(flattened, path)));
         }
         return variants;
     }
@@ -152,7 +186,7 @@ public record ViewFields(
         }
         String prefix = getLiteralPrefix(pattern);
         Consumer<String> filter = filterNames(pattern, consumer);
-        PathDictionary keys = new PathDictionary(segments, KeyedFields.FLATTENED_PATHS);
+        PathDictionary keys = PathDictionary.ofFlattenedKeys(segments);
         for (FieldMapping field : catalog.getMapping().getFields()) {
             if (field.isFlattened() && !Wildcards.matches(pattern, field.name())) {
                 String keyPrefix = field.name() + ".";
@@ -265,8 +299,12 @@ public record ViewFields(
     private void requireSettled(String name, String path, boolean hasUndecidedDescendant, boolean isUnknown) {
         PathDictionary paths = PathDictionary.ofUntypedPaths(unsettledSegments);
         PathDictionary objects = PathDictionary.ofUndecidedObjects(unsettledSegments);
+        PathDictionary keys = PathDictionary.ofFlattenedKeys(unsettledSegments);
         if (hasUndecidedDescendant
                 || isUnknown
+                || streamPathAndAncestors(path)
+                        .anyMatch(ancestor ->
+                                catalog.listTypedSiblingPaths().contains(ancestor) && keys.hasPath(ancestor))
                 || streamPathAndAncestors(path).anyMatch(objects::hasPath)
                 || Stream.concat(
                                 catalog.getMapping().getFields().stream(),
@@ -274,6 +312,7 @@ public record ViewFields(
                         .anyMatch(field -> field.getCopyTargets().stream()
                                         .anyMatch(target -> (path + ".").startsWith(target + "."))
                                 && (paths.hasPath(field.name())
+                                        || keys.hasPath(field.name())
                                         || paths.hasPrefix(field.name() + ".")
                                         || streamPathAndAncestors(field.name()).anyMatch(objects::hasPath)))
                 || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to")

@@ -61,7 +61,13 @@ public final class DynamicFieldsBuilder {
     /** Returns whether {@code path} can never become a container, which would change how the values below it are indexed. */
     public boolean excludesContainer(String path) {
         Mapping mapping = catalog.getMapping();
-        return hasPathWithPrefix(path + ".") || (mapping.getField(path) == null && mapping.isDefined(path));
+        return hasPathWithPrefix(path + ".")
+                || (mapping.getField(path) == null && (mapping.isDefined(path) || mapping.isSiblingPath(path)));
+    }
+
+    /** As {@link MappedFields#listTypedSiblingPaths}, counting the added fields. */
+    public boolean isTypedSibling(String path) {
+        return catalog.isTypedSibling(path, getVariants(path));
     }
 
     public boolean hasDefinition(String path) {
@@ -87,7 +93,8 @@ public final class DynamicFieldsBuilder {
         FieldMapping enclosingField = Objects.requireNonNullElse(
                 catalog.getMapping().findEnclosingField(field.name()),
                 Objects.requireNonNullElse(proposal.container(), MappedFields.IGNORED));
-        if (proposal.isNewPath() && !enclosingField.isFlattened() && pathBytes < MappedFields.MAX_PATH_BYTES) {
+        boolean isKey = enclosingField.isFlattened() && !catalog.getMapping().hasTypedSiblings();
+        if (proposal.isNewPath() && !isKey && pathBytes < MappedFields.MAX_PATH_BYTES) {
             addVariant(proposal);
         }
     }
@@ -128,8 +135,7 @@ public final class DynamicFieldsBuilder {
         if (variants.isEmpty()) {
             // The operation precedes a mapping version that defines the path, or makes it a flattened key.
             FieldMapping explicitField = catalog.getMapping().getField(field.name());
-            if ((explicitField != null && !explicitField.equals(field))
-                    || catalog.findFlattenedField(field.name()) != null) {
+            if ((explicitField != null && !explicitField.equals(field)) || catalog.isKeyOnly(field.name())) {
                 return false;
             }
             if (field.isContainer()) {

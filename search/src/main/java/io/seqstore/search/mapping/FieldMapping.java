@@ -242,6 +242,10 @@ public record FieldMapping(
 
     /** Returns whether the value is an object whose leaves are all keywords. */
     public boolean isFlattened() {
+        return isFlattenedType(typeName);
+    }
+
+    static boolean isFlattenedType(String typeName) {
         return typeName.equals("flattened") || typeName.equals("flat_object");
     }
 

@@ -45,6 +45,7 @@ public final class MappedFields {
     private final int fieldLimit;
     private final Supplier<List<Mapping>> versions;
     private volatile @Nullable List<RuleRange> ruleRanges;
+    private volatile @Nullable List<String> typedSiblingPaths;
 
     /** For an index with one mapping version. */
     public MappedFields(Mapping explicitMapping, DynamicFields dynamicFields, int fieldLimit) {
@@ -120,11 +121,12 @@ public final class MappedFields {
 
     /** Returns the JSON of {@code _mapping}. It omits a field that was decided after its object stopped being dynamic. */
     public ObjectNode toMappingJson() {
-        return mapping.toJson(mapping.omitScalarsAtObjects(dynamicFields.listVariants()).stream()
+        ObjectNode json = mapping.toJson(mapping.omitScalarsAtObjects(dynamicFields.listVariants()).stream()
                 .filter(field -> explicitMapping.isDefined(field.name())
                         || !EnumSet.of(ObjectMode.STATIC, ObjectMode.STRICT)
                                 .contains(explicitMapping.getObjectMode(field.name())))
                 .toList());
+        return json.without(Mapping.TYPED_SIBLINGS);
     }
 
     /** As {@link #toMappingJson}, but also lists the dynamic fields, so that an update of another index leaves them dynamic. */
@@ -163,9 +165,64 @@ public final class MappedFields {
     }
 
     boolean hasDefinition(String path) {
-        return mapping.getField(path) != null
-                || dynamicFields.findField(path) != null
-                || findFlattenedField(path) != null;
+        return mapping.getField(path) != null || dynamicFields.findField(path) != null || isKeyOnly(path);
+    }
+
+    /** Returns whether {@code path} is a key of a flattened field and can get no dynamic type. */
+    boolean isKeyOnly(String path) {
+        return findFlattenedField(path) != null && !mapping.isSiblingPath(path);
+    }
+
+    /** Returns whether {@code path}, whose dynamic variants are {@code variants}, has stopped being a key of a flattened field. */
+    boolean isTypedSibling(String path, List<FieldMapping> variants) {
+        return !variants.isEmpty() && !variants.getFirst().isContainer() && mapping.isSiblingPath(path);
+    }
+
+    /** Returns the {@link Mapping#isSiblingPath siblings} that have a dynamic type. */
+    public List<String> listTypedSiblingPaths() {
+        List<String> paths = mapping.hasTypedSiblings() ? typedSiblingPaths : List.of();
+        if (paths == null) {
+            paths = dynamicFields.getFields().stream()
+                    .filter(field -> isTypedSibling(field.getPath(), field.variants()))
+                    .map(DynamicField::getPath)
+                    .toList();
+            typedSiblingPaths = paths;
+        }
+        return paths;
+    }
+
+    /** Returns whether {@code name} refers to a key of a flattened field, provided that a document has that key. */
+    public boolean hasPrecedingKey(String name) {
+        return listCandidatePaths(name).stream()
+                .takeWhile(path -> collectVariants(path).isEmpty())
+                .anyMatch(path -> findFlattenedField(path) != null);
+    }
+
+    /** Returns the full names, short names and aliases of the flattened fields. */
+    public List<String> listFlattenedNames() {
+        List<String> names = new ArrayList<>();
+        for (FieldMapping field : mapping.getFields()) {
+            if (field.isFlattened()) {
+                names.add(field.name());
+                mapping.getPassthroughPaths().stream()
+                        .filter(objectPath -> field.name().startsWith(objectPath + "."))
+                        .forEach(objectPath -> names.add(field.name().substring(objectPath.length() + 1)));
+            }
+        }
+        mapping.getAliases().forEach((alias, target) -> {
+            if (mapping.getObjectMode(target) == ObjectMode.FLATTENED) {
+                names.add(alias);
+            }
+        });
+        return names;
+    }
+
+    /** Returns the {@link #listCandidatePaths candidates} of {@code name} that are keys of flattened fields. */
+    public List<String> listKeyPaths(String name) {
+        return listCandidatePaths(name).stream()
+                .filter(path -> findFlattenedField(path) != null
+                        && collectVariants(path).isEmpty())
+                .toList();
     }
 
     /** Returns the names of all fields, multi-fields and aliases, without the metadata fields. */

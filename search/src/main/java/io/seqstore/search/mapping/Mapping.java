@@ -30,6 +30,9 @@ public final class Mapping {
     /** The dynamic fields of a restored or copied index, so that its documents get the types that they had. */
     static final String RESTORED_FIELDS = "_restored_fields";
 
+    /** Enables {@link #isSiblingPath}. Only a node sets it, from feature level 4, and no client sees it. */
+    public static final String TYPED_SIBLINGS = "_typed_siblings";
+
     static final String PASSTHROUGH_TYPE = "passthrough";
 
     /** They tune Elasticsearch's storage, and a field can have them too. */
@@ -40,7 +43,7 @@ public final class Mapping {
     private static final Set<String> ROOT_PARAMETERS =
             Set.of(("properties dynamic enabled subobjects dynamic_templates "
                             + "date_detection numeric_detection dynamic_date_formats _meta _source _routing _data_stream_timestamp "
-                            + RESTORED_FIELDS)
+                            + RESTORED_FIELDS + " " + TYPED_SIBLINGS)
                     .split(" "));
 
     /** The most components of a field's path. It keeps a rendered mapping within the JSON nesting limit. */
@@ -135,6 +138,7 @@ public final class Mapping {
     public static Mapping compose(List<JsonNode> mappings) {
         ObjectNode root = composeJson(mappings);
         PathLimit.checkGrowth(EMPTY.root, root);
+        rejectAddedMarker(EMPTY.root, root);
         return new Mapping(root).validateAliases();
     }
 
@@ -160,7 +164,45 @@ public final class Mapping {
         MappingMerger.UPDATE.mergeRoot(merged, update);
         PathLimit.checkGrowth(root, merged);
         PatternLimits.checkAddedPatterns(root, merged);
+        rejectAddedMarker(root, merged);
         return new Mapping(merged);
+    }
+
+    private static void rejectAddedMarker(JsonNode previous, JsonNode merged) {
+        if (merged.has(TYPED_SIBLINGS) && !previous.has(TYPED_SIBLINGS)) {
+            throw createError("parameter [" + TYPED_SIBLINGS + "] of the root mapping is not supported");
+        }
+    }
+
+    /** Adds {@link #TYPED_SIBLINGS} if a flattened field can be in an object without subobjects. */
+    public Mapping withTypedSiblings() {
+        return hasTypedSiblings() || !MappingDefinitions.hasFlatNamesAndFlattenedField(root)
+                ? this
+                : new Mapping(root.deepCopy().put(TYPED_SIBLINGS, true));
+    }
+
+    public boolean hasTypedSiblings() {
+        return root.has(TYPED_SIBLINGS);
+    }
+
+    /**
+     * Returns whether {@code path} extends the name of a flattened field in an object without subobjects. It is a key of
+     * that field until a dotted name beside the field gives it a type, which then applies to both spellings.
+     */
+    public boolean isSiblingPath(String path) {
+        FieldMapping field = hasTypedSiblings() ? findEnclosingField(path) : null;
+        return field != null && field.isFlattened() && isFlatName(field.name());
+    }
+
+    /** As {@link #getObjectMode}, but a {@link #isSiblingPath sibling} is a member of the object that has the flattened field. */
+    public ObjectMode getMemberMode(String path) {
+        String ancestor = path;
+        if (isSiblingPath(path)) {
+            while (getObjectMode(ancestor) == ObjectMode.FLATTENED) {
+                ancestor = getParentPath(ancestor);
+            }
+        }
+        return getObjectMode(ancestor);
     }
 
     private Mapping validateAliases() {
@@ -260,12 +302,12 @@ public final class Mapping {
         return objectModes.containsKey(path) && !fields.containsKey(path);
     }
 
-    /** Returns whether {@code path} is a field, an object or an alias, or lies below a field. */
+    /** Returns whether {@code path} is a field, an object or an alias, or lies below a field and is not its sibling. */
     public boolean isDefined(String path) {
         return fields.containsKey(path)
                 || objectModes.containsKey(path)
                 || aliases.containsKey(path)
-                || findEnclosingField(path) != null;
+                || (findEnclosingField(path) != null && !isSiblingPath(path));
     }
 
     /** Returns whether the object at {@code path} also takes scalars, as a dynamic field; see {@link #withScalarsAt}. */
@@ -314,7 +356,9 @@ public final class Mapping {
     /** Returns the leaf field whose path is a proper prefix of {@code path}. Among flat names, only a container encloses others. */
     public @Nullable FieldMapping findEnclosingField(String path) {
         FieldMapping field = fields.get(findAncestor(getParentPath(path), fields.keySet()));
-        return field != null && !field.isContainer() && isFlatName(field.name()) ? null : field;
+        return field != null && !field.isContainer() && isFlatName(field.name())
+                ? findEnclosingField(field.name())
+                : field;
     }
 
     /** Returns the longest of {@code path} and its ancestors that is in {@code definedPaths}, or "". */

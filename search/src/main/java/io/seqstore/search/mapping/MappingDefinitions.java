@@ -37,6 +37,12 @@ public final class MappingDefinitions {
                 .forEach(template -> collectDefinitions(template.path("mapping"), definitions));
     }
 
+    static boolean hasFlatNamesAndFlattenedField(JsonNode mapping) {
+        List<ObjectNode> definitions = listDefinitions(mapping);
+        return definitions.stream().anyMatch(MappingMerger::hasFlatNames)
+                && definitions.stream().map(MappingMerger::getTypeName).anyMatch(FieldMapping::isFlattenedType);
+    }
+
     /** Names something in {@code mapping} that release 0.3.0 cannot parse. */
     public static Optional<String> findFeatureOfLevel3(JsonNode mapping) {
         List<String> features = new ArrayList<>();

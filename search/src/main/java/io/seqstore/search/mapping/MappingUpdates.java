@@ -60,6 +60,7 @@ public final class MappingUpdates {
                 .collect(Collectors.toSet());
         List<FieldMapping> redefinedFields = requested.omitScalarsAtObjects(definableFields).stream()
                 .filter(field -> requested.isDefined(field.name())
+                        || (field.isContainer() && requested.isSiblingPath(field.name()))
                         || !requested.getNestedPath(field.name()).equals(current.getNestedPath(field.name()))
                         || needsDefinition(requested, field.name())
                         || isAliasTarget(field, aliasTargets))
@@ -78,7 +79,7 @@ public final class MappingUpdates {
                 Stream.concat(redefinedFields.stream(), addedFields.stream()).toList()) {
             if (hasSameDefinition(merged, field)
                     && !previous.isDefined(field.name())
-                    && merged.getObjectMode(field.name()) == ObjectMode.DYNAMIC
+                    && merged.getMemberMode(field.name()) == ObjectMode.DYNAMIC
                     && field.getConstantValue() == null
                     && !isAliasTarget(field, aliasTargets)) {
                 removeProperty(json, field.name(), 0, previous);
@@ -199,7 +200,7 @@ public final class MappingUpdates {
 
     /** Returns whether {@code path} is indexed only if it is explicit, and is a valid name for an explicit field. */
     private static boolean needsDefinition(Mapping mapping, String path) {
-        ObjectMode mode = mapping.getObjectMode(path);
+        ObjectMode mode = mapping.getMemberMode(path);
         return (mode == ObjectMode.STATIC || mode == ObjectMode.STRICT) && !hasBlankComponent(path);
     }
 }

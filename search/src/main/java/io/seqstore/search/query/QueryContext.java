@@ -190,22 +190,51 @@ public final class QueryContext implements AutoCloseable {
         return scratchBatch;
     }
 
-    /** As {@link SearchView#getFieldVariants}, but an untyped path of any shard has its precedence for a short name. */
+    /** As {@link SearchView#getFieldVariants}, but an untyped path or flattened key of any shard has its precedence for a short name. */
     public List<SearchField> resolveVariants(String name) {
         MappedFields catalog = view.getCatalog();
-        List<String> paths = catalog.listCandidatePaths(name);
-        if (paths.size() == 1 || !catalog.isLimitReached() || MappedFields.isMetadataName(name)) {
+        if (MappedFields.isMetadataName(name)) {
             return view.getFieldVariants(name);
         }
+        List<String> paths = view.getFields().orderCandidatePaths(name, this::hasFlattenedKey);
         for (String path : paths) {
             List<SearchField> variants = view.getFields().getPathVariants(path);
             if ((!variants.isEmpty() && !variants.getFirst().isUntyped())
                     || path.equals(paths.getLast())
-                    || fieldTypes.mergePresence("_untyped_path#" + index.name() + "#" + path, !variants.isEmpty())) {
+                    || (catalog.isLimitReached()
+                            && fieldTypes.mergePresence(
+                                    "_untyped_path#" + index.name() + "#" + path, !variants.isEmpty()))) {
                 return variants;
             }
         }
         return List.of();
+    }
+
+    /** Tells all shards which keys hide the short names that match {@code patterns}, which only the fetch phase resolves. */
+    public void recordPresentKeys(List<String> patterns) {
+        MappedFields catalog = view.getCatalog();
+        if (patterns.isEmpty() || catalog.getMapping().getPassthroughPaths().isEmpty()) {
+            return;
+        }
+        List<String> prefixes =
+                catalog.listFlattenedNames().stream().map(name -> name + ".").toList();
+        Set<String> names = new LinkedHashSet<>(patterns);
+        if (names.removeIf(Wildcards::isPattern) && !prefixes.isEmpty()) {
+            catalog.listAliasNames().stream()
+                    .filter(name -> Wildcards.matchesAny(patterns, name))
+                    .forEach(names::add);
+        }
+        for (String name : names) {
+            if (prefixes.stream().anyMatch(name::startsWith)) {
+                var _ = view.getFields().orderCandidatePaths(name, this::hasFlattenedKey);
+            }
+        }
+    }
+
+    /** Returns whether any shard of the index has the key whose full path is {@code path}. */
+    public boolean hasFlattenedKey(String path) {
+        return fieldTypes.mergePresence(
+                "_flattened_key#" + index.name() + "#" + path, view.getFields().hasFlattenedKey(path));
     }
 
     /** Returns the fields that match a pattern. A name without a wildcard is returned even if it is unmapped. */
@@ -228,7 +257,8 @@ public final class QueryContext implements AutoCloseable {
     /** Throws {@code error} for an explicitly mapped field. For a dynamic one, see {@link FieldErrors}. */
     public void reportTypeError(SearchField field, String use, StoreException error) {
         Mapping mapping = view.getCatalog().getMapping();
-        if (mapping.getField(field.getName()) != null || mapping.findEnclosingField(field.getName()) != null) {
+        if (mapping.getField(field.getName()) != null
+                || (mapping.findEnclosingField(field.getName()) != null && !mapping.isSiblingPath(field.getName()))) {
             throw error;
         }
         fieldErrors.recordError(use, error);

@@ -46,12 +46,7 @@ public final class ValueSource {
             if (MappedFields.isMetadataName(name)) {
                 throw StoreException.ofIllegalArgument("[" + name + "] has no doc values");
             }
-            return new ValueSource(
-                    context,
-                    List.of(),
-                    Objects.requireNonNullElse(types.findFormat(name), FieldFormat.ofType(unmappedType)),
-                    null,
-                    () -> {});
+            return ofUnmappedField(context, name, unmappedType);
         }
         SearchField first = allVariants.getFirst();
         if (!first.getMapping().isAggregatable()) {
@@ -62,6 +57,11 @@ public final class ValueSource {
                             : first.getMapping().definition().path("fielddata").asBoolean()
                                     ? "has [fielddata], which is not supported for sorting or aggregations; use a keyword field, with a normalizer if needed"
                                     : "has no doc values for sorting or aggregations; use a keyword field instead");
+        }
+        if (first.isFlattenedKey() && !context.getView().getFields().hasFlattenedKey(first.getName())) {
+            // A flattened field resolves every key, and an absent one must not conflict with the type in another index.
+            context.getFieldErrors().recordValidUse("sort by " + name);
+            return ofUnmappedField(context, name, unmappedType);
         }
         List<SearchField> variants = isNumber(first)
                 ? allVariants.stream().filter(ValueSource::isNumber).toList()
@@ -82,13 +82,26 @@ public final class ValueSource {
         return new ValueSource(context, variants, format, null, () -> {});
     }
 
+    private static ValueSource ofUnmappedField(QueryContext context, String name, ValueType unmappedType) {
+        FieldFormat format = context.getFieldTypes().findFormat(name);
+        return new ValueSource(
+                context,
+                List.of(),
+                Objects.requireNonNullElse(format, FieldFormat.ofType(unmappedType)),
+                null,
+                () -> {});
+    }
+
     /** As {@link #resolve}, but also throws unless the values are numbers, dates or booleans. */
     public static ValueSource resolveNumeric(
             QueryContext context, String name, ValueType unmappedType, String aggregationType) {
-        SearchField field = context.getView().getField(name);
+        SearchField field = context.resolveVariants(name).stream().findFirst().orElse(null);
         if (name.equals("_index")) {
             throw StoreException.ofIllegalArgument(
                     "[_index] is not supported for aggregation [" + aggregationType + "]");
+        }
+        if (field != null && field.isFlattenedKey() && !context.hasFlattenedKey(field.getName())) {
+            return ofUnmappedField(context, name, unmappedType);
         }
         if (field != null
                 && field.getMapping().isAggregatable()

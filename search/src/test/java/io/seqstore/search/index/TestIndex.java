@@ -74,6 +74,17 @@ public final class TestIndex implements AutoCloseable {
         }
     }
 
+    /** Indexes the new operations, and then the unsettled segments again. Throws if that does not settle them. */
+    public void reindexDocuments() throws IOException {
+        acquireView().close();
+        for (int roundCount = 0; index.hasUnsettledDocuments(); roundCount++) {
+            if (roundCount == 100) {
+                throw new AssertionError("segments are unsettled after roundCount=" + roundCount);
+            }
+            index.reindexDocuments();
+        }
+    }
+
     public void mergeSegments() throws IOException {
         index.getMerger().forceMerge();
     }

@@ -23,6 +23,7 @@ import java.net.http.HttpResponse;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -63,6 +64,69 @@ class OtlpIT extends SharedCluster {
                 "POST /logs-generic.otel-default/_search {'aggs':{'s':{'terms':{'field':'service.name'},'aggs':{'a':{'sum':{'field':'amount'}}}}}}",
                 200,
                 "{'aggregations':{'s':{'buckets':[{'key':'checkout','doc_count':3,'a':{'value':12.0}}]}}}");
+    }
+
+    @Test
+    void keepsTheTypesAndShortNamesOfAttributesBesideMaps() {
+        first.sendRequest("""
+                POST /logs-maps.otel-default/_doc?refresh=true {'@timestamp':0,
+                 'attributes':{'http':{'method':'GET','size':70},'host.name':'web'},'resource':{'attributes':{'host':{'arch':'arm'}}}}""");
+        first.sendRequest("""
+                POST /logs-maps.otel-other/_doc?refresh=true {'@timestamp':0,'attributes':{'http':{'method':'PUT'}}}""");
+        for (int size : new int[] {90, 1000, 20000}) {
+            first.sendRequest(
+                    "POST /logs-maps.otel-default/_doc?refresh=true {'@timestamp':0,'attributes':{'http.size':" + size
+                            + "}}");
+        }
+
+        for (RestChecker node : List.of(first, second)) {
+            node.checkResponse(
+                    """
+                    POST /logs-maps.otel-*/_search?preference=_local {'query':{'range':{'http.size':{'lt':500}}},
+                     'aggs':{'s':{'sum':{'field':'http.size'}}}}""",
+                    200,
+                    "{'_shards':{'failed':0},'hits':{'total':{'value':2}},'aggregations':{'s':{'value':160.0}}}");
+        }
+        second.checkResponse(
+                """
+                POST /logs-maps.otel-*/_search {'size':1,'sort':{'http.size':'desc'},
+                 'aggs':{'t':{'terms':{'field':'http.size','size':1}}}}""", 200, "{'hits':{'hits':[{'sort':[20000]}]},'aggregations':{'t':{'buckets':[{'key':70}]}}}");
+        second.checkResponse(
+                "GET /logs-maps.otel-*/_field_caps?fields=http.size,host.name",
+                200,
+                "{'fields':{'http.size':{'long':{}},'host.name':{'keyword':{}}}}");
+        String query = "POST /_query {'query':'FROM logs-maps.otel-* | %s'}";
+        second.checkResponse(
+                query.formatted("STATS MIN(http.size), MAX(attributes.http.size), COUNT(http.method), MAX(host.name)"),
+                200,
+                "{'values':[[70,20000,2,'web']]}");
+        second.checkResponse(
+                query.formatted("WHERE http.size < 80 | KEEP http.method, host.name, host.arch"),
+                200,
+                "{'values':[['GET','web','arm']]}");
+    }
+
+    @Test
+    void fetchesAShortNameAlikeOnAShardWithoutTheKey() {
+        first.sendRequest("""
+                PUT /_index_template/sharded {'index_patterns':['sharded-maps'],'composed_of':['otel@mappings'],
+                 'template':{'settings':{'number_of_shards':4}}}""");
+        first.sendRequest("PUT /sharded-maps/_doc/map {'resource':{'attributes':{'host':{'name':'db'}}}}");
+        for (int id = 0; id < 8; id++) {
+            first.sendRequest("PUT /sharded-maps/_doc/" + id + "?refresh=true {'attributes':{'host.name':'web'}}");
+        }
+
+        for (String pattern : List.of("host.name", "host.n*")) {
+            assertThat(cluster.getClient()
+                            .post("/sharded-maps/_search", Map.of("fields", List.of(pattern), "_source", false))
+                            .requireSuccess()
+                            .findValues("host.name"))
+                    .hasToString("[[\"db\"]]");
+        }
+        second.checkResponse(
+                "POST /_query {'query':'FROM sharded-maps | KEEP host.name | LIMIT 10 | STATS VALUES(host.name)'}",
+                200,
+                "{'values':[['db']]}");
     }
 
     private void checkCount(String query, int expectedCount) {

@@ -68,6 +68,25 @@ class ArchivedSearchIT {
     }
 
     @Test
+    void indexesAKeyUnderTheTypeThatAnotherUploadDecides() {
+        client.put("/siblings", """
+                        {"settings":{"number_of_shards":3},
+                         "mappings":{"subobjects":false,"properties":{"http":{"type":"flattened"}}}}""").requireSuccess();
+        for (int id = 0; id < 9; id++) {
+            client.put("/siblings/_doc/" + id, "{\"http\":{\"size\":90}}").requireSuccess();
+        }
+        client.post("/siblings/_flush").requireSuccess();
+        client.put("/siblings/_doc/dotted", "{\"http.size\":1000}").requireSuccess();
+        archiveIndex("siblings", false);
+
+        assertThat(client.post("/siblings/_search", "{\"aggs\":{\"sizes\":{\"sum\":{\"field\":\"http.size\"}}}}")
+                        .requireSuccess()
+                        .at("/aggregations/sizes/value")
+                        .asInt())
+                .isEqualTo(1810);
+    }
+
+    @Test
     void answersRandomRequestsAsItsCopiesDid() {
         client.put("/random", "{\"settings\":{\"number_of_shards\":3}}").requireSuccess();
         List<String> bulks = new RandomDocuments(new RandomValues(1), DocumentShape.ARBITRARY, 0).createBulks(2000);

@@ -68,6 +68,43 @@ class TemplateUpgradeIT {
         }
     }
 
+    @Test
+    void typesTheSiblingsOfAMapOnlyAfterFinalization() throws Exception {
+        try (TestCluster cluster = TestCluster.builder(1).withHeap("256m").create()) {
+            cluster.setClassPath("node-1", ReleaseBuild.getClassPath("0.4.0"));
+            cluster.startAllNodes();
+            JsonClient client = cluster.getClient();
+            indexAttributes(client, "old", "{'http':{'method':'GET'}}", "{'http.size':90}", "{'http.size':1000}");
+            cluster.killNodes("node-1");
+            cluster.setClassPath("node-1", ReleaseBuild.CURRENT_CLASS_PATH);
+            cluster.startAllNodes();
+            indexAttributes(client, "new", "{'http':{'method':'GET'}}", "{'http.size':90}");
+            sendRequest(client, "/logs-old.otel-default/_mapping {}").requireSuccess();
+            indexAttributes(client, "old", "{'http.size':2000}");
+            assertThat(client.get("/logs-*/_mapping").requireSuccess().toString())
+                    .doesNotContain("http.size");
+
+            client.put("/_cluster/feature_level/" + Release.FEATURE_LEVEL_0_5_0, null)
+                    .requireSuccess();
+            sendRequest(client, "/logs-old.otel-default/_mapping {}").requireSuccess();
+            indexAttributes(client, "old", "{'http.size':20000}");
+            assertThat(client.get("/logs-old.otel-default/_count?q=http.size:%3E500")
+                            .requireSuccess()
+                            .path("count")
+                            .asInt())
+                    .isEqualTo(3);
+        }
+    }
+
+    private static void indexAttributes(JsonClient client, String dataset, String... attributes) {
+        for (String json : attributes) {
+            client.post(
+                            "/logs-" + dataset + ".otel-default/_doc?refresh=true",
+                            ("{'@timestamp':0,'attributes':" + json + "}").replace('\'', '"'))
+                    .requireSuccess();
+        }
+    }
+
     private static JsonResponse sendRequest(JsonClient client, String request) {
         String[] parts = request.split(" ", 2);
         return client.put(parts[0], parts[1].replace("ANALYSIS", ANALYSIS).replace('\'', '"'));

@@ -125,6 +125,7 @@ public final class RolloverPlanner {
                         expected.settings().get(LifecyclePolicy.POLICY_NAME_KEY))
                 && Mapping.parse(successor.getMappingJson())
                         .toJson()
+                        .without(Mapping.TYPED_SIBLINGS)
                         .equals(expected.composeMapping().toJson());
     }
 

@@ -12,6 +12,7 @@ import io.seqstore.node.catalog.template.BuiltInComponents;
 import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.catalog.template.Templates;
 import io.seqstore.node.ingest.Pipeline;
+import io.seqstore.search.mapping.Mapping;
 import io.seqstore.search.mapping.MappingDefinitions;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,14 @@ public final class CatalogLevels {
 
     /** Throws a status 400 error. */
     public static void requireFeatureLevel(ClusterMetadata metadata, List<MetadataChange> changes) {
+        if (!FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0)
+                && changes.stream()
+                        .anyMatch(change -> change instanceof MetadataChange.CreateIndex create
+                                && create.mappingJson().contains(Mapping.TYPED_SIBLINGS)
+                                && parseJson(create.mappingJson()).has(Mapping.TYPED_SIBLINGS))) {
+            FeatureLevels.requireLevel(
+                    metadata, Release.FEATURE_LEVEL_0_5_0, "a mapping with typed names beside a flattened field");
+        }
         if (FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_4_0)) {
             return;
         }

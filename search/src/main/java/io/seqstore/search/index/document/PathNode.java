@@ -33,6 +33,9 @@ final class PathNode {
     final String path;
     final boolean hasBlankName;
 
+    /** The path of the object that has the member, whose name can contain dots. */
+    final String objectPath;
+
     /** Whether the node's values are those that any JSON reader finds at {@link #path}. */
     final boolean hasPlainPath;
 
@@ -70,6 +73,10 @@ final class PathNode {
 
     String[] copyTargets = {};
 
+    /** The flattened field of which this is a key. It receives the values too, also if the path has a type. */
+    @Nullable
+    String flattenedPath;
+
     @Nullable
     PathNode predictedChild;
 
@@ -78,7 +85,8 @@ final class PathNode {
 
     private @Nullable JsonScalar pathValue;
 
-    PathNode(String path, String name, boolean hasPlainPath) {
+    PathNode(String objectPath, String path, String name, boolean hasPlainPath) {
+        this.objectPath = objectPath;
         this.path = path;
         this.hasPlainPath = hasPlainPath;
         hasBlankName = name.isBlank();
@@ -107,7 +115,7 @@ final class PathNode {
     /** Returns the encoders of the field and its multi-fields, or null if a value that all of them accept has further effects. */
     @Nullable
     List<ValueEncoder> listPlainEncoders() {
-        if (encoder == null || role == Role.FLATTENED_KEY || copyTargets.length > 0 || undecidedContainer != null) {
+        if (encoder == null || flattenedPath != null || copyTargets.length > 0 || undecidedContainer != null) {
             return null;
         }
         List<ValueEncoder> encoders = new ArrayList<>();

@@ -34,10 +34,10 @@ final class PathResolver {
     private record Constant(ValueEncoder encoder, JsonScalar value) {}
 
     final ValueIndexer values;
-    final PathNode root = new PathNode("", "", true);
+    final PathNode root = new PathNode("", "", "", true);
 
     /** The parent of copy_to targets, whose values are not at their paths. */
-    private final PathNode copyRoot = new PathNode("", "", false);
+    private final PathNode copyRoot = new PathNode("", "", "", false);
 
     private final TypeSelector types;
     private final List<Constant> constants = new ArrayList<>();
@@ -101,6 +101,7 @@ final class PathResolver {
             String text = name.getText();
             String path = parent.path.isEmpty() ? text : parent.path + "." + text;
             child = new PathNode(
+                    parent.path,
                     mapping.isDefined(path) && mapping.findEnclosingField(path) == null
                             ? path
                             : truncatePath(path, MAX_PATH_LENGTH + 1),
@@ -162,12 +163,25 @@ final class PathResolver {
         node.encoder = null;
         node.fallbacks.clear();
         node.copyTargets = new String[0];
+        node.flattenedPath = null;
         if (role == Role.EXPLICIT) {
             values.assignField(node, Objects.requireNonNull(mapping.getField(path)));
         } else if (node.role == Role.FLATTENED_KEY) {
-            FieldMapping flattened = Objects.requireNonNull(mapping.findEnclosingField(path));
+            assignKeyRole(node);
+        }
+    }
+
+    /** A dotted name beside a flattened field is a dynamic field, whose type also applies to the key of the same path. */
+    private void assignKeyRole(PathNode node) {
+        String path = node.path;
+        FieldMapping flattened = Objects.requireNonNull(mapping.findEnclosingField(path));
+        boolean isSibling = mapping.getMemberMode(path) == ObjectMode.DYNAMIC
+                && mapping.getObjectMode(node.objectPath) != ObjectMode.FLATTENED;
+        node.flattenedPath = isSibling ? null : flattened.name();
+        if (isSibling || types.isTypedSibling(path)) {
+            node.role = Role.DYNAMIC;
+        } else {
             values.assignField(node, MappedFields.createKeyField(flattened, path));
-            node.copyTargets = new String[] {flattened.name()};
         }
     }
 
@@ -250,16 +264,23 @@ final class PathResolver {
             applyContainers();
         }
         for (String target : node.copyTargets) {
-            PathNode targetNode = copyTargets.get(target);
-            if (targetNode == null) {
-                targetNode = resolveChild(copyRoot, JsonScalar.ofString(target));
-                if (isCaching()) {
-                    copyTargets.put(target, targetNode);
-                }
-            }
-            resolveRole(targetNode);
-            values.indexValue(targetNode, value);
+            copyValue(target, value);
         }
+        if (node.flattenedPath != null) {
+            copyValue(node.flattenedPath, value);
+        }
+    }
+
+    private void copyValue(String target, JsonScalar value) {
+        PathNode targetNode = copyTargets.get(target);
+        if (targetNode == null) {
+            targetNode = resolveChild(copyRoot, JsonScalar.ofString(target));
+            if (isCaching()) {
+                copyTargets.put(target, targetNode);
+            }
+        }
+        resolveRole(targetNode);
+        values.indexValue(targetNode, value);
     }
 
     void reportIgnored(String path) {

@@ -74,6 +74,14 @@ public final class TypeSelector {
         return fields.getCatalog().getMapping().getField(path) != null;
     }
 
+    boolean isTypedSibling(String path) {
+        return fields.isTypedSibling(path);
+    }
+
+    boolean isSiblingPastLimit(String path) {
+        return fields.getCatalog().getMapping().isSiblingPath(path) && fields.isPastLimit(path);
+    }
+
     boolean excludesContainer(String path) {
         return fields.excludesContainer(path);
     }

@@ -25,7 +25,7 @@ final class ValueIndexer {
     private static final int EXTRA_VALUE_BYTES = 1 << 20;
 
     /** How one type of value is indexed at a dynamic path whose own type cannot hold it. */
-    record Fallback(@Nullable ValueEncoder encoder, boolean untyped) {
+    record Fallback(@Nullable ValueEncoder encoder, boolean untyped, boolean isSiblingPastLimit) {
         long estimateExcessBytes() {
             return encoder == null ? 0 : encoder.field.estimateExcessBytes();
         }
@@ -86,7 +86,8 @@ final class ValueIndexer {
     boolean ignoresNull(PathNode node) {
         if (node.encoder == null) {
             return node.role != Role.DYNAMIC
-                    || !(rules.hasTemplateParameter("null_value")
+                    || !(node.flattenedPath != null
+                            || rules.hasTemplateParameter("null_value")
                             || rules.hasTemplateParameter("copy_to")
                             || types.hasLaterMapping(node.path));
         }
@@ -238,6 +239,10 @@ final class ValueIndexer {
     private boolean indexAsType(PathNode node, ValueType valueType, JsonScalar value) {
         Fallback fallback = node.fallbacks.computeIfAbsent(valueType, _ -> createFallback(node, valueType));
         if (fallback.untyped && !node.hiddenByNesting) {
+            if (fallback.isSiblingPastLimit && !node.equals(lastKeyedNode)) {
+                // TypeVerifier tells it by this term from a key that was indexed before its flattened field existed.
+                encodeWithinLimit(flattenedPaths, node.getPathValue());
+            }
             recordPath(node, untypedPaths);
             if (fallback.encoder != null && fallback.encoder.field.isContainer()) {
                 recordUndecidedObject(node.path);
@@ -282,11 +287,14 @@ final class ValueIndexer {
             FieldMapping indexed = target.asVariantOf(Objects.requireNonNull(types.findType(node.path)))
                     .asDynamic();
             // If a dynamic template gives fractions an integer type, this encoder truncates them.
-            return new Fallback(createEncoder(node, indexed, sink, Coercion.DYNAMIC), false);
+            return new Fallback(createEncoder(node, indexed, sink, Coercion.DYNAMIC), false, false);
         }
         return types.selectUntyped(node.path)
-                ? new Fallback(createEncoder(node, widened.asDynamic(), keyedSink, Coercion.DYNAMIC), true)
-                : new Fallback(null, false);
+                ? new Fallback(
+                        createEncoder(node, widened.asDynamic(), keyedSink, Coercion.DYNAMIC),
+                        true,
+                        types.isSiblingPastLimit(node.path))
+                : new Fallback(null, false, false);
     }
 
     private static ValueEncoder createEncoder(

@@ -18,11 +18,15 @@ import java.util.stream.Stream;
 import org.apache.lucene.search.BooleanClause;
 import org.apache.lucene.search.ConstantScoreQuery;
 import org.apache.lucene.search.Query;
+import org.apache.lucene.util.BytesRef;
 import org.apache.lucene.util.automaton.Automaton;
 import org.apache.lucene.util.automaton.Operations;
 
 /** The {@code exists} query. Flattened keys and untyped paths are matched by one automaton, so their number is unlimited. */
 public final class ExistsQueries {
+    /** A key's term, and the record of its presence, apart from the path. */
+    private static final int KEY_BYTES = 512;
+
     private ExistsQueries() {}
 
     /** Matches documents with a value in a field that {@code pattern} matches, or in a field below that object. */
@@ -78,7 +82,11 @@ public final class ExistsQueries {
                                 .mergePresence(
                                         "_short_name#" + context.getIndex().name() + "#" + pattern,
                                         fields.hasUntypedShortName(pattern)))) {
-            return names.stream().flatMap(name -> fields.getVariants(name).stream());
+            return names.stream()
+                    .flatMap(name -> (catalog.hasPrecedingKey(name)
+                                    ? context.resolveVariants(name)
+                                    : fields.getVariants(name))
+                            .stream());
         }
         fields.forEachUntypedName(pattern, name -> {
             if (names.add(name)) {
@@ -88,27 +96,50 @@ public final class ExistsQueries {
         return names.stream().flatMap(name -> context.resolveVariants(name).stream());
     }
 
-    /** Matches the keys of flattened fields in passthrough objects, except those that another flattened field hides. */
+    /** Matches the keys of flattened fields in passthrough objects, except those that a key of another flattened field hides. */
     private static void addShortKeyQueries(
             QueryContext context, SearchField keys, String pattern, List<Query> queries) {
+        if (pattern.startsWith("*")) {
+            return; // It matches the full paths too.
+        }
         MappedFields catalog = context.getView().getCatalog();
         List<String> flattenedNames = catalog.getMapping().getFields().stream()
                 .filter(FieldMapping::isFlattened)
                 .map(FieldMapping::name)
                 .toList();
-        for (String objectPath : catalog.getMapping().getPassthroughPaths()) {
-            String prefix = objectPath + ".";
-            for (String name : flattenedNames) {
-                if (name.startsWith(prefix)
-                        && catalog.listCandidatePaths(name.substring(prefix.length())).stream()
-                                .takeWhile(path -> !path.equals(name))
-                                .noneMatch(flattenedNames::contains)) {
+        for (String name : flattenedNames) {
+            for (String prefix : catalog.listPassthroughPaths("")) {
+                if (!name.startsWith(prefix)) {
+                    continue;
+                }
+                if (catalog.listCandidatePaths(name.substring(prefix.length())).stream()
+                        .anyMatch(path -> !path.equals(name) && flattenedNames.contains(path))) {
+                    queries.add(keys.newTermsQuery(collectVisibleKeys(context, prefix, name, pattern)));
+                } else if (!prefix.isEmpty()) {
                     Automaton automaton = Operations.intersection(
                             compilePathPattern(prefix, pattern), compilePathPattern(name + ".", "*"));
                     queries.add(FieldQueries.matchPattern(context, keys, "exists", automaton));
                 }
             }
         }
+    }
+
+    /** Returns the full paths of the keys of {@code flattenedName} to which their names without {@code prefix} resolve. */
+    private static Set<BytesRef> collectVisibleKeys(
+            QueryContext context, String prefix, String flattenedName, String pattern) {
+        Set<BytesRef> paths = new HashSet<>();
+        context.getView().getFields().forEachFlattenedKey(flattenedName, path -> {
+            String name = path.substring(prefix.length());
+            context.getTask().checkActive();
+            if (Wildcards.matches(pattern, name)) {
+                context.reserveBytes(KEY_BYTES + 4L * path.length());
+                if (context.resolveVariants(name).stream()
+                        .anyMatch(field -> field.getName().equals(path))) {
+                    paths.add(new BytesRef(path));
+                }
+            }
+        });
+        return paths;
     }
 
     private static Automaton compilePathPattern(String literalPrefix, String pattern) {

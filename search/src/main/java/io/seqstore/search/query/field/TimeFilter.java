@@ -102,7 +102,7 @@ public final class TimeFilter {
         List<Object> types = new ArrayList<>();
         types.add(timestamp == null ? List.of() : List.of(timestamp, catalog.getInputDatePattern(timestamp)));
         for (String field : fields) {
-            types.add(List.of(catalog.getVariants(field), catalog.findFlattenedField(field) != null));
+            types.add(List.of(catalog.getVariants(field), catalog.listKeyPaths(field)));
         }
         return types;
     }

@@ -119,7 +119,8 @@ public final class Node implements AutoCloseable {
         resources.push(new SilenceMonitor(peers));
         shards = new ShardRuntime(settings, peers, controller, levelFile::getRecordedLevel);
         resources.push(shards);
-        indexingService = new IndexingService(settings, peers, controller, shards.getLocalCopies());
+        indexingService =
+                new IndexingService(settings, peers, controller, shards.getLocalCopies(), shards.getDiskBudget());
         resources.push(indexingService);
         shards.getLocalCopies().addListener(indexingService);
         shards.getPressureMonitor().setBacklogSource(indexingService::getBacklogRatio);
@@ -129,6 +130,7 @@ public final class Node implements AutoCloseable {
                 settings,
                 controller,
                 blobStores,
+                shards.getDiskBudget(),
                 new OperationSources(controller::getMetadata, indexingService.getFieldTypes())::createSource);
         resources.push(archivedShards);
         archivedShards.registerMetrics(metricsRegistry);

@@ -246,6 +246,11 @@ public final class NodeStorage implements CopyStorage, Closeable {
         return context.wal.getAppendedPosition();
     }
 
+    /** Returns an estimate of what the log and the flushes still have to write for the operations so far. */
+    public long getUnwrittenBytes() {
+        return context.heapBytes.get() + Math.max(0, getAppendedPosition() - getDurablePosition());
+    }
+
     /** Returns whether no copy can take a write, not even a new one, until the storage is opened again. */
     public boolean hasLogFailure() {
         return context.threadFailed.get();

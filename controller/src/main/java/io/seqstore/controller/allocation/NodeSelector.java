@@ -9,7 +9,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses the node for a new copy. In order of priority: a rack and a host without another copy of the shard, a disk
+ * Chooses the node for a new copy. In order of priority: a disk that is not at the flood stage, a rack and a host without another copy of the shard, a disk
  * below the low watermark, and a low cost. The cost counts copies of the same index first, because the shards of one
  * index receive writes at the same time. Once a node has {@link #PEER_LIMIT} replication peers, a further peer costs
  * extra, so that later shards reuse its existing copysets.
@@ -20,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class NodeSelector {
     static final int PEER_LIMIT = 12;
 
+    private static final double FLOOD_STAGE_COST = 1e11;
     private static final double RACK_CONFLICT_COST = 1e9;
     private static final double HOST_CONFLICT_COST = 1e7;
     private static final double LOW_WATERMARK_COST = 1e5;
@@ -59,6 +60,7 @@ public final class NodeSelector {
             }
             cost += computeConflictCost(candidate.node, peers);
             cost += candidate.node.diskState() == DiskState.NORMAL ? 0 : LOW_WATERMARK_COST;
+            cost += candidate.node.isAtFloodStage() ? FLOOD_STAGE_COST : 0;
             cost += cost < bestCost ? tieBreaker.nextDouble() * TIE_BREAK_COST : 0;
             if (cost < bestCost) {
                 bestCost = cost;

@@ -48,6 +48,8 @@ public final class RaftDirectory {
     /** Begins the record of a catch-up. No log reaches this term, so release 0.2.0 takes the directory for replaced. */
     private static final long CATCH_UP_TERM = Long.MAX_VALUE;
 
+    private static final long MIN_RESERVE_BYTES = 4 << 20;
+
     @FunctionalInterface
     public interface FileIdentifier {
         /** Returns what tells a file from its copies. In a simulation, a constant makes each restore a block-level one. */
@@ -58,6 +60,7 @@ public final class RaftDirectory {
     private final Path directory;
     private final RuntimeRecord progressRecord;
     private final FileIdentifier identifier;
+    private final ReserveFile reserve;
     private final Map<Path, byte[]> corruptFiles = new HashMap<>();
     private DirectoryState state = DirectoryState.REPLACED;
     private String configuration = "";
@@ -72,11 +75,22 @@ public final class RaftDirectory {
     /** The sequence number of the last synced frame, which tells a frame that the disk has zeroed from a torn one. */
     private @Nullable PositionMarker syncMarker;
 
+    /** Keeps no {@link ReserveFile}. */
     public RaftDirectory(Disk disk, Path dataDirectory, RuntimeRecord progressRecord, FileIdentifier identifier) {
+        this(disk, dataDirectory, progressRecord, identifier, 0);
+    }
+
+    RaftDirectory(
+            Disk disk,
+            Path dataDirectory,
+            RuntimeRecord progressRecord,
+            FileIdentifier identifier,
+            long minReserveBytes) {
         this.disk = disk;
         this.progressRecord = progressRecord;
         this.identifier = identifier;
         directory = dataDirectory.resolve(DIRECTORY_NAME);
+        reserve = new ReserveFile(disk, directory, minReserveBytes);
     }
 
     /** A file's identity is its inode number and creation time, which a change of its owner or mode keeps. */
@@ -85,7 +99,8 @@ public final class RaftDirectory {
                 new LocalDisk(),
                 dataDirectory,
                 new RuntimeFile(runtimeDirectory, nodeName, dataDirectory.resolve(DIRECTORY_NAME)),
-                path -> new TreeMap<>(Files.readAttributes(path, "unix:ino,creationTime")).toString());
+                path -> new TreeMap<>(Files.readAttributes(path, "unix:ino,creationTime")).toString(),
+                MIN_RESERVE_BYTES);
     }
 
     /** Returns whether a call of {@link #writeLog} has taken effect. */
@@ -147,6 +162,7 @@ public final class RaftDirectory {
         fileBytes = byteCount;
         fileCount = names.size();
         recordProgress(log.term(), log.getLastEntry());
+        reserve.resizeFor(fileBytes);
     }
 
     /**
@@ -202,7 +218,11 @@ public final class RaftDirectory {
                 RaftLogFormat.encodeFrame(log, durableCount, log.entries().size());
         for (String name : LOG_NAMES.subList(0, fileCount)) {
             try (DiskFile file = disk.openForWrite(directory.resolve(name))) {
-                file.write(fileBytes, ByteBuffer.wrap(frame));
+                // A failed fsync is not repeatable.
+                var _ = reserve.runWrite(() -> {
+                    file.write(fileBytes, ByteBuffer.wrap(frame));
+                    return frame.length;
+                });
                 file.sync();
             }
         }
@@ -210,6 +230,7 @@ public final class RaftDirectory {
         sequenceNumber++;
         requireNonNull(syncMarker).advanceLazily(sequenceNumber);
         recordProgress(log.term(), log.getLastEntry());
+        reserve.resizeFor(fileBytes);
     }
 
     /** Notes that a replaced directory holds its member's term, and is complete once it reaches {@code target}. */
@@ -320,11 +341,13 @@ public final class RaftDirectory {
 
     /** Leaves no temporary file, which would take the last free space of a disk. */
     private long writeFile(Path path, Disk.ContentWriter content) throws IOException {
-        try {
-            return disk.streamAtomically(path, content);
-        } finally {
-            disk.deleteRecursively(Path.of(path + ".tmp"));
-        }
+        return reserve.runWrite(() -> {
+            try {
+                return disk.streamAtomically(path, content);
+            } finally {
+                disk.deleteRecursively(Path.of(path + ".tmp"));
+            }
+        });
     }
 
     private static int countFiles(RaftLog log) {

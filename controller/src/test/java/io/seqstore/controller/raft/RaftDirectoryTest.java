@@ -2,6 +2,7 @@ package io.seqstore.controller.raft;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.NodeAddress;
 import io.seqstore.controller.port.MemoryRuntimeRecord;
@@ -15,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
@@ -228,6 +230,49 @@ class RaftDirectoryTest {
         }
 
         assertThat(states).containsOnly(DirectoryState.REPLACED, DirectoryState.UNVERIFIED);
+    }
+
+    /** Other files take every byte that an operation leaves free. */
+    @Test
+    void fullDiskTakesAppendsAndReplacementsFromTheReserve() throws IOException {
+        RaftDirectory directory = new RaftDirectory(disk, DATA_DIRECTORY, new MemoryRuntimeRecord(), _ -> "", 4 << 20);
+        directory.writeLog(directory.readLog(VOTERS), DirectoryState.CURRENT);
+        long initialBytes = getReserveBytes();
+        AtomicLong exhaustedReserveBytes = new AtomicLong();
+        disk.setUsableBytes(0);
+        disk.setFaultHook((operation, _) -> {
+            if (operation.equals("write") && getReserveBytes() >= exhaustedReserveBytes.get()) {
+                throw new IOException("No space left on device");
+            }
+        });
+
+        for (int entryCount = 4; entryCount < 20; entryCount++) {
+            exhaustedReserveBytes.set(getReserveBytes());
+            if (entryCount % 4 == 0) {
+                directory.writeLog(createLog(entryCount), DirectoryState.CURRENT);
+            } else {
+                directory.appendChanges(createLog(entryCount), entryCount - 1);
+            }
+        }
+        assertThat(openAfterReboot(disk).readLog(VOTERS))
+                .usingRecursiveComparison()
+                .isEqualTo(createLog(19));
+        assertThat(getReserveBytes()).isLessThan(initialBytes);
+
+        disk.setUsableBytes(1L << 30);
+        disk.setFaultHook((_, _) -> {});
+        directory.appendChanges(createLog(20), 19);
+        assertThat(getReserveBytes()).isEqualTo(initialBytes);
+
+        disk.setFaultHook((_, _) -> {
+            throw new IOException("Input/output error");
+        });
+        assertThatThrownBy(() -> directory.appendChanges(createLog(21), 20)).hasMessage("Input/output error");
+        assertThat(getReserveBytes()).isEqualTo(initialBytes);
+    }
+
+    private long getReserveBytes() throws IOException {
+        return disk.openForRead(LOG_PATH.resolveSibling("reserve")).getSize();
     }
 
     private DirectoryState readState(byte[] content, int length) throws IOException {

@@ -435,6 +435,23 @@ class AllocationTest {
     }
 
     @Test
+    void newShardsAvoidTheFloodStageBeforeRackConflicts() {
+        ModelCluster cluster = new ModelCluster(6, 3);
+        String fullRack = cluster.getMetadata().getNode("n0").rack();
+        cluster.getMetadata().getNodes().stream()
+                .filter(node -> node.rack().equals(fullRack))
+                .toList()
+                .forEach(node -> cluster.applyCommand(new Command.SetDiskState(node.name(), DiskState.AT_FLOOD_STAGE)));
+
+        cluster.createIndex("logs", 6);
+
+        assertThat(cluster.getMetadata().getShards().stream().flatMap(shard -> shard.assignedCopies().stream()))
+                .hasSize(18)
+                .noneMatch(
+                        copy -> cluster.getMetadata().getNode(copy.nodeName()).isAtFloodStage());
+    }
+
+    @Test
     void spreadsWriteLoad() {
         ModelCluster cluster = createSmallCluster();
         Map<ShardId, Double> writeRates = PlacementIndex.of(cluster.getMetadata()).getShardIds("n0").stream()

@@ -1,5 +1,6 @@
 package io.seqstore.node.archive;
 
+import io.seqstore.common.DiskBudget;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.ArchivedIndex;
 import io.seqstore.search.index.OperationSource;
@@ -38,7 +39,7 @@ public final class ArchivedShard {
     private volatile boolean hasDamagedCache;
 
     /** What all open shards of a node share. */
-    record Resources(RangeCache cache, RangeFetcher fetcher, MetadataCache batchMetadata) {}
+    record Resources(RangeCache cache, RangeFetcher fetcher, MetadataCache batchMetadata, DiskBudget diskBudget) {}
 
     ArchivedShard(
             Resources resources,
@@ -65,7 +66,8 @@ public final class ArchivedShard {
                             directory.searchIndex(),
                             new SearchMapping(search, search.mapFile(arena)),
                             cacheDirectory,
-                            sourceFactory.apply(history))
+                            sourceFactory.apply(history),
+                            resources.diskBudget)
                     : null;
         } catch (IOException | RuntimeException e) {
             arena.close();

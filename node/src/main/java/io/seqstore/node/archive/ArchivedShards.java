@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.seqstore.common.DiskBudget;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.IndexArchive;
@@ -64,6 +65,7 @@ public final class ArchivedShards implements AutoCloseable {
             Settings settings,
             ControllerClient controller,
             BlobStores stores,
+            DiskBudget diskBudget,
             BiFunction<History, Long, OperationSource> sourceFactory)
             throws IOException {
         this.controller = controller;
@@ -72,7 +74,8 @@ public final class ArchivedShards implements AutoCloseable {
         resources = new ArchivedShard.Resources(
                 new RangeCache(settings.get(NodeSettings.PATH_DATA), settings.get(ArchiveSettings.CACHE_SIZE)),
                 new RangeFetcher(stores, controller::getMetadata, settings.get(ArchiveSettings.READ_TIMEOUT)),
-                new MetadataCache(Runtime.getRuntime().maxMemory() / 64));
+                new MetadataCache(Runtime.getRuntime().maxMemory() / 64),
+                diskBudget);
         controller.addListener((_, delta) -> {
             if (!delta.deletedIndexIds().isEmpty()) {
                 Set<Long> deletedIds = Set.copyOf(delta.deletedIndexIds());

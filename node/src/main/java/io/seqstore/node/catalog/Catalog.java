@@ -3,9 +3,11 @@ package io.seqstore.node.catalog;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterHealth;
 import io.seqstore.common.metadata.ClusterMetadata;
+import io.seqstore.common.metadata.DiskState;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Settings;
 import io.seqstore.controller.ControllerClient;
@@ -195,6 +197,7 @@ public final class Catalog {
             if (IndexNames.isInUse(planner.getMetadata(), name)) {
                 return;
             }
+            requireWritableDisk(planner.getMetadata(), name);
             if (Templates.matchTemplates(planner.getMetadata(), name).target() == Templates.Target.INDEX) {
                 // The caller has resolved and authorized the name, so it must not be resolved again.
                 IndexNames.validateName(name, false);
@@ -210,6 +213,22 @@ public final class Catalog {
                         () -> ScopedValue.where(CommitGuard.CURRENT, guard).call(() -> commitPlan(creation)),
                         Thread::startVirtualThread));
         return pending.whenComplete((metadata, failure) -> pendingCreations.remove(key, pending));
+    }
+
+    /** The write would be refused anyway, and the index would take the space that the controllers keep for deletions. */
+    private static void requireWritableDisk(ClusterMetadata metadata, String name) {
+        List<DiskState> states = metadata.getNodes().stream()
+                .filter(node -> node.isLive() && node.descriptor().hasDataRole())
+                .map(NodeMetadata::diskState)
+                .toList();
+        if (!states.isEmpty()
+                && states.stream().allMatch(state -> state == DiskState.AT_FLOOD_STAGE || state == DiskState.FAILED)) {
+            throw new StoreException(
+                    429,
+                    "cluster_block_exception",
+                    "[" + name + "] is not created, because the disk of every data node is at its flood-stage watermark"
+                            + " or has failed; delete indices or add nodes");
+        }
     }
 
     /** Throws what {@link #commitPlan} would before it commits. Blocks. */

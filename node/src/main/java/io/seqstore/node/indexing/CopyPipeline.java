@@ -3,6 +3,7 @@ package io.seqstore.node.indexing;
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.FatalErrors;
 import io.seqstore.common.FaultPoints;
+import io.seqstore.common.MappingBudget;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireWriter;
@@ -423,7 +424,9 @@ final class CopyPipeline implements DerivedData {
                         pipeline.settings.bufferBytes(),
                         pipeline.pool.getExecutor(Priority.REQUESTED),
                         pipeline.tails::addRetainedBytes,
-                        pipeline.buildMemory));
+                        pipeline.buildMemory,
+                        pipeline.diskBudget,
+                        MappingBudget.PROCESS));
         return () -> {
             lifecycle.installIndex(loaded);
             long stableSeqNo = source.history().getStableCheckpoint();

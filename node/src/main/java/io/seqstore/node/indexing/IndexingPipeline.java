@@ -1,10 +1,13 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.common.DiskBudget;
 import io.seqstore.common.FatalErrors;
+import io.seqstore.common.MappingBudget;
 import io.seqstore.common.ShardId;
 import io.seqstore.node.indexing.plan.ThreadSlots;
 import io.seqstore.node.peer.Peers;
 import io.seqstore.search.index.BuildMemory;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -37,6 +40,7 @@ final class IndexingPipeline implements AutoCloseable {
     final ThreadSlots<CopyPipeline> slots;
     final TailBudget<CopyPipeline> tails;
     final BuildMemory buildMemory;
+    final DiskBudget diskBudget;
 
     /** When a task last added operations to an index. Any thread may read it. */
     volatile long lastExtensionNanos = System.nanoTime();
@@ -45,6 +49,7 @@ final class IndexingPipeline implements AutoCloseable {
     volatile boolean hadPrimaryRole;
 
     private final Peers peers;
+    private final Collection<CopyPipeline> openCopies;
     private final ScheduledThreadPoolExecutor thread = new ScheduledThreadPoolExecutor(
             1, Thread.ofPlatform().daemon().name("indexing-planner").factory(), new ThreadPoolExecutor.DiscardPolicy());
     private final CatchUpDetector catchUpDetector;
@@ -55,9 +60,17 @@ final class IndexingPipeline implements AutoCloseable {
     private boolean catchingUp;
     private long catchUpStartNanos;
     private boolean samplingBacklog;
+    private boolean mappingsScarce;
 
-    /** {@code copies} throws a status 503 error for a shard without an open copy. */
-    IndexingPipeline(IndexingSettings settings, Peers peers, Function<ShardId, CopyPipeline> copies) {
+    /** {@code copies} throws a status 503 error for a shard without an open copy. {@code openCopies} is a live, concurrent view. */
+    IndexingPipeline(
+            IndexingSettings settings,
+            Peers peers,
+            DiskBudget diskBudget,
+            Function<ShardId, CopyPipeline> copies,
+            Collection<CopyPipeline> openCopies) {
+        this.diskBudget = diskBudget;
+        this.openCopies = openCopies;
         this.settings = settings;
         this.peers = peers;
         pool = new IndexingPool(settings.threadCount());
@@ -163,9 +176,22 @@ final class IndexingPipeline implements AutoCloseable {
             if (largest != null && !largest.equals(copy)) {
                 largest.runPlan();
             }
+            observeMappings();
         } catch (RuntimeException | Error e) {
             FatalErrors.reportIfFatal(e);
             LOGGER.error("planning the search index of a copy failed", e);
+        }
+    }
+
+    /** Idle copies have no event that would start their eager merges. */
+    private void observeMappings() {
+        boolean wasScarce = mappingsScarce;
+        mappingsScarce = MappingBudget.PROCESS.isScarce();
+        if (mappingsScarce && !wasScarce) {
+            LOGGER.warn(
+                    "merging search segments eagerly, and slowing writes unless that suffices: {}",
+                    MappingBudget.PROCESS.describeUsage());
+            openCopies.forEach(CopyPipeline::requestPlan);
         }
     }
 

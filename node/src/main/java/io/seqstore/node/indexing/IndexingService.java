@@ -1,5 +1,7 @@
 package io.seqstore.node.indexing;
 
+import io.seqstore.common.DiskBudget;
+import io.seqstore.common.MappingBudget;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -28,6 +30,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The search indices of this node's copies. Register it as a listener before the first copy opens. Thread-safe. */
 public final class IndexingService implements LocalCopyListener, DerivedIndices, AutoCloseable {
@@ -37,10 +40,15 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
     private final FieldTypeService fieldTypes;
     private final Map<ShardId, CopyPipeline> copiesByShard = new ConcurrentHashMap<>();
 
-    public IndexingService(Settings nodeSettings, Peers peers, ControllerClient controller, LocalCopies copies) {
+    public IndexingService(
+            Settings nodeSettings,
+            Peers peers,
+            ControllerClient controller,
+            LocalCopies copies,
+            DiskBudget diskBudget) {
         this.peers = peers;
         IndexingSettings settings = IndexingSettings.from(nodeSettings);
-        pipeline = new IndexingPipeline(settings, peers, this::getCopy);
+        pipeline = new IndexingPipeline(settings, peers, diskBudget, this::getCopy, copiesByShard.values());
         // A scan has a parser of its own, so the heap holds only as many as it has indexing threads.
         Semaphore scanPermits = new Semaphore(settings.threadCount(), true);
         fieldTypes = new FieldTypeService(peers, controller, new FieldTypeService.LocalScanner() {
@@ -148,12 +156,16 @@ public final class IndexingService implements LocalCopyListener, DerivedIndices,
 
     @Override
     public double getBacklogRatio() {
-        return pipeline.getBacklogRatio();
+        return Math.max(pipeline.getBacklogRatio(), MappingBudget.PROCESS.getPressure());
     }
 
     @Override
     public Map<Long, Long> getBacklogWeights() {
-        return pipeline.getBacklogWeights();
+        // Every index adds mappings.
+        return MappingBudget.PROCESS.getPressure() > pipeline.getBacklogRatio()
+                ? copiesByShard.keySet().stream()
+                        .collect(Collectors.groupingBy(ShardId::indexId, Collectors.counting()))
+                : pipeline.getBacklogWeights();
     }
 
     /** Returns, without blocking, whether the copy is in sync, and a search would wait no longer than on a copy that never left. */

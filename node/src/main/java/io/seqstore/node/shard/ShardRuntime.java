@@ -1,6 +1,7 @@
 package io.seqstore.node.shard;
 
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.seqstore.common.DiskBudget;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.PeriodicTasks;
 import io.seqstore.common.ShardId;
@@ -70,6 +71,7 @@ public final class ShardRuntime implements Closeable {
     private final ShardLoops loops;
     private final LocalCopies copies;
     private final HealthMonitor health;
+    private final DiskBudget diskBudget;
     private final DocumentUpdater updater;
 
     /** Its queue is bounded by the copies, each of which has few file operations pending. */
@@ -98,6 +100,7 @@ public final class ShardRuntime implements Closeable {
                 peers.getLocalNodeName(),
                 settings.get(NodeSettings.PATH_DATA));
         FloodStageMonitor floodStageMonitor = new FloodStageMonitor(settings, copies, storage, pressure);
+        diskBudget = floodStageMonitor.getBudget();
         storageThreads = StorageThreads.start(
                 storage,
                 position -> {
@@ -208,6 +211,10 @@ public final class ShardRuntime implements Closeable {
 
     public PressureMonitor getPressureMonitor() {
         return pressure;
+    }
+
+    public DiskBudget getDiskBudget() {
+        return diskBudget;
     }
 
     public NodeStorage getStorage() {

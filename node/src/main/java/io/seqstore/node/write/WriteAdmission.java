@@ -208,7 +208,7 @@ final class WriteAdmission {
                 rejectAttempt(
                         WriteMetrics.Rejection.INDEXING_BACKLOG,
                         StoreException.ofOverload("a node of shard " + shardId + " has an indexing backlog of "
-                                + backlogPercent + "% of its limit; retry later"));
+                                + backlogPercent + "% of its limit, or maps too many files; retry later"));
             }
         }
 

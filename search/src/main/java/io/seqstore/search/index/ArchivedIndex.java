@@ -2,6 +2,8 @@ package io.seqstore.search.index;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.DiskBudget;
+import io.seqstore.common.MappingBudget;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
@@ -63,11 +65,12 @@ public final class ArchivedIndex implements Closeable {
      *
      * @param scratchPath receives the files that searches derive from the segments
      */
-    public ArchivedIndex(byte[] description, RemoteMapping blob, Path scratchPath, OperationSource source)
+    public ArchivedIndex(
+            byte[] description, RemoteMapping blob, Path scratchPath, OperationSource source, DiskBudget diskBudget)
             throws IOException {
         this.source = source;
         this.blob = blob;
-        directory = new IndexDirectory(scratchPath, source);
+        directory = new IndexDirectory(scratchPath, source, diskBudget, MappingBudget.PROCESS);
         WireReader reader = new WireReader(description);
         long maxSeqNo = reader.readLong();
         try (SegmentReferences references = new SegmentReferences()) {

@@ -25,7 +25,9 @@ public final class IndexMerger {
     // The last selection, with the state that it was made for.
     private long selectionVersion;
     private long selectionLimitSeqNo = -1;
+    private boolean selectionEager;
     private boolean mergeSelected;
+    private long selectionBytes;
 
     IndexMerger(
             IndexDirectory directory,
@@ -42,24 +44,39 @@ public final class IndexMerger {
         this.selector = selector;
     }
 
-    /** Returns whether a merge is worthwhile among the segments that end at or below {@code limitSeqNo}. */
+    /** Returns whether a merge is worthwhile among the segments that end at or below {@code limitSeqNo}, and fits on the disk.
+     * A node that is short of mappings ignores the limit, because the primary's node may not be.
+     */
     public boolean needsMerge(long limitSeqNo) {
         return needsMerge(store.peekState(), limitSeqNo);
     }
 
     synchronized boolean needsMerge(IndexStateStore.State state, long limitSeqNo) {
-        if (state.version() != selectionVersion || limitSeqNo != selectionLimitSeqNo) {
+        boolean eager = directory.getMappingBudget().isScarce();
+        if (state.version() != selectionVersion || limitSeqNo != selectionLimitSeqNo || eager != selectionEager) {
             selectionVersion = state.version();
             selectionLimitSeqNo = limitSeqNo;
-            mergeSelected = !selectMerge(state, limitSeqNo).isEmpty();
+            selectionEager = eager;
+            List<SegmentLeaf> inputs = selectMerge(state, limitSeqNo, eager);
+            mergeSelected = !inputs.isEmpty();
+            selectionBytes = MergeSelector.estimateReservedBytes(inputs);
         }
-        return mergeSelected;
+        return mergeSelected && directory.getDiskBudget().hasOptionalSpace(selectionBytes);
     }
 
     /** Runs one merge, if {@link #needsMerge}. */
     public void mergeSegments(long limitSeqNo) throws IOException {
         try (IndexStateStore.State state = store.acquireState()) {
-            runMerge(selectMerge(state, limitSeqNo));
+            List<SegmentLeaf> inputs =
+                    selectMerge(state, limitSeqNo, directory.getMappingBudget().isScarce());
+            long reservedBytes = MergeSelector.estimateReservedBytes(inputs);
+            if (directory.getDiskBudget().tryReserveMergeSpace(reservedBytes)) {
+                try {
+                    runMerge(inputs);
+                } finally {
+                    directory.getDiskBudget().releaseMergeSpace(reservedBytes);
+                }
+            }
         }
     }
 
@@ -111,8 +128,10 @@ public final class IndexMerger {
         }
     }
 
-    private List<SegmentLeaf> selectMerge(IndexStateStore.State state, long limitSeqNo) {
-        return selector.selectMerge(state.sealed().getSegmentsWithin(0, limitSeqNo));
+    private List<SegmentLeaf> selectMerge(IndexStateStore.State state, long limitSeqNo, boolean eager) {
+        return eager
+                ? selector.selectEagerMerge(state.sealed().segments)
+                : selector.selectMerge(state.sealed().getSegmentsWithin(0, limitSeqNo));
     }
 
     private void runMerge(List<SegmentLeaf> inputs) throws IOException {

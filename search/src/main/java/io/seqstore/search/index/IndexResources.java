@@ -1,5 +1,7 @@
 package io.seqstore.search.index;
 
+import io.seqstore.common.DiskBudget;
+import io.seqstore.common.MappingBudget;
 import java.util.concurrent.Executor;
 import java.util.function.LongConsumer;
 
@@ -12,11 +14,20 @@ import java.util.function.LongConsumer;
  * @param buildMemory is shared by the indices of a node
  */
 public record IndexResources(
-        long bufferBytes, Executor helpers, LongConsumer retainedTailBytes, BuildMemory buildMemory) {
+        long bufferBytes,
+        Executor helpers,
+        LongConsumer retainedTailBytes,
+        BuildMemory buildMemory,
+        DiskBudget diskBudget,
+        MappingBudget mappingBudget) {
     private static final long MAX_SEGMENT_BYTES = 256 << 20;
 
     public IndexResources(long bufferBytes, Executor helpers) {
         this(bufferBytes, helpers, _ -> {}, new BuildMemory(Long.MAX_VALUE));
+    }
+
+    public IndexResources(long bufferBytes, Executor helpers, LongConsumer retainedTailBytes, BuildMemory buildMemory) {
+        this(bufferBytes, helpers, retainedTailBytes, buildMemory, DiskBudget.createUnlimited(), MappingBudget.PROCESS);
     }
 
     /** Returns the size limit of a merged segment. A merge needs a fraction of that size as heap. */

@@ -3,10 +3,12 @@ package io.seqstore.storage.io;
 import static java.util.Objects.requireNonNull;
 
 import io.seqstore.common.FileLookups;
+import io.seqstore.common.MappingBudget;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -38,7 +40,12 @@ public final class LocalDisk implements Disk {
     public MappedFile mapFile(Path path) throws IOException {
         try (FileChannel channel = FileChannel.open(path)) {
             Arena arena = Arena.ofShared();
-            return new MappedFile(channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena), arena::close);
+            MemorySegment memory = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
+            MappingBudget.PROCESS.addMapping();
+            return new MappedFile(memory, () -> {
+                arena.close();
+                MappingBudget.PROCESS.removeMapping();
+            });
         }
     }
 

@@ -102,6 +102,28 @@ class FloodStageIT {
         }
     }
 
+    @Test
+    void writeCreatesNoIndexWhileEveryDiskIsFull(@TempDir Path directory) throws Exception {
+        try (ServerProcesses servers = new ServerProcesses(directory, 1)) {
+            servers.launchNode(1, Map.of("disk.flood_stage.free_bytes", "1000pb"));
+            JsonClient client = servers.getClient(1);
+            retryUntilSuccess(
+                    "the index is created",
+                    () -> client.put("/" + LOGS, Map.of()).requireSuccess());
+            waitUntil(
+                    "the flood stage is published",
+                    () -> client.post("/" + LOGS + "/_doc", "{}").status() == 429
+                            && getHealth(client).equals("red"));
+
+            JsonResponse response = client.post("/unused/_doc", "{}");
+
+            assertThat(response.status()).isEqualTo(429);
+            assertThat(response.text()).contains("flood-stage");
+            assertThat(client.get("/unused").status()).isEqualTo(404);
+            client.delete("/" + LOGS + "?accept_data_loss=true").requireSuccess();
+        }
+    }
+
     private static JsonResponse writeDocument(JsonClient client) {
         return client.put("/created-at-flood-stage/_doc/1?timeout=20s", Map.of());
     }

@@ -1,10 +1,13 @@
 package io.seqstore.search.index.segment;
 
 import io.seqstore.common.CorruptDataException;
+import io.seqstore.common.DiskBudget;
 import io.seqstore.common.FileLookups;
+import io.seqstore.common.MappingBudget;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.SegmentWriter;
+import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -29,7 +32,23 @@ import org.jspecify.annotations.Nullable;
  * renames or deletes a file, so the directory can be deleted or opened again at once.
  */
 public final class IndexDirectory {
+    /** The step in which a growing file is checked against the disk budget. */
+    private static final int SPACE_CHECK_BYTES = 256 << 10;
+
+    /** Decides how much of the disk a file may take, and the error beyond that. */
+    enum FileUse {
+        /** A segment, or a temporary file of its merge. */
+        SEGMENT,
+        /** A file that a search derives from a segment. */
+        CACHE
+    }
+
+    /** A mapped file, which {@code unmapper} releases. */
+    record MappedData(SegmentData data, Runnable unmapper) {}
+
     private final Path path;
+    private final DiskBudget diskBudget;
+    private final MappingBudget mappingBudget;
     private final @Nullable SourceStore sources;
     private volatile @Nullable CorruptDataException corruption;
     private boolean created;
@@ -37,12 +56,23 @@ public final class IndexDirectory {
 
     /** For a caller that neither searches nor merges hashed keywords. */
     public IndexDirectory(Path path) {
-        this(path, null);
+        this(path, null, DiskBudget.createUnlimited(), MappingBudget.PROCESS);
     }
 
-    public IndexDirectory(Path path, @Nullable SourceStore sources) {
+    public IndexDirectory(
+            Path path, @Nullable SourceStore sources, DiskBudget diskBudget, MappingBudget mappingBudget) {
         this.sources = sources;
         this.path = path;
+        this.diskBudget = diskBudget;
+        this.mappingBudget = mappingBudget;
+    }
+
+    public DiskBudget getDiskBudget() {
+        return diskBudget;
+    }
+
+    public MappingBudget getMappingBudget() {
+        return mappingBudget;
     }
 
     /** Writes a new segment, without syncing it, and opens it. */
@@ -63,14 +93,14 @@ public final class IndexDirectory {
 
     /** Stores the bytes of a segment, without syncing them, and opens it. */
     public SegmentLeaf addSegment(SegmentInfo info, IOConsumer<OutputStream> contents) throws IOException {
-        writeFile(info.fileName(), contents);
+        writeFile(info.fileName(), FileUse.SEGMENT, contents);
         return openSegment(info, null);
     }
 
     /** A failure leaves no file. */
-    void writeFile(String fileName, IOConsumer<OutputStream> contents) throws IOException {
+    void writeFile(String fileName, FileUse use, IOConsumer<OutputStream> contents) throws IOException {
         try (OutputStream stream = createFile(fileName)) {
-            contents.accept(stream);
+            contents.accept(new BudgetedStream(stream, use));
         } catch (IOException | RuntimeException e) {
             deleteFile(fileName);
             throw e;
@@ -89,20 +119,31 @@ public final class IndexDirectory {
     }
 
     public SegmentLeaf openSegment(SegmentInfo info, @Nullable FixedBitSet liveDocuments) throws IOException {
-        Arena arena = Arena.ofShared();
-        return new SegmentLeaf(new Segment(this, info, mapFile(info.fileName(), arena), arena::close), liveDocuments);
+        MappedData mapped = mapFile(info.fileName(), FileUse.SEGMENT);
+        return new SegmentLeaf(new Segment(this, info, mapped.data, mapped.unmapper), liveDocuments);
     }
 
-    /** Closes {@code arena} if it fails. */
-    SegmentData mapFile(String fileName, Arena arena) throws IOException {
+    MappedData mapFile(String fileName, FileUse use) throws IOException {
+        if (!mappingBudget.tryAddMapping()) {
+            String reason = "the node maps too many files: " + mappingBudget.describeUsage();
+            if (use == FileUse.CACHE) {
+                throw StoreException.ofOverload(reason);
+            }
+            throw new IOException(reason);
+        }
+        Arena arena = Arena.ofShared();
+        Runnable unmapper = () -> {
+            arena.close();
+            mappingBudget.removeMapping();
+        };
         try (FileChannel channel = FileChannel.open(path.resolve(fileName))) {
             MemorySegment bytes = channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size(), arena);
-            return new SegmentData(bytes, defect -> reportCorruption(fileName, defect));
+            return new MappedData(new SegmentData(bytes, defect -> reportCorruption(fileName, defect)), unmapper);
         } catch (NoSuchFileException _) {
-            arena.close();
+            unmapper.run();
             throw reportCorruption(fileName, "it is missing");
-        } catch (IOException | CorruptDataException | InternalError e) {
-            arena.close();
+        } catch (IOException | RuntimeException | InternalError e) {
+            unmapper.run();
             throw e;
         }
     }
@@ -188,5 +229,33 @@ public final class IndexDirectory {
             created = true;
         }
         return Files.newOutputStream(path.resolve(fileName));
+    }
+
+    private final class BudgetedStream extends FilterOutputStream {
+        private final FileUse use;
+        private long allowedBytes;
+
+        BudgetedStream(OutputStream target, FileUse use) {
+            super(target);
+            this.use = use;
+        }
+
+        @Override
+        public void write(int value) throws IOException {
+            write(new byte[] {(byte) value}, 0, 1);
+        }
+
+        @Override
+        public void write(byte[] bytes, int offset, int length) throws IOException {
+            if (length > allowedBytes) {
+                allowedBytes = Math.max(length, SPACE_CHECK_BYTES);
+                switch (use) {
+                    case SEGMENT -> diskBudget.requireSegmentSpace(allowedBytes);
+                    case CACHE -> diskBudget.requireCacheSpace(allowedBytes);
+                }
+            }
+            allowedBytes -= length;
+            out.write(bytes, offset, length);
+        }
     }
 }

@@ -13,14 +13,20 @@ public final class MappedReads {
     /**
      * Runs {@code action}, which reads {@code segments} of one index. If a page was unreadable or a file truncated, the
      * index is marked for a rebuild and {@code CorruptDataException} is thrown, so the action's output must be discarded.
+     * The restored fields of the segments can be evicted once it returns.
      */
     public static void runGuarded(List<SegmentLeaf> segments, IORunnable action) throws IOException {
         RangeLoader loader =
                 segments.isEmpty() ? null : segments.getFirst().segment.data.findLoader();
-        if (loader == null) {
-            runVerified(segments, action);
-        } else {
-            loader.runPinned(() -> runVerified(segments, action));
+        segments.forEach(leaf -> leaf.segment.restoredFields.pinFields());
+        try {
+            if (loader == null) {
+                runVerified(segments, action);
+            } else {
+                loader.runPinned(() -> runVerified(segments, action));
+            }
+        } finally {
+            segments.forEach(leaf -> leaf.segment.restoredFields.unpinFields());
         }
     }
 

@@ -58,6 +58,37 @@ public record MergeSelector(long maxSegmentBytes) {
         return best;
     }
 
+    /**
+     * As {@link #selectMerge}, for a node that is short of mappings. It takes the longest window that grows its largest input
+     * by half, so a shard keeps a logarithmic number of segments below the size limit.
+     */
+    public List<SegmentLeaf> selectEagerMerge(List<SegmentLeaf> leaves) {
+        long[] sizes = leaves.stream().mapToLong(MergeSelector::getLiveBytes).toArray();
+        List<SegmentLeaf> best = List.of();
+        for (int start = 0; start < sizes.length; start++) {
+            long totalBytes = 0;
+            long largestBytes = 0;
+            int limit = findWindowEnd(leaves, sizes, start, maxSegmentBytes);
+            for (int end = start + 1; end <= limit; end++) {
+                totalBytes += sizes[end - 1];
+                largestBytes = Math.max(largestBytes, sizes[end - 1]);
+                if (2 * totalBytes >= 3 * largestBytes && end - start > best.size()) {
+                    best = leaves.subList(start, end);
+                }
+            }
+        }
+        return best.isEmpty() ? selectMerge(leaves) : best;
+    }
+
+    /** Returns the disk space to reserve for a merge. One that frees more than it writes needs none, so it also runs at the flood stage. */
+    public static long estimateReservedBytes(List<SegmentLeaf> inputs) {
+        long inputBytes = inputs.stream().mapToLong(SegmentLeaf::getSizeBytes).sum();
+        long outputBytes = inputs.stream()
+                .mapToLong(leaf -> leaf.getSizeBytes() * leaf.numDocs() / leaf.maxDoc())
+                .sum();
+        return 2 * outputBytes < inputBytes ? 0 : outputBytes;
+    }
+
     /** Returns the next inputs that can be combined or have deletions, or an empty list. */
     public List<SegmentLeaf> selectForcedMerge(List<SegmentLeaf> leaves) {
         long[] sizes = leaves.stream().mapToLong(MergeSelector::getLiveBytes).toArray();

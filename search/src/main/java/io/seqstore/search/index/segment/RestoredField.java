@@ -10,12 +10,12 @@ import io.seqstore.search.index.format.MergeInput;
 import io.seqstore.search.index.format.SegmentData;
 import io.seqstore.search.index.format.SegmentWriter;
 import io.seqstore.search.index.format.TemplateNorms;
+import io.seqstore.search.index.segment.IndexDirectory.FileUse;
 import io.seqstore.search.mapping.FieldMapping;
 import io.seqstore.search.mapping.MappedFields;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.List;
@@ -46,16 +46,17 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
      *
      * @param documents those that get their values, or null for all
      */
-    static RestoredField restoreField(SourceColumn column, @Nullable FixedBitSet documents) throws IOException {
+    static RestoredField restoreField(SourceColumn column, @Nullable FixedBitSet documents, FileUse use)
+            throws IOException {
         List<RestoredField> parts = new ArrayList<>();
         try {
             int start = 0;
             while (start < column.leaf.maxDoc()) {
-                parts.add(buildPart(column, documents, start));
+                parts.add(buildPart(column, documents, start, use));
                 start += parts.getLast().documentCount;
                 if (parts.size() == FieldMerger.MAX_INPUT_COUNT
                         || (start == column.leaf.maxDoc() && parts.size() > 1)) {
-                    RestoredField merged = mergeParts(column.leaf.segment, parts, start);
+                    RestoredField merged = mergeParts(column.leaf.segment, parts, start, use);
                     parts.forEach(RestoredField::close);
                     parts.clear();
                     parts.add(merged);
@@ -72,7 +73,7 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
         releaser.run();
     }
 
-    private static RestoredField buildPart(SourceColumn column, @Nullable FixedBitSet documents, int start)
+    private static RestoredField buildPart(SourceColumn column, @Nullable FixedBitSet documents, int start, FileUse use)
             throws IOException {
         try (SegmentBuilder builder = new SegmentBuilder(BUFFER_BYTES)) {
             DocumentSink.BytesConsumer values = builder.getBytesConsumer(createMapping(column));
@@ -89,7 +90,7 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
                 });
             }
             finishDocuments(builder, end - start);
-            return writeFile(column.leaf.segment, end - start, builder::writeFields);
+            return writeFile(column.leaf.segment, end - start, use, builder::writeFields);
         }
     }
 
@@ -110,7 +111,7 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
         }
     }
 
-    private static RestoredField mergeParts(Segment segment, List<RestoredField> parts, int documentCount)
+    private static RestoredField mergeParts(Segment segment, List<RestoredField> parts, int documentCount, FileUse use)
             throws IOException {
         List<MergeInput> inputs = new ArrayList<>();
         int base = 0;
@@ -123,11 +124,12 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
         return writeFile(
                 segment,
                 documentCount,
+                use,
                 writer -> new FieldMerger(writer, documentCount).mergeField(inputs, input -> input));
     }
 
-    private static RestoredField writeFile(Segment segment, int documentCount, IOConsumer<SegmentWriter> fields)
-            throws IOException {
+    private static RestoredField writeFile(
+            Segment segment, int documentCount, FileUse use, IOConsumer<SegmentWriter> fields) throws IOException {
         IOConsumer<OutputStream> contents = stream -> {
             SegmentWriter writer = new SegmentWriter(stream);
             fields.accept(writer);
@@ -144,10 +146,16 @@ record RestoredField(SegmentData data, @Nullable FieldEntry field, int documentC
                     () -> {});
         }
         String fileName = Long.toHexString(ThreadLocalRandom.current().nextLong()) + ".restored";
-        directory.writeFile(fileName, contents);
-        Arena arena = Arena.ofShared();
-        return readField(directory.mapFile(fileName, arena), documentCount, () -> {
-            arena.close();
+        directory.writeFile(fileName, use, contents);
+        IndexDirectory.MappedData mapped;
+        try {
+            mapped = directory.mapFile(fileName, use);
+        } catch (IOException | RuntimeException e) {
+            directory.discardFile(fileName);
+            throw e;
+        }
+        return readField(mapped.data(), documentCount, () -> {
+            mapped.unmapper().run();
             directory.discardFile(fileName);
         });
     }

@@ -1,5 +1,6 @@
 package io.seqstore.search.index.segment;
 
+import io.seqstore.common.DiskBudget;
 import io.seqstore.search.index.format.FieldEntry;
 import io.seqstore.search.index.format.FieldLayout;
 import io.seqstore.search.index.format.SegmentData;
@@ -10,19 +11,40 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** The hashed fields of one segment that searches have restored. They are kept until the segment is freed. Thread-safe. */
-final class RestoredFields implements AutoCloseable {
+/** The hashed fields of one segment that searches have restored. They are kept until the segment is freed, or the node
+ * needs their space while no reader has pinned them. Thread-safe. */
+final class RestoredFields implements AutoCloseable, DiskBudget.CachedFiles {
     /** Restoring a keyword takes about as long as this many scans of its sources, and makes later ones six times faster. */
     private static final int SCANS_PER_RESTORATION = 3;
 
     private static final int SCANS_PER_TEXT_RESTORATION = 12;
 
+    private static final long ESTIMATED_BYTES_PER_DOCUMENT = 64;
+
+    private final DiskBudget diskBudget;
     private final Map<String, Long> scannedCountsByName = new ConcurrentHashMap<>();
     private final Map<String, RestoredField> fieldsByName = new ConcurrentHashMap<>();
     private final ReentrantLock restorationLock = new ReentrantLock();
+
+    /** Each pin is a read lock. No thread waits for the write lock, so pins can nest. */
+    private final StampedLock pinLock = new StampedLock();
+
+    RestoredFields(DiskBudget diskBudget) {
+        this.diskBudget = diskBudget;
+    }
+
+    /** A restored field may be used only until {@link #unpinFields}. */
+    void pinFields() {
+        var _ = pinLock.readLock();
+    }
+
+    void unpinFields() {
+        var _ = pinLock.tryUnlockRead();
+    }
 
     @Nullable
     RestoredField findField(FieldEntry field) {
@@ -37,15 +59,12 @@ final class RestoredFields implements AutoCloseable {
         scannedCountsByName.merge(field.name(), (long) documentCount, Long::sum);
     }
 
-    /** Returns whether the field is restored, or its scans have cost as much as that would. */
+    /** Returns whether the field is restored, or the disk has space and its scans have cost as much as that would. */
     boolean isWorthRestoring(FieldEntry field, int segmentDocumentCount) {
+        long scanCount = field.layout() == FieldLayout.TEXT ? SCANS_PER_TEXT_RESTORATION : SCANS_PER_RESTORATION;
         return findField(field) != null
-                || scannedCountsByName.getOrDefault(field.name(), 0L)
-                        >= (long)
-                                        (field.layout() == FieldLayout.TEXT
-                                                ? SCANS_PER_TEXT_RESTORATION
-                                                : SCANS_PER_RESTORATION)
-                                * segmentDocumentCount;
+                || (scannedCountsByName.getOrDefault(field.name(), 0L) >= scanCount * segmentDocumentCount
+                        && diskBudget.hasOptionalSpace(ESTIMATED_BYTES_PER_DOCUMENT * segmentDocumentCount));
     }
 
     /** Any later view can use the result: a source is gone only if no open view has its document. */
@@ -61,8 +80,10 @@ final class RestoredFields implements AutoCloseable {
                 AtomicReference<RestoredField> result = new AtomicReference<>();
                 MappedReads.runGuarded(
                         List.of(leaf),
-                        () -> result.set(RestoredField.restoreField(new SourceColumn(leaf, field), null)));
+                        () -> result.set(RestoredField.restoreField(
+                                new SourceColumn(leaf, field), null, IndexDirectory.FileUse.CACHE)));
                 fieldsByName.put(field.name(), Objects.requireNonNull(result.get()));
+                diskBudget.addCachedFiles(this);
             }
             return Objects.requireNonNull(findField(field));
         } finally {
@@ -71,7 +92,30 @@ final class RestoredFields implements AutoCloseable {
     }
 
     @Override
+    public void evictIfUnused() {
+        long stamp = pinLock.tryWriteLock();
+        if (stamp != 0) {
+            List<RestoredField> evictedFields = removeFields();
+            pinLock.unlockWrite(stamp);
+            evictedFields.forEach(RestoredField::close);
+        }
+    }
+
+    @Override
     public void close() {
-        fieldsByName.values().forEach(RestoredField::close);
+        removeFields().forEach(RestoredField::close);
+    }
+
+    /** An eviction and the closing can overlap, and only one of them gets each field. */
+    private List<RestoredField> removeFields() {
+        if (fieldsByName.isEmpty()) {
+            return List.of();
+        }
+        diskBudget.removeCachedFiles(this);
+        scannedCountsByName.clear();
+        return fieldsByName.keySet().stream()
+                .map(fieldsByName::remove)
+                .filter(Objects::nonNull)
+                .toList();
     }
 }

@@ -15,7 +15,7 @@ final class Segment extends RefCount<Runnable> {
     final SegmentInfo info;
     final SegmentData data;
     final IndexDirectory directory;
-    final RestoredFields restoredFields = new RestoredFields();
+    final RestoredFields restoredFields;
 
     /** Soft, so that idle segments with many fields need no heap. */
     private volatile SoftReference<@Nullable SegmentFields> fields = new SoftReference<>(null);
@@ -25,6 +25,7 @@ final class Segment extends RefCount<Runnable> {
         this.info = info;
         this.data = data;
         this.directory = directory;
+        restoredFields = new RestoredFields(directory.getDiskBudget());
     }
 
     SegmentFields getFields() {

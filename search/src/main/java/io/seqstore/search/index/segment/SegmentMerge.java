@@ -99,7 +99,8 @@ public final class SegmentMerge {
                 .filter(candidate -> candidate.segment.data.equals(input.segment()))
                 .findFirst()
                 .orElseThrow();
-        RestoredField field = RestoredField.restoreField(new SourceColumn(leaf, input.field()), leaf.liveDocuments);
+        RestoredField field = RestoredField.restoreField(
+                new SourceColumn(leaf, input.field()), leaf.liveDocuments, IndexDirectory.FileUse.SEGMENT);
         restored.add(field);
         return field.field() == null ? null : new MergeInput(field.data(), field.field(), input.documentMap());
     }

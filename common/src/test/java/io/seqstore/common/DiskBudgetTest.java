@@ -1,0 +1,62 @@
+package io.seqstore.common;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class DiskBudgetTest {
+    private long usableBytes;
+    private long unwrittenBytes;
+    private final DiskBudget budget = new DiskBudget(() -> usableBytes, () -> unwrittenBytes, 1000);
+
+    @Test
+    void floodStageEndsOnlyAtHalfAsMuchAgain() throws IOException {
+        assertThat(sampleFloodStage(1000)).isFalse();
+        assertThat(sampleFloodStage(999)).isTrue();
+        assertThat(sampleFloodStage(1499)).isTrue();
+        assertThat(sampleFloodStage(1500)).isFalse();
+        assertThat(sampleFloodStage(1000)).isFalse();
+    }
+
+    @Test
+    void unwrittenOperationsCountAsWritten() throws IOException {
+        unwrittenBytes = 5000;
+        assertThat(sampleFloodStage(5999)).isTrue();
+
+        budget.requireSegmentSpace(749);
+        assertThatThrownBy(() -> budget.requireSegmentSpace(750)).hasMessageContaining("free_bytes=999");
+    }
+
+    @Test
+    void mergesDoNotCountTheSameSpace() throws IOException {
+        sampleFloodStage(2000);
+        assertThat(budget.tryReserveMergeSpace(300)).isTrue();
+        assertThat(budget.tryReserveMergeSpace(300)).isFalse();
+        budget.releaseMergeSpace(300);
+        assertThat(budget.tryReserveMergeSpace(500)).isTrue();
+    }
+
+    @Test
+    void evictsTheOldestCachedFilesBeforeWritesStop() throws IOException {
+        List<Integer> evictedNumbers = new ArrayList<>();
+        for (int number : List.of(0, 1, 2)) {
+            budget.addCachedFiles(() -> {
+                evictedNumbers.add(number);
+                usableBytes += 400;
+            });
+        }
+
+        assertThat(sampleFloodStage(900)).isFalse();
+        assertThat(evictedNumbers).containsExactly(0, 1);
+    }
+
+    private boolean sampleFloodStage(long newUsableBytes) throws IOException {
+        usableBytes = newUsableBytes;
+        budget.sampleFreeBytes();
+        return budget.isAtFloodStage();
+    }
+}

@@ -9,6 +9,8 @@ public final class KnownBug {
     private KnownBug() {}
 
     public static void expectFailure(String bugId, Executable mainAssertion) {
-        assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
+        AssertionError failure =
+                assertThrows(AssertionError.class, mainAssertion, "known bug " + bugId + " no longer shows");
+        System.out.println("known bug " + bugId + ": " + failure.getMessage());
     }
 }

@@ -10,14 +10,14 @@ import java.io.IOException;
 import java.util.stream.IntStream;
 
 /** Sends requests and checks their responses. In all JSON given to it, a single quote stands for a double quote. */
-record RestChecker(JsonClient client) {
+public record RestChecker(JsonClient client) {
     /** Sends a {@code request} such as {@code PUT /index {'settings':{}}}, and requires a 2xx status. */
-    JsonNode sendRequest(String request) {
+    public JsonNode sendRequest(String request) {
         return exchangeRequest(request).requireSuccess();
     }
 
     /** Requires {@code expectedStatus}, and a body with every field of {@code expectedJson}. Arrays must have equal lengths. */
-    JsonNode checkResponse(String request, int expectedStatus, String expectedJson) {
+    public JsonNode checkResponse(String request, int expectedStatus, String expectedJson) {
         JsonResponse response = checkStatus(request, expectedStatus);
         assertThat(containsFields(response.getJson(), parseJson(expectedJson)))
                 .as("%s returned %s, expected %s", response.request(), response.text(), expectedJson)
@@ -35,7 +35,7 @@ record RestChecker(JsonClient client) {
         assertThat(checkStatus(request, 200).text()).isEqualTo(expectedText.replace('\'', '"'));
     }
 
-    JsonResponse checkStatus(String request, int expectedStatus) {
+    public JsonResponse checkStatus(String request, int expectedStatus) {
         JsonResponse response = exchangeRequest(request);
         assertThat(response.status())
                 .as("%s returned %s", response.request(), response.text())
@@ -44,14 +44,14 @@ record RestChecker(JsonClient client) {
         return response;
     }
 
-    long countDocuments(String indexExpression) {
+    public long countDocuments(String indexExpression) {
         sendRequest("POST /" + indexExpression + "/_refresh");
         return sendRequest("GET /" + indexExpression + "/_count")
                 .required("count")
                 .asLong();
     }
 
-    private JsonResponse exchangeRequest(String request) {
+    public JsonResponse exchangeRequest(String request) {
         String[] parts = request.split("\\s", 3);
         return client.send(parts[0], parts[1], parts.length == 3 ? parts[2].replace('\'', '"') : null);
     }

@@ -1,0 +1,189 @@
+package io.seqstore.tests.known;
+
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.rest.RestChecker;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.IntConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Open bugs of timestamps, analysis, aggregations and the tail. */
+class KnownSearchBugsIT extends SharedNode {
+    private static final long START_MILLIS = 1_799_366_400_000L;
+    private static final long DAY_MILLIS = 86_400_000;
+
+    private int indexCount;
+
+    @Override
+    TestCluster.Builder createClusterBuilder() {
+        // Only a flush writes a segment and lets a shard become idle.
+        return TestCluster.builder(1).withSetting("indexing.max_delay", "1h");
+    }
+
+    /** Any real meaning of the abbreviation is correct, and so is an ignored value. */
+    @ParameterizedTest
+    @CsvSource({
+        "2026-07-25 12:00:00 BST, 11:00 06:00 01:00",
+        "2026-07-25 12:00:00 IST, 06:30 11:00 10:00",
+        "2026-11-01 01:30:00 PST, 09:30 17:30"
+    })
+    void readsAZoneAbbreviationOfAFormat(String timestamp, String validUtcTimes) {
+        String mappings = "{'properties':{'@timestamp':{'type':'date','format':'yyyy-MM-dd HH:mm:ss z'}}}";
+        assertThat(listIndexedTimes(mappings, "2026-11-01 01:30:00 PDT")).containsExactly("08:30");
+        List<String> times = listIndexedTimes(mappings, timestamp);
+        expectFailure("reports-2", () -> assertThat(times).isSubsetOf(validUtcTimes.split(" ", -1)));
+    }
+
+    @Test
+    void guessesNoZoneForAPhilippineTimestamp() {
+        assertThat(listIndexedTimes("{}", "Sun Jan 10 18:35:53 +0800 2027")).containsExactly("10:35");
+        List<String> times = listIndexedTimes("{}", "Sun Jan 10 18:35:53 PST 2027");
+        expectFailure("queries-7", () -> assertThat(times).isSubsetOf("10:35"));
+    }
+
+    private List<String> listIndexedTimes(String mappings, String timestamp) {
+        String index = "times-" + ++indexCount;
+        createIndex(index, mappings, "{'@timestamp':'" + timestamp + "'}");
+        return rest.sendRequest(
+                        "POST /" + index + "/_search {'docvalue_fields':[{'field':'@timestamp','format':'HH:mm'}]}")
+                .requiredAt("/hits/hits/0")
+                .at("/fields/@timestamp")
+                .valueStream()
+                .map(JsonNode::asText)
+                .toList();
+    }
+
+    @Test
+    void findsASyslogLineInTheRangeAroundItsWrite() {
+        ZonedDateTime now = ZonedDateTime.now(ZoneOffset.UTC);
+        createIndex("with-year", "{}", "{'@timestamp':'" + now.toInstant() + "'}");
+        createIndex(
+                "without-year",
+                "{}",
+                "{'@timestamp':'"
+                        + DateTimeFormatter.ofPattern("MMM ppd HH:mm:ss", Locale.ENGLISH)
+                                .format(now) + "'}");
+        String request = "POST /%s/_count {'query':{'range':{'@timestamp':{'gte':'now-1d','lte':'now+1d'}}}}";
+        rest.checkResponse(request.formatted("with-year"), 200, "{'count':1}");
+        expectFailure("open-12", () -> rest.checkResponse(request.formatted("without-year"), 200, "{'count':1}"));
+    }
+
+    @Test
+    void appliesAPatternReplaceCharFilterToAPrefix() {
+        createFilteredIndex("mapped-dots", "{'type':'mapping','mappings':['. => _']}");
+        createFilteredIndex("replaced-dots", "{'type':'pattern_replace','pattern':'[.]','replacement':'_'}");
+        rest.checkResponse("GET /mapped-dots/_count?q=logger:com.acme.*", 200, "{'count':1}");
+        rest.checkResponse("GET /replaced-dots/_count?q=logger:com.acme.Invoice", 200, "{'count':1}");
+        expectFailure(
+                "queries-5",
+                () -> rest.checkResponse("GET /replaced-dots/_count?q=logger:com.acme.*", 200, "{'count':1}"));
+    }
+
+    private void createFilteredIndex(String index, String charFilter) {
+        rest.sendRequest("""
+                PUT /%s {'mappings':{'properties':{'logger':{'type':'text','analyzer':'classes'}}},'settings':{'analysis':{
+                 'char_filter':{'dots':%s},
+                 'analyzer':{'classes':{'char_filter':['dots'],'tokenizer':'standard','filter':['lowercase']}}}}}""".formatted(index, charFilter));
+        indexDocuments(rest, index, List.of("{'logger':'com.acme.Invoice'}"));
+    }
+
+    @Test
+    void answersAnAutoDateHistogramOverSeveralSegments() {
+        int segmentDocumentCount = 14_000;
+        for (int segment = 0; segment < 5; segment++) {
+            rest.sendRequest("POST /busy/_bulk?filter_path=errors "
+                    + IntStream.range(segment * segmentDocumentCount, (segment + 1) * segmentDocumentCount)
+                            .mapToObj(
+                                    second -> "{'create':{}}\n{'@timestamp':" + (START_MILLIS + 1000L * second) + "}\n")
+                            .collect(Collectors.joining()));
+            rest.sendRequest("POST /busy/_flush");
+        }
+        String request =
+                "POST /busy/_search {'size':0,'aggs':{'volume':{'auto_date_histogram':{'field':'@timestamp','buckets':500}}}}";
+        JsonResponse response = rest.exchangeRequest(request);
+        rest.sendRequest("POST /busy/_forcemerge");
+        JsonNode expected = rest.sendRequest(request).required("aggregations");
+        expectFailure(
+                "queries-4",
+                () -> assertThat(response.getJson().get("aggregations"))
+                        .as(response.text())
+                        .isEqualTo(expected));
+    }
+
+    @Test
+    void repeatsASeededSampleOnceAnotherIndexIsIdle() {
+        for (int day : List.of(0, 1)) {
+            indexDocuments(
+                    rest,
+                    "day-" + day,
+                    IntStream.range(0, 2000)
+                            .mapToObj(number -> "{'@timestamp':" + (START_MILLIS + day * DAY_MILLIS + number)
+                                    + ",'bytes':" + number + "}")
+                            .toList());
+        }
+        JsonNode expected = fetchSample("day-*");
+        assertThat(fetchSample("day-*")).isEqualTo(expected);
+        rest.sendRequest("POST /day-*/_flush");
+        Polling.waitUntil("the search omits day-0", () -> fetchSample("day-*").equals(fetchSample("day-1")));
+        expectFailure("queries-6", () -> assertThat(fetchSample("day-*")).isEqualTo(expected));
+    }
+
+    private JsonNode fetchSample(String indexExpression) {
+        return rest.sendRequest("""
+                POST /%s/_search {'size':0,'query':{'range':{'@timestamp':{'gte':%d}}},'aggs':{'sample':{
+                 'random_sampler':{'probability':0.1,'seed':7},'aggs':{'bytes':{'sum':{'field':'bytes'}}}}}}""".formatted(indexExpression, START_MILLIS + DAY_MILLIS))
+                .required("aggregations");
+    }
+
+    @Test
+    void tailsAPatternWithATextInItsTimeField() {
+        createIndex("tailed-1", "{}", "{'time':'2027-01-10T10:00:00Z'}");
+        String cursor = rest.sendRequest("POST /tailed-*/_tail {'time_field':'time'}")
+                .required("cursor")
+                .asText();
+        String request = "POST /tailed-*/_tail {'time_field':'time','cursor':'" + cursor + "'}";
+        createIndex("tailed-2", "{}", "{'time':'2027-01-10T10:00:01Z'}");
+        rest.checkResponse(request, 200, "{'hits':[{}]}");
+        createIndex("tailed-3", "{}", "{'time':'Jan 10 10:00:02'}");
+        expectFailure("piped-13", () -> rest.checkResponse(request, 200, "{'hits':[{},{}]}"));
+    }
+
+    @Test
+    void searchesOrRefusesALongCharGroup() throws Exception {
+        // The StackOverflowError fails the shard's indexing, so the node is not shared.
+        try (TestCluster ownCluster = TestCluster.start(1)) {
+            RestChecker node = new RestChecker(ownCluster.getClient());
+            IntConsumer checkSearch = characterCount -> {
+                String index = "grouped-" + characterCount;
+                String characters = IntStream.range(0x100, 0x100 + characterCount)
+                        .mapToObj(codePoint -> ",'" + Character.toString(codePoint) + "'")
+                        .collect(Collectors.joining());
+                JsonResponse creation = node.exchangeRequest("""
+                        PUT /%s {'mappings':{'properties':{'message':{'type':'text','analyzer':'words'}}},'settings':{'analysis':{
+                         'tokenizer':{'group':{'type':'char_group','tokenize_on_chars':[' '%s]}},
+                         'analyzer':{'words':{'tokenizer':'group'}}}}}""".formatted(index, characters));
+                if (creation.status() != 400 || characterCount == 100) {
+                    creation.requireSuccess();
+                    node.sendRequest("PUT /" + index + "/_doc/1 {'message':'hello world'}");
+                    node.exchangeRequest("POST /" + index + "/_refresh");
+                    node.checkResponse("GET /" + index + "/_count?q=message:hello", 200, "{'count':1}");
+                }
+            };
+            checkSearch.accept(100);
+            expectFailure("suspects-25", () -> checkSearch.accept(40_000));
+        }
+    }
+}

@@ -11,7 +11,10 @@ import org.joni.Matcher;
  * an {@link ArrayStoreException}. One matcher uses it at a time.
  */
 final class BacktrackingStack {
-    static final int CACHED_CAPACITY = 1024;
+    static final int MIN_CAPACITY = 1024;
+
+    /** Each thread keeps a stack of up to about 700 KB, so that a long line is usually matched only once. */
+    private static final int MAX_CACHED_CAPACITY = 16 * MIN_CAPACITY;
 
     private static final Constructor<?> ENTRY_CONSTRUCTOR;
     private static final Field STACK_FIELD;
@@ -28,7 +31,7 @@ final class BacktrackingStack {
     }
 
     private static final ThreadLocal<BacktrackingStack> CACHED =
-            ThreadLocal.withInitial(() -> new BacktrackingStack(CACHED_CAPACITY));
+            ThreadLocal.withInitial(() -> new BacktrackingStack(MIN_CAPACITY));
 
     private final Object[] entries;
 
@@ -43,9 +46,16 @@ final class BacktrackingStack {
         }
     }
 
-    /** The result belongs to the calling thread. */
+    /** The result has at least {@code capacity} entries, and belongs to the calling thread. */
     static BacktrackingStack acquireStack(int capacity) {
-        return capacity == CACHED_CAPACITY ? CACHED.get() : new BacktrackingStack(capacity);
+        BacktrackingStack stack = CACHED.get();
+        if (stack.entries.length <= capacity) {
+            stack = new BacktrackingStack(capacity);
+            if (capacity <= MAX_CACHED_CAPACITY) {
+                CACHED.set(stack);
+            }
+        }
+        return stack;
     }
 
     void attachTo(Matcher matcher) {

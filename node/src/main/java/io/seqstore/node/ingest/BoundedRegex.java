@@ -168,7 +168,7 @@ public final class BoundedRegex {
      */
     private static <T> T runAttempts(String text, LongConsumer scratchReserver, Function<Attempt, T> matching) {
         scratchReserver.accept(SCRATCH_BYTES_PER_CHARACTER * text.length());
-        int capacity = BacktrackingStack.CACHED_CAPACITY;
+        int capacity = BacktrackingStack.MIN_CAPACITY;
         long timeoutNanos = UNMEASURED_TIMEOUT.toNanos();
         while (true) {
             try {
@@ -201,7 +201,7 @@ public final class BoundedRegex {
 
     /** One entry per character is the usual need of a long text, so the capacity does not skip that step. */
     private static int computeNextCapacity(int capacity, int textLength) {
-        long usualCapacity = (long) textLength + BacktrackingStack.CACHED_CAPACITY;
+        long usualCapacity = (long) textLength + BacktrackingStack.MIN_CAPACITY;
         long maxCapacity = Math.min(MAX_ENTRIES_PER_CHARACTER * textLength + EXTRA_ENTRY_COUNT, MAX_CAPACITY);
         if (capacity >= maxCapacity) {
             throw StoreException.ofIllegalArgument("a pattern needs more than " + maxCapacity

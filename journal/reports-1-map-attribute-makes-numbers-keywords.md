@@ -22,6 +22,12 @@
 | The key as a further variant of the path | Aggregations read one variant, so they would omit the map's values. |
 | The cluster's level as the switch | A rebuild after the finalization would change the answers of an idle index. |
 
+**A mistake in the first version.** `RandomMappingChangeTest`, changed to `"subobjects": false` and to compare only the copies, failed in 2 of 300 runs.
+A search answered before untyped keys were indexed again, because a sibling past the limit counted as settled. All 300 pass now.
+Without `_typed_siblings`, one fails: an update that flattens `labels` makes an unindexed `labels.app` `_ignored` on one copy.
+
+**Left, by reading.** If one tail or merge has an untyped key from before its map's type and a sibling of that path past the limit, the key is not indexed again, and queries on the map's own name miss it.
+
 **Cost.** Each new sibling indexes the segments with its key again, and searches that name it wait for that. With siblings, a new catalog or tail costs one term lookup per sibling and segment.
 A sibling's keywords are never hashed, and its numbers are not read from the sources. None of this was measured.
 

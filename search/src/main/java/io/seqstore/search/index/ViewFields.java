@@ -318,7 +318,7 @@ public record ViewFields(
                 || (catalog.getMapping().getDynamicRules().hasTemplateParameter("copy_to")
                         && (paths.hasPrefix("") || objects.hasPrefix("")))
                 || streamPathAndAncestors(path)
-                        .anyMatch(ancestor -> !catalog.isPastLimit(ancestor) && paths.hasPath(ancestor))) {
+                        .anyMatch(ancestor -> mayLoseUntypedValues(ancestor) && paths.hasPath(ancestor))) {
             throw createUndecidedError(name);
         }
     }
@@ -329,8 +329,12 @@ public record ViewFields(
 
     private boolean hasUndecidedPath(String prefix) {
         return PathDictionary.ofUndecidedObjects(unsettledSegments).hasPrefix(prefix)
-                || PathDictionary.ofUntypedPaths(unsettledSegments)
-                        .anyPathMatches(prefix, path -> !catalog.isPastLimit(path));
+                || PathDictionary.ofUntypedPaths(unsettledSegments).anyPathMatches(prefix, this::mayLoseUntypedValues);
+    }
+
+    /** Past the limit, those of a sibling can still become keys of its flattened field. */
+    private boolean mayLoseUntypedValues(String path) {
+        return !catalog.isPastLimit(path) || catalog.getMapping().isSiblingPath(path);
     }
 
     private static StoreException createUndecidedError(String name) {

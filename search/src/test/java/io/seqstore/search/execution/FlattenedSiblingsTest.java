@@ -140,6 +140,26 @@ class FlattenedSiblingsTest extends LocalSearchTestBase {
                 .isEqualTo(Map.of("GET", 2L, "PUT", 1L));
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void refusesAMapWhoseKeysWereIndexedAsUntyped(boolean indexesAfterUpdate) throws IOException {
+        TestIndex shard = createShard(MAPPING, MAP);
+        shard.getHistory().setFieldLimit(0);
+        shard.getHistory().setQuorum(false);
+        if (!indexesAfterUpdate) {
+            shard.acquireView().close();
+        }
+        shard.getHistory()
+                .addMapping(MAPPING.merge(
+                        Json.MAPPER.readTree(toJson("{'properties':{'record.http':{'type':'flattened'}}}"))));
+        String query = "{'term':{'record.http':'GET'}}";
+        assertThatThrownBy(() -> countHits(query)).hasMessageContaining("not yet indexed");
+
+        shard.getHistory().setQuorum(true);
+        shard.reindexDocuments();
+        assertThat(countHits(query)).isOne();
+    }
+
     @Test
     void keepsSiblingsDynamicThroughARestatedMappingAndARestore() throws IOException {
         TestIndex shard = createShard(MAPPING, MAP, DOTTED_NAMES.getFirst());

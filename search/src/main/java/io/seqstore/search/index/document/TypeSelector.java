@@ -78,8 +78,9 @@ public final class TypeSelector {
         return fields.isTypedSibling(path);
     }
 
+    /** Without proposals, the value can also be a key of a flattened field that is undecided. */
     boolean isSiblingPastLimit(String path) {
-        return fields.getCatalog().getMapping().isSiblingPath(path) && fields.isPastLimit(path);
+        return proposing && fields.getCatalog().getMapping().isSiblingPath(path) && fields.isPastLimit(path);
     }
 
     boolean excludesContainer(String path) {

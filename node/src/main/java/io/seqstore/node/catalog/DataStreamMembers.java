@@ -22,6 +22,9 @@ public final class DataStreamMembers {
     /** The data stream to which an index was added, or {@link #NO_STREAM} after its removal. The group still decides on membership. */
     public static final String STREAM_KEY = "index.lifecycle.data_stream";
 
+    /** The policy that an added index took from its stream, and loses with its removal. It needs feature level 4. */
+    public static final String INHERITED_POLICY_KEY = "index.lifecycle.data_stream.inherited_policy";
+
     public static final String NO_STREAM = "_none";
 
     /** Added indices come first. The name of any other has its creation date and its generation. */
@@ -90,7 +93,9 @@ public final class DataStreamMembers {
     /** Returns the settings that give {@code index} the policy of the write index, unless a retention or its own policy expires it. */
     private static Map<String, String> selectInheritedPolicy(
             ClusterMetadata metadata, String streamName, IndexGroup stream, IndexMetadata index) {
-        if (DataStreamLifecycle.findLifecycle(metadata, streamName) != null
+        // A removal through release 0.4.0 would leave the policy.
+        if (!FeatureLevels.hasLevel(metadata, Release.FEATURE_LEVEL_0_5_0)
+                || DataStreamLifecycle.findLifecycle(metadata, streamName) != null
                 || !index.settings()
                         .getValues()
                         .getOrDefault(LifecyclePolicy.POLICY_NAME_KEY, "")
@@ -102,6 +107,10 @@ public final class DataStreamMembers {
                         .settings()
                         .getValues());
         settings.keySet().retainAll(List.of(LifecyclePolicy.POLICY_NAME_KEY, DataStreamLifecycle.PREFER_POLICY_KEY));
+        String policyName = settings.get(LifecyclePolicy.POLICY_NAME_KEY);
+        if (policyName != null) {
+            settings.put(INHERITED_POLICY_KEY, policyName);
+        }
         return settings;
     }
 
@@ -114,7 +123,17 @@ public final class DataStreamMembers {
                     "index [" + indexName + "] is not in data stream [" + streamName + "], or is its write index");
         }
         planner.replaceGroup(streamName, stream.withoutMember(indexName));
-        planner.addChange(new MetadataChange.UpdateSettings(index.indexId(), Map.of(STREAM_KEY, NO_STREAM), List.of()));
+        Map<String, String> settings = index.settings().getValues();
+        List<String> removedKeys = new ArrayList<>();
+        String inheritedPolicy = settings.get(INHERITED_POLICY_KEY);
+        if (inheritedPolicy != null) {
+            removedKeys.add(INHERITED_POLICY_KEY);
+            if (inheritedPolicy.equals(settings.get(LifecyclePolicy.POLICY_NAME_KEY))) {
+                removedKeys.add(LifecyclePolicy.POLICY_NAME_KEY);
+            }
+        }
+        planner.addChange(
+                new MetadataChange.UpdateSettings(index.indexId(), Map.of(STREAM_KEY, NO_STREAM), removedKeys));
     }
 
     private static IndexGroup requireStream(IndexPlanner planner, String name) {

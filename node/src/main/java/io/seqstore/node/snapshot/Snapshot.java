@@ -331,7 +331,7 @@ public record Snapshot(
                 name, uuid, clusterUuid, startMillis, outcome, newIndices, groups, globalEntries, true, policyRun);
     }
 
-    private Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
+    Snapshot withOutcome(Outcome newOutcome, List<Index> newIndices) {
         return new Snapshot(
                 name,
                 uuid,

@@ -6,6 +6,7 @@ import com.github.luben.zstd.ZstdInputStreamNoFinalizer;
 import com.github.luben.zstd.ZstdOutputStreamNoFinalizer;
 import io.seqstore.common.Json;
 import io.seqstore.common.wire.WireReader;
+import io.seqstore.node.archive.ArchiveKeys;
 import io.seqstore.storage.io.FileFormat;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -26,6 +27,12 @@ final class SnapshotFile {
     /** Less than the size of any description, so that a listing identifies tombstones. */
     static final int TOMBSTONE_BYTES = createTombstone().length;
 
+    private static final Snapshot.Outcome IN_PROGRESS = new Snapshot.Outcome(Snapshot.State.IN_PROGRESS, 0, 0, null);
+
+    /** How an archive in progress is stored. Its writer lacks the repository's lock, so a listing of 0.4.0 would overwrite any other form. */
+    private static final Snapshot.Outcome INCOMPLETE_ARCHIVE =
+            new Snapshot.Outcome(Snapshot.State.FAILED, 0, 0, "the archive is not complete yet");
+
     private SnapshotFile() {}
 
     /** Returns a unique replacement for the description of a deleted snapshot. Writing it needs feature level 4. */
@@ -38,7 +45,10 @@ final class SnapshotFile {
     }
 
     static byte[] encodeSnapshot(Snapshot snapshot) throws IOException {
-        byte[] description = compressJson(snapshot.withEarlierMappings());
+        Snapshot stored = Repository.isInProgress(snapshot) && ArchiveKeys.isArchiveName(snapshot.name())
+                ? snapshot.withOutcome(INCOMPLETE_ARCHIVE, snapshot.indices())
+                : snapshot;
+        byte[] description = compressJson(stored.withEarlierMappings());
         byte[] earlierMappings = compressJson(snapshot.listEarlierMappings());
         Snapshot.PolicyRun run = snapshot.policyRun();
         return FileFormat.SNAPSHOT.encodeContent(writer -> {
@@ -64,6 +74,9 @@ final class SnapshotFile {
         if (reader.hasRemaining()) {
             snapshot = snapshot.withEarlierMappings(
                     decompressJson(reader.readByteArray(), Snapshot.EarlierMappings[].class));
+        }
+        if (snapshot.outcome().equals(INCOMPLETE_ARCHIVE)) {
+            snapshot = snapshot.withOutcome(IN_PROGRESS, snapshot.indices());
         }
         return reader.hasRemaining() && reader.readBoolean()
                 ? snapshot.withPolicyRun(

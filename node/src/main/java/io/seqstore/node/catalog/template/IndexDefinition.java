@@ -54,6 +54,7 @@ public record IndexDefinition(
             LifecyclePolicy.ALLOCATED_PHASE_KEY,
             IndexPlanner.PROVIDED_NAME_KEY,
             DataStreamMembers.STREAM_KEY,
+            DataStreamMembers.INHERITED_POLICY_KEY,
             IndexSettings.RESTORE_SOURCE_KEY,
             IndexArchive.SETTING_KEY,
             ArchiveRequest.SETTING_KEY,

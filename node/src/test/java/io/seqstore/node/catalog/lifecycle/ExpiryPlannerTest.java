@@ -272,6 +272,21 @@ class ExpiryPlannerTest {
         assertThat(stream.listMembers()).doesNotContain("added");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {Release.FEATURE_LEVEL_0_4_0, Release.FEATURE_LEVEL_0_5_0})
+    void removedIndexLosesThePolicyThatItsAdditionGaveIt(int featureLevel) {
+        stream = new ModelStream(featureLevel);
+        stream.putPolicy(POLICY, DELETING);
+        createStream();
+        stream.createPlainIndex("added");
+        stream.catalog.commitPlan(null, planner -> DataStreamMembers.planAddition(planner, ModelStream.NAME, "added"));
+
+        stream.catalog.commitPlan(null, planner -> DataStreamMembers.planRemoval(planner, ModelStream.NAME, "added"));
+
+        assertThat(stream.getMetadata().getIndex("added").settings().getValues())
+                .doesNotContainKeys(LifecyclePolicy.POLICY_NAME_KEY, DataStreamMembers.INHERITED_POLICY_KEY);
+    }
+
     @Test
     void renamedCopyOfAnAddedIndexIsNotSelectedByItsStream() {
         Map<String, IndexGroup> groups =

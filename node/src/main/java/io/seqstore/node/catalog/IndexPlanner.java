@@ -307,7 +307,7 @@ public final class IndexPlanner {
                 .flatMap(name -> listFencedIndices(name).stream())
                 .map(IndexMetadata::indexId)
                 .distinct()
-                .forEach(indexId -> transaction.add(AliasFence.createEpochChange(metadata.getIndex(indexId))));
+                .forEach(indexId -> transaction.add(createFenceChange(metadata.getIndex(indexId))));
         editedGroups.forEach((name, group) -> {
             if (group.members().stream()
                             .filter(member -> Boolean.TRUE.equals(member.isWriteIndex()))
@@ -323,6 +323,14 @@ public final class IndexPlanner {
                     metadata, name, group.members().isEmpty() ? null : group));
         });
         return transaction;
+    }
+
+    private MetadataChange createFenceChange(IndexMetadata index) {
+        String streamName = IndexNames.getResourceName(index.name());
+        boolean staysInStream = rolledOverGroups.contains(streamName)
+                && getGroup(streamName).findMember(index.name()) != null
+                && IndexGroup.findGroups(metadata, index.name()).size() == 1;
+        return staysInStream ? AliasFence.createRolloverChange(index) : AliasFence.createEpochChange(index);
     }
 
     List<IndexMetadata> listDeletedIndices() {

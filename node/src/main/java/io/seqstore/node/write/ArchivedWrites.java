@@ -74,7 +74,9 @@ final class ArchivedWrites {
         boolean isAliasStale = AliasFence.isStale(request, index);
         OperationId first = evidence.firstOperation;
         // As on a primary: a deposed one may have stamped the request after its alias had moved.
-        if (first != null && request.hasOnlyGeneratedIds() && !(isAliasStale && first.term() < shard.primaryTerm())) {
+        if (first != null
+                && request.hasOnlyGeneratedIds()
+                && !(AliasFence.mayHaveLostName(request, index) && first.term() < shard.primaryTerm())) {
             WriteResults results = WriteResults.ofCreated(request.getItemCount(), first.term(), first.seqNo());
             results.setCopyCounts(new WriteResults.CopyCounts(1, 1));
             return results;

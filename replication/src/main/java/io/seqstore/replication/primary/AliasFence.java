@@ -18,6 +18,9 @@ import java.util.Map;
 public final class AliasFence {
     public static final Setting<Long> EPOCH = new Setting<>("index.write.alias_epoch", "0", Long::parseLong);
 
+    /** The epoch that the rollover of a data stream began. The index is still in that stream, so no write of the epoch before is hidden. */
+    public static final String ROLLOVER_EPOCH_KEY = "index.write.rollover_epoch";
+
     private static final String REFUSAL_TYPE = "alias_moved_exception";
 
     private AliasFence() {}
@@ -29,7 +32,14 @@ public final class AliasFence {
     /** The caller must keep another transaction from raising the epoch between {@code index} and its own. */
     public static MetadataChange createEpochChange(IndexMetadata index) {
         return new MetadataChange.UpdateSettings(
-                index.indexId(), Map.of(EPOCH.key(), Long.toString(getEpoch(index) + 1)), List.of());
+                index.indexId(), Map.of(EPOCH.key(), Long.toString(getEpoch(index) + 1)), List.of(ROLLOVER_EPOCH_KEY));
+    }
+
+    /** As {@link #createEpochChange}, for an index that stops being the write index of its data stream and has no alias. */
+    public static MetadataChange createRolloverChange(IndexMetadata index) {
+        String epoch = Long.toString(getEpoch(index) + 1);
+        return new MetadataChange.UpdateSettings(
+                index.indexId(), Map.of(EPOCH.key(), epoch, ROLLOVER_EPOCH_KEY, epoch), List.of());
     }
 
     public static boolean isRefusal(WriteResults results, int itemIndex) {
@@ -44,5 +54,13 @@ public final class AliasFence {
 
     public static boolean isStale(WriteRequest request, IndexMetadata index) {
         return request.getAliasEpoch() != WriteRequest.NO_ALIAS && request.getAliasEpoch() < getEpoch(index);
+    }
+
+    /** Returns whether the name through which {@code request} was resolved may no longer show {@code index}. */
+    public static boolean mayHaveLostName(WriteRequest request, IndexMetadata index) {
+        long epoch = getEpoch(index);
+        boolean followsOnlyRollover = request.getAliasEpoch() == epoch - 1
+                && Long.toString(epoch).equals(index.settings().getValues().get(ROLLOVER_EPOCH_KEY));
+        return isStale(request, index) && !followsOnlyRollover;
     }
 }

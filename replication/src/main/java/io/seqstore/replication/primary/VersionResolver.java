@@ -64,7 +64,7 @@ final class VersionResolver {
     /** Why no item may be applied, or null. */
     private @Nullable StoreException refusal;
 
-    private boolean isAliasStale;
+    private boolean mayHaveLostName;
     private long updatedSourceBytes;
     private boolean deferring;
     private long observedSeqNo = -1;
@@ -108,7 +108,7 @@ final class VersionResolver {
         }
         VersionResolver resolver = new VersionResolver(copy, retryGuard, request, attempt);
         resolver.refusal = refusal;
-        resolver.isAliasStale = isAliasStale;
+        resolver.mayHaveLostName = AliasFence.mayHaveLostName(request, copy.getIndex());
         if (heldSeqNo >= 0) {
             resolver.recoverResults(heldSeqNo);
         } else if (attempt.followsUncertainAttempt()
@@ -167,7 +167,7 @@ final class VersionResolver {
 
     /** A deposed primary can stamp a write after the move was acknowledged, and a later promotion can keep it. */
     private boolean mayFollowAliasMove(long term) {
-        return isAliasStale && term < log.getTerm();
+        return mayHaveLostName && term < log.getTerm();
     }
 
     private void failUnansweredItems(String detail) {

@@ -210,6 +210,7 @@ public final class IndexEndpoints {
         values.remove(RolloverPlanner.REQUEST_KEY);
         values.remove(LifecyclePolicy.READ_ONLY_APPLIED_KEY);
         values.remove(AliasFence.EPOCH.key());
+        values.remove(AliasFence.ROLLOVER_EPOCH_KEY);
         DataStreamLifecycle.SETTING_KEYS.forEach(values::remove);
         IndexSettings.ARCHIVE_KEYS.forEach(values::remove);
         IndexArchive archive = index.settings().getArchive();

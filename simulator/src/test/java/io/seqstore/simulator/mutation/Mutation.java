@@ -49,7 +49,7 @@ enum Mutation {
     ACKNOWLEDGE_WITHOUT_REPLICAS("primary/ReplicationGroup", "peer.isRequired() && !slots.isEmpty()", "false"),
     ACKNOWLEDGE_ALIAS_WRITE_OF_EARLIER_TERM(
             "primary/VersionResolver",
-            "isAliasStale && term < log.getTerm()",
+            "mayHaveLostName && term < log.getTerm()",
             "false",
             "AliasScenarioTest#writeThatSurvivesAPromotionDuringAMoveIsNotAcknowledged"),
     NO_ALIAS_FENCE("primary/AliasFence", "request.getAliasEpoch() < getEpoch(index)", "false"),

@@ -13,6 +13,8 @@ import io.seqstore.simulator.cluster.Reply;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class AliasScenarioTest extends Scenario {
     @Test
@@ -48,6 +50,27 @@ class AliasScenarioTest extends Scenario {
 
         assertThat(results.getOutcome(0)).isEqualTo(WriteOutcome.FAILED);
         assertThat(results.getFailure(0).getReason()).contains("outcome unknown");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"false,CREATED", "true,FAILED"})
+    void writeThatSurvivesAPromotionDuringARolloverIsAcknowledgedUnlessItsIndexIsRemoved(
+            boolean isRemoved, WriteOutcome expected) {
+        network.blockLink(primary.getName(), replicaA.getName());
+        Reply<WriteResults> write = sendAliasWrite();
+        scheduler.runFor(15);
+        controller.commitCommand(new Command.Transaction(
+                3,
+                List.of(AliasFence.createRolloverChange(controller.getMetadata().getIndex(shardId.indexId())))));
+        if (isRemoved) {
+            raiseEpoch();
+        }
+        promoteCopy(replicaB);
+        waitForMetadata(replicaB);
+        network.unblockAllLinks();
+
+        assertThat(awaitResult(write).getOutcome(0)).isEqualTo(expected);
+        assertThat(AliasFence.isRefusal(awaitResult(sendAliasWrite()), 0)).isTrue();
     }
 
     /** A conflict in the index that has lost the alias would tell a shipper that the document is stored. */

@@ -61,6 +61,7 @@ public record IndexDefinition(
             IndexSettings.EXPIRY_FENCE_KEY,
             IndexSettings.DATA_STREAM_ENABLED_KEY,
             IndexSettings.DATA_STREAM_RETENTION_KEY,
+            AliasFence.ROLLOVER_EPOCH_KEY,
             AliasFence.EPOCH.key());
 
     /** Parses an object that has no other keys. */

@@ -14,6 +14,7 @@ import io.seqstore.node.catalog.lifecycle.ModelStream.Template;
 import io.seqstore.node.catalog.name.IndexGroup;
 import io.seqstore.node.snapshot.restore.IndexRenaming;
 import io.seqstore.node.snapshot.restore.ModelRestore;
+import io.seqstore.replication.primary.AliasFence;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -116,9 +117,11 @@ class ExpiryPlannerTest {
 
     @Test
     void rolloverRefusesTheWritesOfAStaleCoordinator() {
-        createOverdueIndex(DELETING);
+        IndexMetadata index = createOverdueIndex(DELETING);
 
         assertThat(stream.writeToStream(0)).isFalse();
+        assertThat(stream.getMetadata().getIndex(index.indexId()).settings().getValues())
+                .containsEntry(AliasFence.ROLLOVER_EPOCH_KEY, "1");
     }
 
     @ParameterizedTest

@@ -1,0 +1,165 @@
+package io.seqstore.tests.known;
+
+import static io.seqstore.tests.harness.KnownBug.expectFailure;
+import static io.seqstore.tests.harness.ReleaseBuild.PREVIOUS_VERSION;
+import static io.seqstore.tests.known.SharedNode.indexDocuments;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.seqstore.tests.Polling;
+import io.seqstore.tests.harness.ReleaseBuild;
+import io.seqstore.tests.harness.TestCluster;
+import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.rest.RestChecker;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.assertj.core.util.Files;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Open bugs between the start of a rolling upgrade and its finalization or rollback. */
+@Tag("external")
+class KnownUpgradeBugsIT {
+    private static final String PREVIOUS_BUILD = ReleaseBuild.getClassPath(PREVIOUS_VERSION);
+    private static final String NEWEST_FIRST = "'size':3,'sort':{'@timestamp':'desc'}";
+
+    @Test
+    void mergesDynamicFieldsOfBothReleases() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.builder(2).withClassPath(PREVIOUS_BUILD).start()) {
+            RestChecker previous = new RestChecker(cluster.getClient("node-1"));
+            RestChecker upgraded = new RestChecker(cluster.getClient("node-2"));
+            List<String> sources = IntStream.range(0, 200)
+                    .mapToObj(number ->
+                            "{'@timestamp':" + (1_799_366_400 + number) + ",'version':0." + (1 + number % 3) + "}")
+                    .toList();
+            previous.sendRequest("PUT /sharded {'settings':{'number_of_shards':2,'number_of_replicas':0}}");
+            previous.sendRequest("PUT /replicated {'settings':{'number_of_replicas':1}}");
+            cluster.waitForGreen();
+            indexDocuments(previous, "sharded", sources);
+            indexDocuments(previous, "replicated", sources);
+            Runnable checkOrder = () -> assertThat(
+                            upgraded.sendRequest("POST /sharded/_search {'size':200,'sort':{'@timestamp':'asc'}}")
+                                    .findValuesAsText("_id"))
+                    .isEqualTo(
+                            IntStream.range(0, 200).mapToObj(Integer::toString).toList());
+            Runnable checkCardinality = () -> upgraded.checkResponse(
+                    "POST /sharded/_search {'size':0,'aggs':{'distinct':{'cardinality':{'field':'version'}}}}",
+                    200,
+                    "{'aggregations':{'distinct':{'value':3}}}");
+            Runnable checkPaging = () -> {
+                JsonNode sortValues = previous.sendRequest(
+                                "POST /replicated/_search?preference=_local {" + NEWEST_FIRST + "}")
+                        .requiredAt("/hits/hits/2/sort");
+                upgraded.checkResponse(
+                        "POST /replicated/_search?preference=_local {" + NEWEST_FIRST + ",'search_after':" + sortValues
+                                + "}",
+                        200,
+                        "{'hits':{'hits':[{'_id':'196'},{'_id':'195'},{'_id':'194'}]}}");
+            };
+            List.of(checkOrder, checkCardinality, checkPaging).forEach(Runnable::run);
+
+            restartNode(cluster, "node-2", ReleaseBuild.CURRENT_CLASS_PATH);
+            Polling.retryUntilSuccess(
+                    "both indices are searchable", () -> upgraded.countDocuments("sharded,replicated"));
+            assertThat(cluster.findPrimaryNode("sharded", 0)).isNotEqualTo(cluster.findPrimaryNode("sharded", 1));
+            expectFailure("upgrade-2", checkOrder::run);
+            expectFailure("upgrade-3", checkCardinality::run);
+            expectFailure("suspects-12", checkPaging::run);
+        }
+    }
+
+    @Test
+    void writesUnderAStoredRateLimitAndRollsAnAliasFilterBack() throws Exception {
+        try (TestCluster cluster =
+                TestCluster.builder(1).withClassPath(PREVIOUS_BUILD).start()) {
+            RestChecker rest = new RestChecker(cluster.getClient());
+            rest.sendRequest(
+                    "PUT /_index_template/limited {'index_patterns':['limited-*'],'template':{'settings':{'index.write.rate_limit':'10mb'}}}");
+            rest.checkStatus("POST /limited-1/_doc {}", 201);
+
+            restartNode(cluster, "node-1", ReleaseBuild.CURRENT_CLASS_PATH);
+            rest.checkStatus("POST /logs/_doc?refresh=true {'status':500}", 201);
+            expectFailure("upgrade-4", () -> rest.checkStatus("POST /limited-2/_doc {}", 201));
+            rest.sendRequest("PUT /logs/_alias/unnamed {'filter':{'term':{'status':{'value':500}}}}");
+            JsonResponse creation = rest.exchangeRequest(
+                    "PUT /logs/_alias/named {'filter':{'term':{'status':{'value':500,'_name':'errors'}}}}");
+
+            restartNode(cluster, "node-1", PREVIOUS_BUILD);
+            assertThat(rest.countDocuments("unnamed")).isEqualTo(1);
+            expectFailure("upgrade-7", () -> {
+                if (creation.status() != 400) {
+                    rest.checkResponse("GET /named/_count", 200, "{'count':1}");
+                }
+            });
+        }
+    }
+
+    @Test
+    void restoresOrRefusesANewerSnapshotInAMixedCluster(@TempDir Path repositoryRoot) throws Exception {
+        String registration = "PUT /_snapshot/backups {'type':'fs','settings':{'location':'backups'}}";
+        try (TestCluster source = TestCluster.builder(1)
+                .withClassPath(ReleaseBuild.getClassPath("0.4.0"))
+                .withSetting("path.repo", repositoryRoot.toString())
+                .start()) {
+            RestChecker rest = new RestChecker(source.getClient());
+            Polling.waitUntil(
+                    "the data directory is at feature level 3",
+                    () -> Files.contentOf(source.getNode("node-1").getLogFile().toFile(), UTF_8)
+                            .contains("the data directory is at feature level 3"));
+            rest.sendRequest("PUT /logs {'settings':{'number_of_shards':2,'number_of_replicas':0}}");
+            indexDocuments(
+                    rest,
+                    "logs",
+                    IntStream.range(0, 2000)
+                            .mapToObj(number -> "{'message':'line " + number + "'}")
+                            .toList());
+            rest.sendRequest("POST /logs/_forcemerge");
+            rest.sendRequest(registration);
+            rest.sendRequest("PUT /_snapshot/backups/first?wait_for_completion=true");
+        }
+        try (TestCluster cluster = TestCluster.builder(2)
+                .withClassPath(PREVIOUS_BUILD)
+                .withSetting("path.repo", repositoryRoot.toString())
+                .start()) {
+            restartNode(cluster, "node-2", ReleaseBuild.CURRENT_CLASS_PATH);
+            RestChecker upgraded = new RestChecker(cluster.getClient("node-2"));
+            upgraded.sendRequest(registration);
+            upgraded.checkStatus("GET /_snapshot/backups/first", 200);
+            JsonResponse response =
+                    upgraded.exchangeRequest("POST /_snapshot/backups/first/_restore?wait_for_completion=true");
+            expectFailure(
+                    "upgrade-5",
+                    () -> assertThat(response.status()).as(response.text()).isIn(200, 400));
+        }
+    }
+
+    @Test
+    void deletesByUsernameAKeyFromBeforeTheFinalization(@TempDir Path directory) throws Exception {
+        try (SecuredNode node = SecuredNode.start(TestCluster.builder(1).withClassPath(PREVIOUS_BUILD), directory)) {
+            RestChecker operator = node.createUser("operator", "{'cluster':['all']}");
+            node.cluster().stopNodes("node-1");
+            ReleaseBuild.selectThisBuild(node.cluster(), "node-1");
+            node.startProcess();
+            String creation =
+                    "POST /_security/api_key {'name':'laptop','role_descriptors':{'monitor':{'cluster':['monitor']}}}";
+            RestChecker earlierKey = node.connectApiKey(operator.sendRequest(creation));
+            Polling.retryUntilSuccess(
+                    "the finalization", () -> node.admin().sendRequest("PUT /_cluster/feature_level/3"));
+            RestChecker laterKey = node.connectApiKey(operator.sendRequest(creation));
+            node.admin().sendRequest("DELETE /_security/api_key {'username':'operator'}");
+            laterKey.checkStatus("GET /_cluster/health", 401);
+            expectFailure("suspects-17", () -> earlierKey.checkStatus("GET /_cluster/health", 401));
+        }
+    }
+
+    private static void restartNode(TestCluster cluster, String nodeName, String classPath) throws Exception {
+        cluster.stopNodes(nodeName);
+        cluster.setClassPath(nodeName, classPath);
+        cluster.startNodes(nodeName);
+        cluster.waitForGreen();
+    }
+}

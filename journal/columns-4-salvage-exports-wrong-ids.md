@@ -11,6 +11,6 @@ One damaged byte could do the same, because CRC32C gives some errors 190,235 byt
 **Rejected.** Refusing each repair that the id index cannot confirm would lose the ids of a batch for one flipped bit, if it has routing values or is only in the log. There the invariants
 reject zeros and random bytes, but not other text, so the command prints the sequence numbers to review. A digest of the metadata would close that, and needs a new format.
 
-**Cost.** A salvage reads the id index once per candidate. An id or routing value with U+0000 or U+FFFD prevents the repair of its batch's metadata.
+**Cost.** A salvage reads the id index once per candidate. An id or routing value with U+0000 prevents the repair of its batch's metadata.
 
 **Test.** `SalvageSweepTest#everyDamagedSectorIsRepairedOrReported`, `#repairThatContradictsTheIdIndexIsReplacedByARebuild` and `#damagedByteWithAnAmbiguousSyndromeIsRepaired`.

@@ -76,6 +76,7 @@ class SalvageSweepTest {
     private final List<String> damageReports = new ArrayList<>();
     private Path segmentPath;
     private byte[] intactContent;
+    private String keySuffix = "";
     private Batch sealedBatch;
 
     SalvageSweepTest() throws IOException {}
@@ -130,6 +131,19 @@ class SalvageSweepTest {
         content[offset] ^= (byte) 0xDF;
 
         assertThat(verifySalvage(content, "ambiguous byte")).isZero();
+        assertThat(damageReports).containsExactly("repaired one byte at offset=" + offset + " of " + segmentPath);
+    }
+
+    @Test
+    void damagedByteBesideIdsWithAReplacementCharacterIsRepaired() throws IOException {
+        keySuffix = "\uFFFD";
+        sealDocuments(Layout.COLUMNS_WITH_CLIENT_IDS, 800);
+        byte[] content = intactContent.clone();
+        int offset =
+                new String(content, ISO_8859_1).indexOf(sealedBatch.getId(0).substring(0, 36));
+        content[offset] ^= 1;
+
+        assertThat(verifySalvage(content, "one bit")).isZero();
         assertThat(damageReports).containsExactly("repaired one byte at offset=" + offset + " of " + segmentPath);
     }
 
@@ -211,7 +225,7 @@ class SalvageSweepTest {
             BatchBuilder builder = new BatchBuilder(1, 1);
             RequestId requestId = RequestId.generate(0, test.random, 0, 1);
             for (int itemIndex = 0; itemIndex < REQUEST_ITEM_COUNT; itemIndex++) {
-                String key = new UUID(test.random.nextLong(), test.random.nextLong()).toString();
+                String key = new UUID(test.random.nextLong(), test.random.nextLong()) + keySuffix;
                 Operation operation = new Operation(
                         firstSeqNo + itemIndex,
                         OperationType.INDEX,

@@ -315,6 +315,10 @@ public final class Batch {
         return Arrays.copyOfRange(buffer, start, start + getIdLength(index));
     }
 
+    byte[] getRoutingBytes(int index) {
+        return Arrays.copyOfRange(buffer, getKeyOffset(index) + getIdLength(index), getKeyOffset(index + 1));
+    }
+
     public @Nullable String getRouting(int index) {
         int start = getKeyOffset(index) + getIdLength(index);
         int length = getKeyOffset(index + 1) - start;

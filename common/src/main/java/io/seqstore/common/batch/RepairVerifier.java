@@ -1,5 +1,7 @@
 package io.seqstore.common.batch;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.seqstore.common.CorruptDataException;
 import io.seqstore.common.column.JsonValidator;
 import io.seqstore.common.column.SourceAssembler;
@@ -7,7 +9,6 @@ import io.seqstore.common.column.SourceDigest;
 import io.seqstore.common.wire.WireReader;
 import java.util.Arrays;
 import java.util.BitSet;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Verifies the candidates of {@link BatchRepair} by redundancy other than their CRC32C, which a wrong candidate also has. The input is
@@ -81,7 +82,9 @@ final class RepairVerifier {
             SourceReader reader = new SourceReader();
             for (int index = 0; index < batch.getOperationCount(); index++) {
                 Operation operation = batch.getOperation(index);
-                if (!isInOrder(batch, index) || !isText(operation.explicitId()) || !isText(operation.routing())) {
+                if (!isInOrder(batch, index)
+                        || !isText(batch.getExplicitIdBytes(index))
+                        || !isText(batch.getRoutingBytes(index))) {
                     return false;
                 }
                 if (operation.type() == OperationType.INDEX) {
@@ -108,9 +111,10 @@ final class RepairVerifier {
                         || !batch.getRequestId(index).equals(batch.getRequestId(index - 1)));
     }
 
-    /** Zeros decode as U+0000, and invalid UTF-8 as U+FFFD. */
-    private static boolean isText(@Nullable String key) {
-        return key == null || (key.indexOf('\0') < 0 && key.indexOf('\uFFFD') < 0);
+    /** Returns whether {@code key} is valid UTF-8 without a zero byte. */
+    private static boolean isText(byte[] key) {
+        String text = new String(key, UTF_8);
+        return text.indexOf('\0') < 0 && Arrays.equals(text.getBytes(UTF_8), key);
     }
 
     private static boolean hasEmptySource(Batch batch, int index, SourceReader reader) {

@@ -107,6 +107,7 @@ public record HealthEndpoint(
             newer.ifPresent(tested::set);
             return newer.filter(condition).isPresent();
         });
+        request.confirmAuthorization();
         return isSatisfied ? Optional.of(requireNonNull(tested.get())) : Optional.empty();
     }
 

@@ -267,6 +267,22 @@ class SecuredClusterIT {
         assertThat(response.join().status()).isEqualTo(401);
     }
 
+    /** The status is 401 whether the request arrives before the revocation or after it. */
+    @Test
+    void revocationEndsAWaitingHealthRequest() {
+        JsonClient key = createApiKey("watcher", "1d", """
+{"cluster": ["monitor"], "indices": [{"names": ["awaited"], "privileges": ["all"]}]}""");
+        CompletableFuture<JsonResponse> response = CompletableFuture.supplyAsync(
+                () -> key.get("/_cluster/health/awaited?wait_for_status=yellow&timeout=1m"),
+                Thread::startVirtualThread);
+        key.get("/_cluster/health").requireSuccess();
+
+        admin.send("DELETE", "/_security/api_key", "{\"name\": \"watcher\"}").requireSuccess();
+        admin.put("/awaited", null).requireSuccess();
+
+        assertThat(response.join().status()).isEqualTo(401);
+    }
+
     @Test
     void showsAnAsyncSearchOnlyToItsCaller() {
         JsonClient owner = createIndexKey("logs-*", "read");

@@ -1,9 +1,12 @@
 package io.seqstore.replication;
 
+import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
+import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.DeletedIndices;
 import io.seqstore.common.metadata.DiskState;
+import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.NodeMetadata;
@@ -80,6 +83,21 @@ public final class CopyFilePolicy {
                 0,
                 /* needsSpace= */ true,
                 /* isAtFloodStage= */ true);
+    }
+
+    /**
+     * Returns whether a node gives up corrupt files although {@code latest} keeps their {@code copyId}. A coordinator or leader of a release
+     * before 0.5.0 assigns no new one for an empty promotion. A copy that {@code previous} already marked failed was reported unusable before the
+     * commit, which excludes a stale copy that is found corrupt after the check of its promotion.
+     */
+    static boolean mayDiscardCorruptFiles(
+            ClusterMetadata metadata, ShardMetadata previous, ShardMetadata latest, HostConfig node) {
+        AssignedCopy copy = previous.findAssignedCopy(node.nodeName());
+        return latest.historyId() > previous.historyId()
+                && latest.isPrimary(node.nodeName(), node.incarnation())
+                && copy != null
+                && copy.failed()
+                && FeatureLevels.getFinalizableLevel(metadata) < Release.FEATURE_LEVEL_0_5_0;
     }
 
     /**

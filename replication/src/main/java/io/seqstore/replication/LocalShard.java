@@ -153,6 +153,7 @@ final class LocalShard implements CopyExecutor {
         ShardMetadata latest = host.getMetadata().findShard(shardId);
         AssignedCopy assigned =
                 latest == null ? null : latest.findAssignedCopy(host.getConfig().nodeName());
+        ShardMetadata previous = shard;
         shard = assigned == null ? null : latest;
         long assignedCopyId = assigned == null ? -1 : assigned.copyId();
         boolean obsolete = switch (state) {
@@ -164,6 +165,12 @@ final class LocalShard implements CopyExecutor {
         };
         if (obsolete) {
             discardFiles("the copy is no longer assigned");
+        } else if (state instanceof Failed failed
+                && failed.corrupt()
+                && previous != null
+                && latest != null
+                && CopyFilePolicy.mayDiscardCorruptFiles(host.getMetadata(), previous, latest, host.getConfig())) {
+            discardFiles("an operator has promoted the corrupt copy");
         } else if (latest != null && state instanceof Loaded loaded) {
             OpenCopy copy = new OpenCopy(new CopyContext(host, latest, loaded.store(), this));
             state = new Open(copy);

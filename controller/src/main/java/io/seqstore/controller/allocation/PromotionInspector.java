@@ -41,7 +41,10 @@ public final class PromotionInspector {
                         .anyMatch(copy -> isUnanswered(copy) && !lostNodes.contains(copy.nodeName()));
     }
 
-    /** Returns whether the node can read its copy, and that is not merely the empty start of a rebuild. */
+    /**
+     * Returns whether the node can read its copy, and that holds an operation or is a usable candidate. Any other empty copy may have
+     * replaced lost files, which it does not report while an absent primary keeps its role.
+     */
     public boolean hasReadableCopy(String nodeName) {
         CopyStatus status = statusesByNode.get(nodeName);
         AssignedCopy copy = shard.findAssignedCopy(nodeName);
@@ -49,7 +52,7 @@ public final class PromotionInspector {
                 && status.failure() == null
                 && copy != null
                 && copy.copyId() == status.copyId()
-                && !(copy.mayBeEmpty() && status.maxSeqNo() < 0);
+                && (status.maxSeqNo() >= 0 || metadata.isCopyPromotable(shard, copy));
     }
 
     /**

@@ -7,6 +7,7 @@ import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.AssignedCopy;
 import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
+import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PromotionInspector;
 import io.seqstore.controller.state.Command;
@@ -66,11 +67,18 @@ public final class SimulatedCluster {
         return start(spec, ControllerSpec.IDEAL, scheduler);
     }
 
-    /** Starts the nodes and creates the index, whose shards have no primary yet. */
     public static SimulatedCluster start(ClusterSpec spec, ControllerSpec controllerSpec, Scheduler scheduler) {
+        return start(spec, controllerSpec, List.of(), scheduler);
+    }
+
+    /** Starts the nodes and creates the index, whose shards have no primary yet. {@code externalNodes} register first, and never run. */
+    public static SimulatedCluster start(
+            ClusterSpec spec, ControllerSpec controllerSpec, List<NodeDescriptor> externalNodes, Scheduler scheduler) {
         SimulatedCluster cluster = new SimulatedCluster(spec, controllerSpec, scheduler);
         SimulatedController controller = cluster.controller;
         controller.startControllers();
+        externalNodes.forEach(
+                node -> controller.commitCommand(new Command.RegisterNode(node, 0, 1, node.name(), 0, 0)));
         for (int number = 1; number <= spec.nodeCount(); number++) {
             SimulatedNode node = new SimulatedNode(cluster, scheduler, "node-" + number);
             cluster.nodes.add(node);
@@ -79,7 +87,8 @@ public final class SimulatedCluster {
         }
         cluster.runUntil(
                 "all nodes are registered",
-                () -> controller.getMetadata().getNodes().size() == spec.nodeCount() + controllerSpec.voterCount());
+                () -> controller.getMetadata().getNodes().size()
+                        == spec.nodeCount() + controllerSpec.voterCount() + externalNodes.size());
         controller.commitCommand(new Command.Transaction(
                 1, List.of(new MetadataChange.CreateIndex(INDEX_NAME, spec.toIndexSettings(), "{}"))));
         cluster.shardIds = controller.getMetadata().getIndex(INDEX_NAME).getShardIds();

@@ -57,6 +57,35 @@ class ForcedPromotionScenarioTest extends Scenario {
     }
 
     @Test
+    void recreatedCopyIsNotReadableWhileTheAbsentPrimaryKeepsItsRole() {
+        writeDocument();
+        stopAndAwaitRemoval(replicaA);
+        writeDocument();
+        removeLastReplica(replicaB);
+        replicaA.flipRandomByte("manifest");
+        primary.cutPower();
+        replicaA.startProcess();
+        scheduler.runFor(20_000);
+        assertThat(getShard().primaryNode()).isEqualTo(primary.getName());
+        assertThat(getShard().findAssignedCopy(replicaA.getName()).mayBeEmpty()).isFalse();
+        assertThat(getStatus(replicaA).maxSeqNo()).isEqualTo(-1);
+
+        assertThatThrownBy(() -> createCommand(replicaA)).hasMessageContaining("no readable copy");
+        assertThat(cluster.forcePromotion(shardId, replicaA.getName())).isPresent();
+    }
+
+    @Test
+    void corruptCopyThatIsMarkedFailedIsKeptWithoutAnEarlierRelease() {
+        writeDocument();
+        List.of(primary, replicaB).forEach(SimulatedNode::cutPower);
+        replicaA.getProcess().reportCorruption(shardId);
+        scheduler.runFor(20_000);
+
+        promoteWithoutConditions(replicaA);
+        assertThat(getStatus(replicaA).failure()).isNotNull();
+    }
+
+    @Test
     void copyThatFailedWithoutCorruptionIsNotDiscarded() {
         writeDocument();
         replicaA.failFileOperation(0);
@@ -74,14 +103,7 @@ class ForcedPromotionScenarioTest extends Scenario {
         writeDocument();
         stopAndAwaitRemoval(replicaA);
         writeDocument();
-        stopAndAwaitRemoval(replicaB);
-        // As with index.min_in_sync_copies=1, no copy is eligible.
-        controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
-                shardId,
-                getShard().primaryTerm(),
-                getShard().inSyncVersion(),
-                getShard().inSyncCopies(),
-                null)));
+        removeLastReplica(replicaB);
         primary.cutPower();
         List.of(replicaA, replicaB).forEach(SimulatedNode::startProcess);
         scheduler.runFor(20_000);
@@ -218,6 +240,17 @@ class ForcedPromotionScenarioTest extends Scenario {
 
     private Command createCommand(SimulatedNode node) {
         return cluster.inspectCopies(shardId).createCommand(node.getName(), false, List.of());
+    }
+
+    private void removeLastReplica(SimulatedNode replica) {
+        stopAndAwaitRemoval(replica);
+        // As with index.min_in_sync_copies=1, no copy is eligible.
+        controller.commitCommand(new Command.ChangeInSyncSet(new InSyncRequest(
+                shardId,
+                getShard().primaryTerm(),
+                getShard().inSyncVersion(),
+                getShard().inSyncCopies(),
+                null)));
     }
 
     private void runStaleReplicaAlone() {

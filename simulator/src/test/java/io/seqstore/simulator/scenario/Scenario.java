@@ -8,6 +8,7 @@ import io.seqstore.common.batch.WriteAction;
 import io.seqstore.common.batch.WriteItem;
 import io.seqstore.common.batch.WriteResults;
 import io.seqstore.common.metadata.InSyncRequest;
+import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.PromotionAdvisor;
 import io.seqstore.controller.state.Command;
@@ -52,9 +53,13 @@ abstract class Scenario {
         return ControllerSpec.IDEAL;
     }
 
+    List<NodeDescriptor> listExternalNodes() {
+        return List.of();
+    }
+
     @BeforeEach
     void startCluster() {
-        cluster = SimulatedCluster.start(getSpec(), getControllerSpec(), scheduler);
+        cluster = SimulatedCluster.start(getSpec(), getControllerSpec(), listExternalNodes(), scheduler);
         cluster.runUntilConverged();
         scheduler.runFor(500);
         network = cluster.getNetwork();
@@ -154,6 +159,14 @@ abstract class Scenario {
                 () -> new PromotionAdvisor(controller.getMetadata(), getShard()).isUnprovenLastCopy(node.getName()));
         controller.commitCommand(
                 new Command.PromoteStaleCopy(shardId, getShard().historyId(), node.getName()));
+    }
+
+    /** Forces a promotion as a coordinator or a leader of a release before 0.5.0 does. */
+    void promoteWithoutConditions(SimulatedNode node) {
+        assertThat(controller.commitCommand(
+                        new Command.PromoteStaleCopy(shardId, getShard().historyId(), node.getName())))
+                .isPresent();
+        scheduler.runFor(2_000);
     }
 
     /** Returns the action that restores the images, whose age no heartbeat reveals. */

@@ -113,12 +113,12 @@ final class OpenTail implements Closeable {
     RangeIndexer.Result writeSegment(IndexDirectory directory, RangeIndexer indexer, SegmentReferences references)
             throws IOException {
         List<SegmentLeaf> segments = new ArrayList<>();
-        try (Closeable _ = resources.buildMemory().reserveBytes(version.heapBytes);
+        try (Closeable _ = resources.buildMemory().reserveBytes(builder.limitMemoryForWriting());
                 SegmentBuilder _ = builder.reopen()) {
             indexer.adaptBatchSize(operationCount, builder);
             if (builder.getDocumentCount() > 0) {
                 segments.add(references.addReference(directory.writeSegment(
-                        builder.getDocumentCount(), firstSeqNo, version.lastSeqNo, builder::writeFields)));
+                        builder.getDocumentCount(), firstSeqNo, version.lastSeqNo, builder::writeFieldsWithinLimit)));
                 verifier.recordLocalSegment(segments.getFirst(), hasUntypedValues);
             }
         }

@@ -108,7 +108,10 @@ final class RangeIndexer {
                 adaptBatchSize(parseOperations(cursor, parser, builder), builder);
                 if (builder.getDocumentCount() > 0) {
                     segments.add(references.addReference(directory.writeSegment(
-                            builder.getDocumentCount(), firstSeqNo, cursor.getNextSeqNo() - 1, builder::writeFields)));
+                            builder.getDocumentCount(),
+                            firstSeqNo,
+                            cursor.getNextSeqNo() - 1,
+                            builder::writeFieldsWithinLimit)));
                     verifier.recordLocalSegment(segments.getLast(), types.hasFoundUntypedValue());
                 }
             }

@@ -1,6 +1,7 @@
 package io.seqstore.search.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import io.seqstore.search.index.TestIndex;
 import io.seqstore.search.index.format.TokenHashWriter;
@@ -96,6 +97,18 @@ class SeveralScalarsTest extends LocalSearchTestBase {
         assertThat(countHits("{'match':{'a.b':'u1000'}}")).isOne();
         assertThat(shard.getHistory().takeFieldReadCount()).isPositive();
         assertThat(countHits("{'match':{'a.b':'71001'}}")).isOne();
+    }
+
+    /** Known bug views-2, in segments of release 0.4.0: the ignored string adds only a token that a neighbor has. */
+    @Test
+    void ignoresAStringThatExtendsTheIndexedOne() throws IOException {
+        createShard("{'properties':{'a.b':{'type':'text'}}}");
+        addDocuments("u%d", "{'a.b':'u1000'}");
+        shard.getHistory().replaceSource(1500, "{\"a\":{\"b\":\"u1500 u1501\"},\"a.b\":\"u1500\"}");
+
+        long hitCount = countHits("{'match':{'a.b':'u1501'}}");
+
+        assertThrows(AssertionError.class, () -> assertThat(hitCount).isOne(), "known bug views-2 no longer shows");
     }
 
     private void createShard(String mapping) throws IOException {

@@ -104,6 +104,11 @@ final class ArrayPool<A> {
         return freeBytes;
     }
 
+    /** Returns the length of the array that {@link #acquireArray} returns. */
+    static long getArrayLength(int minimumLength) {
+        return 1L << getExponent(Math.max(minimumLength, MIN_LENGTH));
+    }
+
     private static int getExponent(int length) {
         return Integer.SIZE - Integer.numberOfLeadingZeros(length - 1);
     }

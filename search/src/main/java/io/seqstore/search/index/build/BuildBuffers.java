@@ -6,6 +6,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
 /** The memory of one builder, which is reused from segment to segment. The garbage collector may reclaim it between uses. */
 final class BuildBuffers {
@@ -31,6 +32,10 @@ final class BuildBuffers {
     long prefetchSink;
 
     private long memoryLimitBytes = Long.MAX_VALUE;
+
+    /** Runs before each allocation that takes the arrays in use past {@link #memoryLimitBytes}. It may block. */
+    @Nullable
+    Runnable overflowHandler;
 
     private BuildBuffers(
             IntFunction<byte[]> byteAllocator, IntFunction<int[]> intAllocator, IntFunction<long[]> longAllocator) {
@@ -63,6 +68,15 @@ final class BuildBuffers {
             }
         }
         return new BuildBuffers(byte[]::new, int[]::new, long[]::new);
+    }
+
+    void setMemoryLimit(long limitBytes) {
+        memoryLimitBytes = limitBytes;
+    }
+
+    /** Drops the free arrays that exceed the memory limit. */
+    void trimToMemoryLimit() {
+        trimFreeArrays(memoryLimitBytes - getUsedBytes());
     }
 
     void bindToCurrentThread() {
@@ -114,7 +128,11 @@ final class BuildBuffers {
     private <A> ArrayPool<A> createPool(IntFunction<A> allocator, int elementBytes) {
         return new ArrayPool<>(
                 length -> {
-                    trimFreeArrays(memoryLimitBytes - getUsedBytes() - (long) length * elementBytes);
+                    long remainingBytes = memoryLimitBytes - getUsedBytes() - (long) length * elementBytes;
+                    trimFreeArrays(remainingBytes);
+                    if (remainingBytes < 0 && overflowHandler != null) {
+                        overflowHandler.run();
+                    }
                     return allocator.apply(length);
                 },
                 elementBytes);

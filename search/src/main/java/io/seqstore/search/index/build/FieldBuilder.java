@@ -65,6 +65,11 @@ abstract class FieldBuilder {
         return 0;
     }
 
+    /** Estimates the pooled arrays of {@link #writeValues}, which the next field reuses. */
+    long estimateScratchBytes() {
+        return 0;
+    }
+
     abstract CollectedField captureValues();
 
     final CollectedField.Documents captureDocuments() {

@@ -87,6 +87,11 @@ final class KeywordFieldBuilder extends FieldBuilder implements StringColumnCons
     }
 
     @Override
+    long estimateScratchBytes() {
+        return SortedTerms.PEAK_BYTES_PER_ID * ArrayPool.getArrayLength(table.getTermCount());
+    }
+
+    @Override
     int getWritingOrder() {
         return SegmentKeyColumns.getWritingOrder(getLayout(), table.getTermCount(), valueCount);
     }

@@ -23,8 +23,11 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     /** The heap of one field apart from its pooled arrays: its builder, encoder and entry in the field directory. */
     private static final int FIELD_OVERHEAD_BYTES = 1536;
 
-    /** A document cannot be split, so only one builder in the process at a time takes those that may exceed its limit. */
-    private static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(true);
+    /**
+     * Only one builder in the process at a time exceeds its limit: by a document, which cannot be split, or by writing, whose memory
+     * depends on the templates that it finds. The holder must not wait for a reservation.
+     */
+    static final ReentrantLock LARGE_DOCUMENT_LOCK = new ReentrantLock(true);
 
     final BuildBuffers buffers;
 
@@ -35,6 +38,7 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     private final long memoryLimitBytes;
     private int documentCount;
     private long totalSourceBytes;
+    private long maxInversionBytes;
     private boolean isWritten;
 
     public SegmentBuilder(long memoryLimitBytes) {
@@ -109,14 +113,31 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     @Override
     public void startSource(int sourceBytes) {
         totalSourceBytes += sourceBytes;
-        if (sourceBytes > memoryLimitBytes / MAX_EXPANSION_FACTOR && !LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
+        if (sourceBytes > memoryLimitBytes / MAX_EXPANSION_FACTOR) {
+            acquireLock();
+        }
+    }
+
+    private static void acquireLock() {
+        if (!LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
             LARGE_DOCUMENT_LOCK.lock();
+        }
+    }
+
+    private static void releaseLock() {
+        if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
+            LARGE_DOCUMENT_LOCK.unlock();
         }
     }
 
     /** Returns the length above which a further source may exceed the memory limit. It is not positive once that is reached. */
     public long getMaxNextSourceBytes() {
-        return (memoryLimitBytes - estimateRequiredBytes()) / MAX_EXPANSION_FACTOR;
+        return (memoryLimitBytes - estimateRequiredBytes(maxInversionBytes)) / MAX_EXPANSION_FACTOR;
+    }
+
+    /** Fields are written one at a time, so only the largest {@code byteCount} matters. */
+    void recordInversionBytes(long byteCount) {
+        maxInversionBytes = Math.max(maxInversionBytes, byteCount);
     }
 
     @Override
@@ -135,12 +156,42 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
 
     /** Returns the used fraction of the memory limit. */
     public double getMemoryRatio() {
-        return (double) estimateRequiredBytes() / memoryLimitBytes;
+        return (double) estimateRequiredBytes(0) / memoryLimitBytes;
     }
 
-    /** Writing needs about as much memory again as collecting. */
-    private long estimateRequiredBytes() {
-        return 2 * buffers.getUsedBytes() + (long) FIELD_OVERHEAD_BYTES * fields.size();
+    /** Writing needs about as much memory again as collecting, or {@code scratchBytes} if that is more. */
+    private long estimateRequiredBytes(long scratchBytes) {
+        long usedBytes = buffers.getUsedBytes();
+        return usedBytes + Math.max(usedBytes, scratchBytes) + (long) FIELD_OVERHEAD_BYTES * fields.size();
+    }
+
+    /**
+     * Lowers the memory limit to what collecting and writing the current documents can need, and returns the heap to reserve for
+     * that. Add no document afterwards.
+     */
+    public long limitMemoryForWriting() {
+        long scratchBytes = fields.values().stream()
+                .mapToLong(FieldBuilder::estimateScratchBytes)
+                .max()
+                .orElse(0);
+        long limitBytes = Math.min(memoryLimitBytes, estimateRequiredBytes(scratchBytes));
+        buffers.setMemoryLimit(limitBytes);
+        return limitBytes;
+    }
+
+    /** As {@link #writeFields}, but before it exceeds the memory limit, it waits until no other builder does. */
+    public void writeFieldsWithinLimit(SegmentWriter writer) throws IOException {
+        boolean hasLargeDocument = LARGE_DOCUMENT_LOCK.isHeldByCurrentThread();
+        buffers.overflowHandler = SegmentBuilder::acquireLock;
+        try {
+            writeFields(writer);
+        } finally {
+            buffers.overflowHandler = null;
+            buffers.trimToMemoryLimit();
+            if (!hasLargeDocument) {
+                releaseLock();
+            }
+        }
     }
 
     /** Writes the fields. Call it at most once. */
@@ -179,8 +230,6 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
             fields.clear();
             buffers.releaseUnpinnedArrays();
         }
-        if (LARGE_DOCUMENT_LOCK.isHeldByCurrentThread()) {
-            LARGE_DOCUMENT_LOCK.unlock();
-        }
+        releaseLock();
     }
 }

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The distinct terms of a {@link TermTable} in ascending order. Closing it releases its arrays. */
 final class SortedTerms implements AutoCloseable {
+    /** The two arrays of this object, and the entries and scratch array of its {@link TermSorter}. */
+    static final int PEAK_BYTES_PER_ID = 2 * Integer.BYTES + 2 * Long.BYTES;
+
     private static final int GATHER_COUNT = 128;
 
     /** The array is padded. */

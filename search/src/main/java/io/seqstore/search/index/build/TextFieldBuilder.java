@@ -129,6 +129,7 @@ final class TextFieldBuilder extends FieldBuilder {
             }
             texts.addTexts(analyzer, bytes, textBounds, start, count);
             extendedValue = valueCount - 1;
+            recordInversionBytes();
         }
 
         private void extendValue(byte[] bytes, int offset, int length) {
@@ -140,6 +141,7 @@ final class TextFieldBuilder extends FieldBuilder {
             lastAnalyzer = null;
             declareSourcePath(0);
             texts.extendLastText(analyzer, positionGap, bytes, offset, offset + length);
+            recordInversionBytes();
         }
     }
 
@@ -171,7 +173,13 @@ final class TextFieldBuilder extends FieldBuilder {
                 ids[index] = textsByString[ids[index]];
             }
             texts.addTexts(analyzer, bytes, bounds, 0, newCount);
+            recordInversionBytes();
         }
+    }
+
+    private void recordInversionBytes() {
+        segment.recordInversionBytes(
+                TextInverter.estimateInversionBytes(texts.terms.getTermCount(), texts.getTokenCount()));
     }
 
     private int reserveValues(int start, int count, int @Nullable [] rows, int currentRow) {
@@ -185,6 +193,11 @@ final class TextFieldBuilder extends FieldBuilder {
     CollectedField.Text captureValues() {
         return new CollectedField.Text(
                 captureDocuments(), texts.terms.captureTerms(), texts.captureTexts(), values, maxNormLength);
+    }
+
+    @Override
+    long estimateScratchBytes() {
+        return TextInverter.estimateScratchBytes(texts.terms.getTermCount(), texts.getTokenCount(), valueCount);
     }
 
     /** Writing changes no collected array. */

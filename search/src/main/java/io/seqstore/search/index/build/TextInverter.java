@@ -86,6 +86,24 @@ final class TextInverter {
         occurrenceCounts = buffers.acquireZeros(terms.termCount);
     }
 
+    /**
+     * Assumes that every token is a direct occurrence. Seven arrays of this class, {@link SortedTerms} and the two {@link
+     * OccurrenceSorter}s are indexed by term, and three of a sorter by occurrence.
+     */
+    static long estimateScratchBytes(int idCount, int tokenCount, int valueCount) {
+        return 7 * Integer.BYTES * ArrayPool.getArrayLength(idCount + 1)
+                + (Integer.BYTES + 2 * Long.BYTES) * ArrayPool.getArrayLength(tokenCount)
+                + (2 * Integer.BYTES + 2 * Byte.BYTES) * ArrayPool.getArrayLength(valueCount);
+    }
+
+    /**
+     * As {@link #estimateScratchBytes}, without the rounding of arrays, and assuming that templates cover two fifths of the repeated
+     * tokens. They cover more in typical logs, whose batches this estimate must not cut short.
+     */
+    static long estimateInversionBytes(int idCount, int tokenCount) {
+        return 36L * idCount + 12L * tokenCount;
+    }
+
     /** Call it once. It releases the inverter's arrays. */
     FieldValues writeField(SegmentWriter writer) throws IOException {
         classifyTerms();

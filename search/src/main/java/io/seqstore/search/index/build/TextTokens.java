@@ -45,6 +45,10 @@ final class TextTokens {
         return textCount;
     }
 
+    int getTokenCount() {
+        return tokenCount;
+    }
+
     CollectedField.Texts captureTexts() {
         return new CollectedField.Texts(textCount, tokens, starts);
     }

@@ -13,6 +13,9 @@ import java.util.function.LongSupplier;
  * Thread-safe. Only the methods that declare {@link IOException} or evict block.
  */
 public final class DiskBudget {
+    /** The type of the status 429 error of {@link #requireCacheSpace}. Another node may have the space. */
+    public static final String NO_CACHE_SPACE_ERROR_TYPE = "insufficient_disk_space_exception";
+
     private static final long MAX_HYSTERESIS_BYTES = 1L << 30;
     private static final long MAX_STORAGE_RESERVE_BYTES = 64 << 20;
 
@@ -38,7 +41,9 @@ public final class DiskBudget {
 
     private long sampledFreeBytes = Long.MAX_VALUE;
     private long mergeBytes;
+    private int forcedMergeCount;
     private boolean atFloodStage;
+    private boolean hysteresisActive;
 
     public DiskBudget(UsableSpace usableSpace, LongSupplier unwrittenBytes, long floodStageBytes) {
         this.usableSpace = usableSpace;
@@ -53,12 +58,27 @@ public final class DiskBudget {
 
     /** Updates {@link #isAtFloodStage} and the space for merges, and returns the free bytes. Call it periodically. */
     public long sampleFreeBytes() throws IOException {
+        boolean hadForcedMerge = hasForcedMerge();
         long freeBytes = FaultPoints.limitUsableBytes(reclaimSpace(resumptionBytes));
         synchronized (this) {
             sampledFreeBytes = freeBytes;
             atFloodStage = freeBytes < getMinFreeBytes();
+            hysteresisActive = atFloodStage && (hysteresisActive || !(hadForcedMerge || hasForcedMerge()));
         }
         return freeBytes;
+    }
+
+    /** Until {@link #endForcedMerge}, a shortage may be due to temporary files, so it does not raise {@link #getMinFreeBytes}. */
+    public synchronized void beginForcedMerge() {
+        forcedMergeCount++;
+    }
+
+    public synchronized void endForcedMerge() {
+        forcedMergeCount--;
+    }
+
+    private synchronized boolean hasForcedMerge() {
+        return forcedMergeCount > 0;
     }
 
     public synchronized boolean isAtFloodStage() {
@@ -67,17 +87,23 @@ public final class DiskBudget {
 
     /** Returns the free bytes that writes need. They need more to resume than to continue. */
     public synchronized long getMinFreeBytes() {
-        return atFloodStage ? resumptionBytes : floodStageBytes;
+        return hysteresisActive ? resumptionBytes : floodStageBytes;
     }
 
     /** Returns whether optional files of {@code byteCount} bytes stay clear of the flood stage, as of the last sample. */
     public synchronized boolean hasOptionalSpace(long byteCount) {
-        return byteCount == 0 || sampledFreeBytes - mergeBytes - byteCount >= resumptionBytes;
+        return hasMergeSpace(byteCount, false);
     }
 
-    /** Succeeds if {@link #hasOptionalSpace}. The caller must then call {@link #releaseMergeSpace}. */
-    public synchronized boolean tryReserveMergeSpace(long byteCount) {
-        boolean fits = hasOptionalSpace(byteCount);
+    /** An {@code eager} merge releases the mappings that writes need, so it may use all space above the flood stage. */
+    public synchronized boolean hasMergeSpace(long byteCount, boolean eager) {
+        return byteCount == 0
+                || sampledFreeBytes - mergeBytes - byteCount >= (eager ? floodStageBytes : resumptionBytes);
+    }
+
+    /** Succeeds if {@link #hasMergeSpace}. The caller must then call {@link #releaseMergeSpace}. */
+    public synchronized boolean tryReserveMergeSpace(long byteCount, boolean eager) {
+        boolean fits = hasMergeSpace(byteCount, eager);
         mergeBytes += fits ? byteCount : 0;
         return fits;
     }
@@ -96,14 +122,17 @@ public final class DiskBudget {
         }
     }
 
-    /** Throws a status 429 error if {@code byteCount} more bytes of a cached file would not stay clear of the flood stage. */
+    /** Throws a status 429 error if {@code byteCount} more bytes of a cached file would not fit above the flood stage. */
     public void requireCacheSpace(long byteCount) throws IOException {
-        long requiredBytes = byteCount + resumptionBytes;
+        long requiredBytes = byteCount + floodStageBytes;
         long freeBytes = reclaimSpace(requiredBytes);
         if (freeBytes < requiredBytes) {
-            throw StoreException.ofOverload("the disk is too near its flood stage for the files that this search needs:"
-                    + " free_bytes=" + freeBytes + " is below " + requiredBytes
-                    + "; narrow the search, delete indices or add nodes");
+            throw new StoreException(
+                    429,
+                    NO_CACHE_SPACE_ERROR_TYPE,
+                    "the disk is too near its flood stage for the files that this search needs:"
+                            + " free_bytes=" + freeBytes + " is below " + requiredBytes
+                            + "; narrow the search, delete indices or add nodes");
         }
     }
 

@@ -34,10 +34,33 @@ class DiskBudgetTest {
     @Test
     void mergesDoNotCountTheSameSpace() throws IOException {
         sampleFloodStage(2000);
-        assertThat(budget.tryReserveMergeSpace(300)).isTrue();
-        assertThat(budget.tryReserveMergeSpace(300)).isFalse();
+        assertThat(budget.tryReserveMergeSpace(300, false)).isTrue();
+        assertThat(budget.tryReserveMergeSpace(300, false)).isFalse();
         budget.releaseMergeSpace(300);
-        assertThat(budget.tryReserveMergeSpace(500)).isTrue();
+        assertThat(budget.tryReserveMergeSpace(500, false)).isTrue();
+    }
+
+    @Test
+    void cachedFilesMayUseAllSpaceAboveTheFloodStage() throws IOException {
+        sampleFloodStage(1200);
+        budget.requireCacheSpace(200);
+        assertThatThrownBy(() -> budget.requireCacheSpace(201))
+                .isInstanceOfSatisfying(
+                        StoreException.class,
+                        error -> assertThat(error.getType()).isEqualTo(DiskBudget.NO_CACHE_SPACE_ERROR_TYPE));
+    }
+
+    @Test
+    void shortageStartsTheHysteresisOnlyIfItOutlastsForcedMerges() throws IOException {
+        budget.beginForcedMerge();
+        assertThat(sampleFloodStage(999)).isTrue();
+        budget.endForcedMerge();
+        assertThat(sampleFloodStage(1000)).isFalse();
+
+        assertThat(sampleFloodStage(999)).isTrue();
+        budget.beginForcedMerge();
+        assertThat(sampleFloodStage(1000)).isTrue();
+        assertThat(sampleFloodStage(1499)).isTrue();
     }
 
     @Test

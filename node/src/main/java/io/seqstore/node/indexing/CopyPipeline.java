@@ -51,6 +51,9 @@ import org.jspecify.annotations.Nullable;
 final class CopyPipeline implements DerivedData {
     private static final long SEARCH_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+    /** No event reports that disk space has returned. */
+    private static final long DEFERRED_MERGE_RETRY_NANOS = TimeUnit.SECONDS.toNanos(5);
+
     /** The result of the latest plan, for other threads. */
     record Status(Role role, boolean searchReady, boolean merging, VoidRange voids) {}
 
@@ -164,7 +167,13 @@ final class CopyPipeline implements DerivedData {
     }
 
     CompletableFuture<Void> forceMergeIndex() {
-        return flushIndex().thenCompose(_ -> addWaiter(mergeWaiters, -1)).thenCompose(_ -> flushIndex());
+        CompletableFuture<Void> flushed = flushIndex();
+        pipeline.diskBudget.beginForcedMerge();
+        // The second commit deletes the inputs.
+        CompletableFuture<Void> merged =
+                flushed.thenCompose(_ -> addWaiter(mergeWaiters, -1)).thenCompose(_ -> flushIndex());
+        var _ = merged.whenComplete((_, _) -> pipeline.diskBudget.endForcedMerge());
+        return merged;
     }
 
     CompletableFuture<WireWriter> listSegments(
@@ -237,6 +246,9 @@ final class CopyPipeline implements DerivedData {
         pipeline.slots.setBlockedPriorities(this, plan.getBlockedPriorities());
         plan.getWakeNanos().ifPresent(this::scheduleTimer);
         publishStatus(observed);
+        if (opened != null && opened.index().getMerger().pollMergeDeferral()) {
+            scheduleTimer(observed.nowNanos() + DEFERRED_MERGE_RETRY_NANOS);
+        }
         wakeSeqNo = plan.getWakeSeqNo();
         // The checkpoint may have advanced before the shard's thread could see the new number.
         observeCheckpoint(source.history().getStableCheckpoint());

@@ -1,5 +1,6 @@
 package io.seqstore.node.search;
 
+import io.seqstore.common.DiskBudget;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.IndexMetadata;
@@ -196,6 +197,7 @@ abstract class ShardFanOut {
                     : attemptCount == 1 && candidates.size() > 1 && errorType.equals(ViewRenewer.NOT_READY_ERROR_TYPE);
             if (!isIndexing
                     && (allowsFailures
+                            || errorType.equals(DiskBudget.NO_CACHE_SPACE_ERROR_TYPE)
                             || preference.onlyListedNodes()
                             || getElapsedTime().compareTo(RETRY_PERIOD) > 0)) {
                 recordFinalFailure(
@@ -269,8 +271,9 @@ abstract class ShardFanOut {
 
     private void handleFailure(PendingResponses.Exchange<NodeRequest> exchange, ShardFailure failure) {
         // A data node can learn of an index deletion first. The retries end when this node has learned of it too.
-        boolean isRetryable =
-                failure.error().getStatus() >= 500 || failure.error().getType().equals("index_not_found_exception");
+        boolean isRetryable = failure.error().getStatus() >= 500
+                || failure.error().getType().equals("index_not_found_exception")
+                || failure.error().getType().equals(DiskBudget.NO_CACHE_SPACE_ERROR_TYPE);
         if (!isRetryable || failure.isTimeout() || exchange.request().readsOpenViews()) {
             recordFinalFailure(failure);
             return;

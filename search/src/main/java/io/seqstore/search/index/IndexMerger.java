@@ -29,6 +29,8 @@ public final class IndexMerger {
     private boolean mergeSelected;
     private long selectionBytes;
 
+    private boolean mergeDeferred;
+
     IndexMerger(
             IndexDirectory directory,
             IndexStateStore store,
@@ -61,16 +63,25 @@ public final class IndexMerger {
             mergeSelected = !inputs.isEmpty();
             selectionBytes = MergeSelector.estimateReservedBytes(inputs);
         }
-        return mergeSelected && directory.getDiskBudget().hasOptionalSpace(selectionBytes);
+        boolean fits = directory.getDiskBudget().hasMergeSpace(selectionBytes, eager);
+        mergeDeferred |= !fits;
+        return mergeSelected && fits;
+    }
+
+    /** Returns whether {@link #needsMerge} was false for lack of disk space since the previous call. */
+    public synchronized boolean pollMergeDeferral() {
+        boolean wasDeferred = mergeDeferred;
+        mergeDeferred = false;
+        return wasDeferred;
     }
 
     /** Runs one merge, if {@link #needsMerge}. */
     public void mergeSegments(long limitSeqNo) throws IOException {
         try (IndexStateStore.State state = store.acquireState()) {
-            List<SegmentLeaf> inputs =
-                    selectMerge(state, limitSeqNo, directory.getMappingBudget().isScarce());
+            boolean eager = directory.getMappingBudget().isScarce();
+            List<SegmentLeaf> inputs = selectMerge(state, limitSeqNo, eager);
             long reservedBytes = MergeSelector.estimateReservedBytes(inputs);
-            if (directory.getDiskBudget().tryReserveMergeSpace(reservedBytes)) {
+            if (directory.getDiskBudget().tryReserveMergeSpace(reservedBytes, eager)) {
                 try {
                     runMerge(inputs);
                 } finally {

@@ -49,7 +49,7 @@ class FileBudgetsTest {
     @Test
     void searchIsRefusedBeforeItsRestoredTermsReachTheFloodStage() throws IOException {
         Shard shard = createShard(1, HASHED_DOCUMENT_COUNT);
-        setFreeBytes(RESUMPTION_BYTES + 1000);
+        setFreeBytes(FLOOD_STAGE_BYTES + 1000);
 
         assertThatThrownBy(() -> countTerms(shard))
                 .isInstanceOfSatisfying(
@@ -57,7 +57,7 @@ class FileBudgetsTest {
                         error -> assertThat(error.getStatus()).isEqualTo(429));
         assertThat(countBytes(".restored")).isZero();
 
-        setFreeBytes(2 * RESUMPTION_BYTES);
+        setFreeBytes(RESUMPTION_BYTES);
         assertThat(countTerms(shard)).isEqualTo(HASHED_DOCUMENT_COUNT);
     }
 
@@ -69,7 +69,7 @@ class FileBudgetsTest {
         }
         countTerms(shards.getFirst());
         long fileBytes = countBytes(".restored");
-        setFreeBytes(RESUMPTION_BYTES + fileBytes);
+        capacityBytes = countBytes("") + FLOOD_STAGE_BYTES + fileBytes;
 
         for (Shard shard : shards.reversed()) {
             assertThat(countTerms(shard)).isEqualTo(HASHED_DOCUMENT_COUNT);
@@ -106,10 +106,23 @@ class FileBudgetsTest {
         assertThat(shard.index.getMerger().needsMerge(Long.MAX_VALUE)).isFalse();
         shard.index.getMerger().mergeSegments(Long.MAX_VALUE);
         assertThat(countSegments(shard)).isEqualTo(32);
+        assertThat(shard.index.getMerger().pollMergeDeferral()).isTrue();
 
         setFreeBytes(2 * RESUMPTION_BYTES);
         runMerges(shard, Long.MAX_VALUE);
         assertThat(countSegments(shard)).isOne();
+        assertThat(shard.index.getMerger().pollMergeDeferral()).isFalse();
+    }
+
+    @Test
+    void eagerMergeRunsDownToTheFloodStage() throws IOException {
+        Shard shard = createShard(50, 1);
+        setFreeBytes(FLOOD_STAGE_BYTES);
+        assertThat(shard.index.getMerger().needsMerge(Long.MAX_VALUE)).isFalse();
+
+        setFreeBytes(RESUMPTION_BYTES - 1);
+        runMerges(shard, Long.MAX_VALUE);
+        assertThat(mappingBudget.isScarce()).isFalse();
     }
 
     @Test

@@ -12,6 +12,8 @@ Other refusals in a pipeline also refuse all later items, to keep their order. A
 
 **Cost.** A client with a misspelled pipeline retries instead of failing. An OTLP export in which only some records wait gets 503, and each retry stores the others again.
 
+[lines-1](lines-1-blocked-stream-loses-other-records.md) and [lines-2](lines-2-missing-pipeline-stops-other-lines.md) later narrowed this, because it lost lines of other destinations.
+
 **Wrong guess.** The first version gave 429 for every unknown name. `BulkApiIT`, which uses a name of 10,000 characters, showed that no operator can cure some.
 
 **Test.** `IngestPipelineIT.defersOnlyTheItemsOfAMissingPipeline` and `RejectionPolicyTest`. `DocumentApiIT` (a missing pipeline), `CatalogApiIT` (an alias without a write index) and `WriteLimitIT` (a blocked data stream) now expect 429.

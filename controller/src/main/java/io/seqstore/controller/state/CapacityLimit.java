@@ -29,6 +29,11 @@ public enum CapacityLimit {
         return new StoreException(400, ERROR_TYPE, reason);
     }
 
+    /** Returns whether a transaction failed with {@code failure} because it would exceed a limit. */
+    public static boolean isExceededIn(StoreException failure) {
+        return failure.getType().equals(ERROR_TYPE);
+    }
+
     /** Describes each limit of which {@link #WARNING_PERCENT} or more is used. */
     public static List<String> listWarnings(ClusterMetadata metadata) {
         return Arrays.stream(values())

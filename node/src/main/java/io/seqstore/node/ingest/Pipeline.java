@@ -226,7 +226,8 @@ public final class Pipeline {
     }
 
     static Consumer<IngestDocument> compileCall(JsonFields options) {
-        Function<IngestDocument, String> nameTemplate = Template.compileText(options.requireString("name"));
+        String nameText = options.requireString("name");
+        Function<IngestDocument, String> nameTemplate = Template.compileText(nameText);
         boolean ignoresMissing = options.getBoolean("ignore_missing_pipeline", false);
         return document -> {
             String name = nameTemplate.apply(document);
@@ -239,7 +240,9 @@ public final class Pipeline {
                     : document.getEnvironment().confirmedPipelines().apply(name);
             if (pipeline == null) {
                 validateName(name);
-                throw createMissingError(name);
+                StoreException failure = createMissingError(name);
+                // A name that comes from the document is that document's fault.
+                throw nameText.contains("{{") ? StoreException.ofIllegalArgument(failure.getReason()) : failure;
             }
             document.callPipeline(name, pipeline);
         };

@@ -95,7 +95,7 @@ final class OtlpExport {
                 });
     }
 
-    /** Fails with the first failure that a retry can cure. */
+    /** Fails with the first failure that a retry can cure without an operator. */
     private CompletableFuture<Boolean> writeSlices() {
         if (nextRecordIndex == records.getRecordCount()) {
             return CompletableFuture.completedFuture(true);
@@ -177,9 +177,12 @@ final class OtlpExport {
             }
             StoreException failure = results.getFailure(index);
             acceptedCount--;
-            if (!failure.isRetryable()) {
+            if (!failure.isRetryable() || RejectionPolicy.isDeferral(failure)) {
+                // A deferral fails the request only if no slice stores a record, because a retry would duplicate that.
                 rejectedCount++;
-                firstRejection = firstRejection == null ? failure : firstRejection;
+                if (firstRejection == null || (failure.isRetryable() && !firstRejection.isRetryable())) {
+                    firstRejection = failure;
+                }
             } else if (retryableFailure == null || failure.getStatus() >= 500) {
                 retryableFailure = failure;
             }

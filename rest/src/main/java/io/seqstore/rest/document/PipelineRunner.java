@@ -1,10 +1,12 @@
 package io.seqstore.rest.document;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import io.seqstore.common.FaultPoints;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
@@ -20,6 +22,7 @@ import io.seqstore.node.ingest.GeoIpDatabases;
 import io.seqstore.node.ingest.IngestDocument;
 import io.seqstore.node.ingest.LogsPipeline;
 import io.seqstore.node.ingest.Pipeline;
+import io.seqstore.node.ingest.UnavailablePipelineException;
 import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.rest.http.RequestBody;
@@ -44,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * each time slice, so a slow pattern delays no write without a pipeline, and no other request by more than one document.
  *
  * <p>Once an item is refused with a status that clients retry, all later items are refused too, because they could otherwise
- * reach its document first. The exception is an item without an id that waits for an operator. One thread uses it at a time.
+ * reach its document first. An item that waits for an operator blocks only the writes to its document. One thread uses it at a time.
  */
 final class PipelineRunner {
     /** The error type of an item that fits only in a smaller request. */
@@ -81,6 +84,11 @@ final class PipelineRunner {
     private long reservedWorkingBytes;
 
     private @Nullable StoreException earlierSliceRefusal;
+
+    private boolean hasDeferral;
+
+    /** By index name, because the ids of all slices need not fit in memory. */
+    private final Map<String, StoreException> earlierSliceDeferrals = new HashMap<>();
 
     /** By the body of an update whose upsert a pipeline did not pass, the result that it gets if its document is missing. */
     private final IdentityHashMap<byte[], StoreException> upsertResults = new IdentityHashMap<>();
@@ -135,12 +143,22 @@ final class PipelineRunner {
             }
         }
         upsertResults.clear();
+        for (int itemIndex = 0; hasDeferral && itemIndex < items.getItemCount(); itemIndex++) {
+            WriteItems.Item item = items.getItem(itemIndex);
+            StoreException failure = item.failure();
+            if (failure != null
+                    && item.header().item().id() != null
+                    && RejectionPolicy.isDeferral(results.getFailure(itemIndex))) {
+                earlierSliceDeferrals.computeIfAbsent(
+                        item.header().target().getIndexName(), _ -> RejectionPolicy.deferLaterWrite(failure));
+            }
+        }
         request.getBody().releaseMemory(reservedBytes);
         reservedBytes = 0;
         reservedWorkingBytes = 0;
         earlierSliceRefusal = IntStream.range(0, items.getItemCount())
                 .mapToObj(items::getItem)
-                .filter(item -> item.failure() != null && blocksLaterItems(item, item.failure()))
+                .filter(item -> item.failure() != null && blocksLaterItems(item.failure()))
                 .map(WriteItems.Item::failure)
                 .findFirst()
                 .orElse(earlierSliceRefusal);
@@ -153,8 +171,26 @@ final class PipelineRunner {
         }
     }
 
-    private static boolean blocksLaterItems(WriteItems.Item item, StoreException failure) {
-        return failure.isRetryable() && (item.header().item().id() != null || !RejectionPolicy.isDeferral(failure));
+    /** Fails each item that would overtake a deferred write to its document. Requires resolved targets. */
+    void deferLaterWrites(WriteItems items) {
+        Map<WriteItems.DocumentKey, StoreException> deferrals = new HashMap<>();
+        for (int itemIndex = 0; hasDeferral && itemIndex < items.getItemCount(); itemIndex++) {
+            WriteItems.DocumentKey key = items.getDocumentKey(itemIndex);
+            if (key.id() == null) {
+                continue;
+            }
+            StoreException failure = items.getItem(itemIndex).failure();
+            StoreException deferral = deferrals.getOrDefault(key, earlierSliceDeferrals.get(key.indexName()));
+            if (deferral != null) {
+                items.failItem(itemIndex, deferral);
+            } else if (failure != null && RejectionPolicy.isDeferral(failure)) {
+                deferrals.put(key, RejectionPolicy.deferLaterWrite(failure));
+            }
+        }
+    }
+
+    private static boolean blocksLaterItems(StoreException failure) {
+        return failure.isRetryable() && !RejectionPolicy.isDeferral(failure);
     }
 
     /** Throws a status 429 error, or 413 if the item would not fit in a smaller bulk either. */
@@ -251,9 +287,10 @@ final class PipelineRunner {
                 transformItem(itemIndex, item);
             } catch (StoreException cause) {
                 StoreException failure = RejectionPolicy.convertPipelineFailure(cause);
-                if (blocksLaterItems(item, failure)) {
+                if (blocksLaterItems(failure)) {
                     throw failure;
                 }
+                hasDeferral |= RejectionPolicy.isDeferral(failure);
                 items.failItem(itemIndex, reserveFailure(failure));
             }
         }
@@ -280,7 +317,9 @@ final class PipelineRunner {
                 return;
             }
             boolean isUpdate = header.action() == WriteAction.UPDATE;
-            long treeBytes = (isUpdate ? 2L : 1L) * Json.TREE_BYTES_PER_JSON_BYTE * item.sourceLength();
+            // An update can also hold its [doc] as a string.
+            long treeBytes =
+                    (long) (Json.TREE_BYTES_PER_JSON_BYTE + (isUpdate ? Character.BYTES : 0)) * item.sourceLength();
             reserveWorkingMemory(treeBytes);
             if (!(IngestDocument.parseJson(item.source(), item.sourceOffset(), item.sourceLength(), false)
                     instanceof ObjectNode root)) {
@@ -367,7 +406,11 @@ final class PipelineRunner {
                 if (pipeline == null) {
                     throw metadataFailure != null ? metadataFailure : Pipeline.createMissingError(name);
                 }
-                pipeline.processDocument(document);
+                try {
+                    pipeline.processDocument(document);
+                } catch (UnavailablePipelineException failure) {
+                    throw RejectionPolicy.deferProcessorFailure(failure);
+                }
             }
         }
 
@@ -418,7 +461,9 @@ final class PipelineRunner {
                 return null;
             }
             update.remove("doc_as_upsert");
-            update.set("upsert", partialDocument.deepCopy());
+            // The text is far smaller than a copy of the tree.
+            update.putRawValue("doc", new RawValue(new String(encodeOutput(partialDocument), UTF_8)));
+            update.set("upsert", partialDocument);
         }
         return update.get("upsert") instanceof ObjectNode upsert ? upsert : null;
     }

@@ -1,12 +1,18 @@
 package io.seqstore.rest.document;
 
 import io.seqstore.common.StoreException;
+import io.seqstore.common.batch.WriteOutcome;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.controller.state.CapacityLimit;
 import io.seqstore.node.ingest.UnavailablePipelineException;
+import io.seqstore.node.write.BulkResults;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Decides which failures of a write keep a status that shippers discard: those that the item's own content, or the sender's request or
- * privileges, cause. Whatever an operator can cure becomes a 429. Bulks, single writes and OTLP exports all get their statuses from here.
+ * privileges, cause. Whatever an operator can cure becomes a 429, unless its retry would obstruct other lines. Bulks, single writes and OTLP exports all get their statuses from here.
  */
 final class RejectionPolicy {
     private static final String DEFERRAL_TYPE = "cluster_block_exception";
@@ -21,10 +27,13 @@ final class RejectionPolicy {
      * @param createsTarget whether the request creates a missing target, so that a 404 means that it was deleted meanwhile
      */
     static StoreException convertTargetFailure(StoreException failure, boolean createsTarget) {
-        boolean isCausedByCluster = failure.getStatus() == 400
-                ? !failure.getType().equals(INVALID_NAME_TYPE)
-                : failure.getStatus() == 404 && createsTarget;
-        return isCausedByCluster ? new Deferral(failure) : failure;
+        if (failure.getStatus() == 404 && createsTarget) {
+            // The next attempt creates it, without an operator.
+            return new StoreException(429, DEFERRAL_TYPE, failure.getReason());
+        }
+        return failure.getStatus() == 400 && !failure.getType().equals(INVALID_NAME_TYPE)
+                ? new Deferral(failure, false)
+                : failure;
     }
 
     /**
@@ -35,11 +44,57 @@ final class RejectionPolicy {
         IndexMetadata index = target.getIndex();
         return index.name().equals(target.getName().text()) || index.settings().getArchive() != null
                 ? refusal
-                : new Deferral(refusal);
+                : new Deferral(refusal, false);
     }
 
     static StoreException convertPipelineFailure(StoreException failure) {
-        return failure instanceof UnavailablePipelineException ? new Deferral(failure) : failure;
+        return failure instanceof UnavailablePipelineException ? new Deferral(failure, false) : failure;
+    }
+
+    /** Whether a document reaches the processor that threw {@code failure} can depend on its content. */
+    static StoreException deferProcessorFailure(UnavailablePipelineException failure) {
+        return new Deferral(failure, true);
+    }
+
+    /** Returns the failure of an item that must not overtake an earlier write to its document, which has {@code deferral}. */
+    static StoreException deferLaterWrite(StoreException deferral) {
+        return new Deferral(
+                StoreException.ofOverload("not applied, because an earlier item of the bulk must be retried first: "
+                        + deferral.getReason()),
+                ((Deferral) deferral).dependsOnContent);
+    }
+
+    /**
+     * For a client whose other lines wait for, or are resent with, a refused item. A deferral remains only if it concerns every destination that the
+     * sender named, whatever the content. Any other is replaced by its cause. An OTLP exporter shares one queue among all destinations
+     * and drops new records while it retries, so it keeps a deferral only at a limit of the whole cluster.
+     */
+    static void rejectPartialDeferrals(WriteItems items, BulkResults results, ClientType clientType) {
+        int[] deferredIndices = IntStream.range(0, results.hasFailures() ? results.getItemCount() : 0)
+                .filter(index ->
+                        results.getOutcome(index) == WriteOutcome.FAILED && isDeferral(results.getFailure(index)))
+                .toArray();
+        if (deferredIndices.length == 0) {
+            return;
+        }
+        Set<WriteTarget.Name> deferredNames = new HashSet<>();
+        for (int index : deferredIndices) {
+            deferredNames.add(items.getHeader(index).target().getName());
+        }
+        boolean hasOtherDestination = IntStream.range(0, results.getItemCount())
+                .anyMatch(index -> (results.getOutcome(index) != WriteOutcome.FAILED
+                                || results.getFailure(index).isRetryable())
+                        && !deferredNames.contains(
+                                items.getHeader(index).target().getName()));
+        for (int index : deferredIndices) {
+            Deferral deferral = (Deferral) results.getFailure(index);
+            if (hasOtherDestination
+                    || deferral.dependsOnContent
+                    || (clientType == ClientType.OTLP && !CapacityLimit.isExceededIn(deferral.originalFailure))
+                    || items.getHeader(index).target().getName().isChosenByPipeline()) {
+                results.failItems(new int[] {index}, deferral.originalFailure);
+            }
+        }
     }
 
     /** Returns whether an item waits for an operator. Unlike an overload, that says nothing about the other items of its request. */
@@ -48,8 +103,13 @@ final class RejectionPolicy {
     }
 
     private static final class Deferral extends StoreException {
-        Deferral(StoreException cause) {
-            super(429, DEFERRAL_TYPE, cause.getReason());
+        final StoreException originalFailure;
+        final boolean dependsOnContent;
+
+        Deferral(StoreException originalFailure, boolean dependsOnContent) {
+            super(429, DEFERRAL_TYPE, originalFailure.getReason());
+            this.originalFailure = originalFailure;
+            this.dependsOnContent = dependsOnContent;
         }
     }
 }

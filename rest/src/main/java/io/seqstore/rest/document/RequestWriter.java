@@ -74,6 +74,9 @@ final class RequestWriter {
     /** For how long the items that were certainly not applied are resent. Zero for a client that resends them itself. */
     private Duration holdTimeout = Duration.ZERO;
 
+    /** Null if the request is not held. */
+    private @Nullable ClientType heldClientType;
+
     private long holdStartNanos;
 
     /** The part of the reservation that the next bulk replaces with its compressed size. */
@@ -117,6 +120,7 @@ final class RequestWriter {
     void holdRequestFor(ClientType clientType) {
         if (clientType != ClientType.STANDARD && pinnedIndex == null) {
             holdTimeout = clientType.getHoldTimeout(request);
+            heldClientType = clientType;
             holdStartNanos = System.nanoTime();
             request.setInterimStatus(clientType.getInterimStatus());
         }
@@ -234,6 +238,9 @@ final class RequestWriter {
     /** Each round resolves the targets and selects the shards again. The body stays charged to the request's memory budget. */
     private CompletableFuture<BulkResults> resendUnappliedItems(
             WriteItems items, BulkResults results, long delayMillis) {
+        if (heldClientType != null) {
+            RejectionPolicy.rejectPartialDeferrals(items, results, heldClientType);
+        }
         if (holdTimeout.isZero()
                 || request.isDisconnected()
                 || getRemainingHoldTimeout().toMillis() < delayMillis) {
@@ -380,6 +387,9 @@ final class RequestWriter {
     }
 
     private CompletableFuture<BulkResults> executeBulk(WriteItems items, Duration shardTimeout) {
+        if (pipelineRunner != null) {
+            pipelineRunner.deferLaterWrites(items);
+        }
         boolean isHeld = !holdTimeout.isZero();
         RequestTrace trace = request.getTrace();
         long startNanos = trace.getElapsedNanos();

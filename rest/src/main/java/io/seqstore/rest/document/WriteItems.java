@@ -43,7 +43,7 @@ final class WriteItems {
     /** What validation found out about the sources. It is kept only until they are encoded. */
     private @Nullable SplitSources splitSources;
 
-    private record DocumentKey(String indexName, @Nullable String id) {}
+    record DocumentKey(String indexName, @Nullable String id) {}
 
     /**
      * @param isProcessed whether {@code source} is the output of the item's last pipeline, so that a resend must run none
@@ -231,7 +231,7 @@ final class WriteItems {
         return selected;
     }
 
-    private DocumentKey getDocumentKey(int itemIndex) {
+    DocumentKey getDocumentKey(int itemIndex) {
         WriteHeader header = getHeader(itemIndex);
         return new DocumentKey(header.target().getIndexName(), header.item().id());
     }

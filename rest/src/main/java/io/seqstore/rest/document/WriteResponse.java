@@ -65,7 +65,9 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                 }
                 // A 503 wins over a 429, because a 429 promises that nothing was applied.
                 StoreException failure = results.getFailure(i);
-                if (failure.getStatus() >= 500 || (failure.getStatus() == 429 && retryableFailure == null)) {
+                if (failure.getStatus() >= 500
+                        || (failure.getStatus() == 429
+                                && (retryableFailure == null || RejectionPolicy.isDeferral(retryableFailure)))) {
                     retryableFailure = failure;
                 }
             }
@@ -81,7 +83,9 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                     && !(clientType == ClientType.JAVASCRIPT_BULK_HELPER && retryableFailure.getStatus() == 429)) {
                 throw retryableFailure;
             }
-            if (retryableFailure != null && clientType == ClientType.SYSLOG_NG) {
+            if (retryableFailure != null
+                    && clientType == ClientType.SYSLOG_NG
+                    && !RejectionPolicy.isDeferral(retryableFailure)) {
                 // It would take status 200 for the success of every item.
                 throw StoreException.ofUnavailableShard(
                         "only a part of the bulk is stored: " + retryableFailure.getReason());

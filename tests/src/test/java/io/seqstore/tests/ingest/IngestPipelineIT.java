@@ -170,14 +170,74 @@ class IngestPipelineIT {
                 {'index':{'_id':'1','pipeline':'later'}}
                 {}
                 {'delete':{'_id':'1'}}
+                {'index':{'_id':'2'}}
+                {}
+                {'index':{'_index':'not-deferred','_id':'1'}}
+                {}
                 """;
 
         assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
-                .containsExactly("429", "429", "201", "429", "429");
+                .containsExactly("429", "429", "201", "429", "429", "201", "201");
         assertThat(client.post("/deferred/_doc?pipeline=later", "{}").status()).isEqualTo(429);
         putPipeline("later", "{'set':{'field':'a','value':1}}").requireSuccess();
         assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
-                .containsExactly("201", "201", "201", "201", "200");
+                .containsExactly("201", "201", "201", "201", "200", "200", "200");
+    }
+
+    @Test
+    void rejectsOnlyTheLineWhoseFieldNamesAMissingPipeline() {
+        putPipeline("service-cart", "{'set':{'field':'a','value':1}}").requireSuccess();
+        putPipeline("by-service", "{'pipeline':{'name':'service-{{service}}'}}").requireSuccess();
+
+        JsonNode response = sendBulk("/services/_bulk?pipeline=by-service", """
+                {'create':{'_id':'1'}}
+                {'service':'unknown'}
+                {'create':{'_id':'2'}}
+                {'service':'cart'}
+                """);
+
+        assertThat(response.findValuesAsText("status")).containsExactly("400", "201");
+    }
+
+    @Test
+    void holdsNoBulkForADeferralThatConcernsOnlySomeLines() {
+        putPipeline("conditional", "{'pipeline':{'name':'never-stored'}}").requireSuccess();
+        JsonClient heldClient = client.withHeader("User-Agent", "syslog-ng 3.38.1/libcurl 7.88.1");
+        String deferredItem = "{'index':{'_id':'1','pipeline':'never-stored'}}\n{}\n";
+        String laterItems = "{'index':{'_id':'1'}}\n{}\n{'index':{'_index':'held-other'}}\n{}\n";
+
+        JsonNode response = heldClient
+                .post("/held/_bulk", convertQuotes(deferredItem + laterItems))
+                .requireSuccess();
+
+        assertThat(response.findValuesAsText("status")).containsExactly("400", "201", "201");
+        assertThat(heldClient
+                        .post("/held/_bulk?timeout=1s", convertQuotes(deferredItem))
+                        .status())
+                .isEqualTo(429);
+        assertThat(heldClient
+                        .post("/held/_bulk?pipeline=conditional", convertQuotes("{'index':{}}\n{}\n"))
+                        .requireSuccess()
+                        .findValuesAsText("status"))
+                .containsExactly("400");
+    }
+
+    /** 32 times the size exceeds {@code http.max_in_flight_bytes}. */
+    @Test
+    void appliesALargeUpdate() {
+        putPipeline("large-update", "{'set':{'field':'a','value':1}}").requireSuccess();
+        Map<String, String> document = Map.of("text", "\uD83D\uDE00\"" + "a".repeat(1_400_000));
+
+        client.put("/large-update", Map.of("settings", Map.of("default_pipeline", "large-update")))
+                .requireSuccess();
+        client.post("/large-update/_update/1", Map.of("doc", document, "doc_as_upsert", true))
+                .requireSuccess();
+        for (boolean isUpsert : new boolean[] {false, true}) {
+            JsonNode response = client.post(
+                            "/large-update/_update/1", Map.of("doc", document, "doc_as_upsert", isUpsert))
+                    .requireSuccess();
+            assertThat(response.get("result").asText()).isEqualTo("noop");
+        }
     }
 
     @Test

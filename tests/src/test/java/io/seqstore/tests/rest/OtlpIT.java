@@ -184,6 +184,26 @@ class OtlpIT extends SharedCluster {
     }
 
     @Test
+    void rejectsOnlyTheRecordsOfABlockedDataStream() throws Exception {
+        ExportLogsServiceRequest blocked = createRequest("blocked", 1).build();
+        assertThat(postProtobuf(blocked.toByteArray()).statusCode()).isEqualTo(200);
+        first.sendRequest("PUT /logs-blocked.otel-default/_block/write");
+
+        HttpResponse<byte[]> response = postProtobuf(blocked.toBuilder()
+                .mergeFrom(createRequest("healthy", 3).build())
+                .build()
+                .toByteArray());
+
+        assertThat(response.statusCode()).isEqualTo(200);
+        assertThat(ExportLogsServiceResponse.parseFrom(response.body())
+                        .getPartialSuccess()
+                        .getRejectedLogRecords())
+                .isOne();
+        assertThat(first.countDocuments("logs-healthy.otel-default")).isEqualTo(3);
+        checkError(postProtobuf(blocked.toByteArray()), 403, "blocked by");
+    }
+
+    @Test
     void asksForARetryInsteadOfRejectingRecords() throws Exception {
         first.sendRequest("""
                 PUT /_index_template/limited {'index_patterns':['logs-limited.otel-*'],'data_stream':{},

@@ -27,8 +27,9 @@ final class RejectionPolicy {
      * @param createsTarget whether the request creates a missing target, so that a 404 means that it was deleted meanwhile
      */
     static StoreException convertTargetFailure(StoreException failure, boolean createsTarget) {
-        if (failure.getStatus() == 404 && createsTarget) {
-            // The next attempt creates it, without an operator.
+        // The next attempt creates a deleted target. A limit of the cluster soon concerns every destination, so it is
+        // never a line's own error.
+        if ((failure.getStatus() == 404 && createsTarget) || CapacityLimit.isExceededIn(failure)) {
             return new StoreException(429, DEFERRAL_TYPE, failure.getReason());
         }
         return failure.getStatus() == 400 && !failure.getType().equals(INVALID_NAME_TYPE)
@@ -67,7 +68,7 @@ final class RejectionPolicy {
     /**
      * For a client whose other lines wait for, or are resent with, a refused item. A deferral remains only if it concerns every destination that the
      * sender named, whatever the content. Any other is replaced by its cause. An OTLP exporter shares one queue among all destinations
-     * and drops new records while it retries, so it keeps a deferral only at a limit of the whole cluster.
+     * and drops new records while it retries, so it keeps no deferral.
      */
     static void rejectPartialDeferrals(WriteItems items, BulkResults results, ClientType clientType) {
         int[] deferredIndices = IntStream.range(0, results.hasFailures() ? results.getItemCount() : 0)
@@ -90,7 +91,7 @@ final class RejectionPolicy {
             Deferral deferral = (Deferral) results.getFailure(index);
             if (hasOtherDestination
                     || deferral.dependsOnContent
-                    || (clientType == ClientType.OTLP && !CapacityLimit.isExceededIn(deferral.originalFailure))
+                    || clientType == ClientType.OTLP
                     || items.getHeader(index).target().getName().isChosenByPipeline()) {
                 results.failItems(new int[] {index}, deferral.originalFailure);
             }

@@ -50,6 +50,16 @@ class CapacityLimitIT {
         CompletableFuture<JsonResponse> heldBulk = CompletableFuture.supplyAsync(() -> node.client()
                 .withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp")
                 .post("/daily/_bulk", "{\"index\":{}}\n{}\n"));
+        // The other destination gives no reason to discard this line.
+        JsonResponse mixedBulk = node.client()
+                .withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp")
+                .post("/_bulk?timeout=1s", """
+                        {"index":{"_index":"daily"}}
+                        {}
+                        {"index":{"_index":"filler-1"}}
+                        {}
+                        """);
+        assertThat(mixedBulk.getJson().findValuesAsText("status")).isNotEmpty().isSubsetOf("429", "503");
         assertThatThrownBy(() -> heldBulk.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
         node.sendRequest("DELETE /filler-1,filler-2");
         node.sendRequest("DELETE /_cluster/drain/node-1");

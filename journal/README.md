@@ -5,21 +5,21 @@ test or review that found it. Entries describe the code of their time, and curre
 
 | Component | Design decisions | Bugs |
 |---|---|---|
-| Replication and recovery | [15](#replication-and-recovery) | [54](#bugs-replication-and-recovery) |
-| Failure detection and overload | [12](#failure-detection-and-overload) | [13](#bugs-failure-detection-and-overload) |
-| Storage and the column format | [23](#storage-and-the-column-format) | [30](#bugs-storage-and-the-column-format) |
-| HTTP, transport and the write path | [23](#http-transport-and-the-write-path) | [47](#bugs-http-transport-and-the-write-path) |
-| Search index and mappings | [33](#search-index-and-mappings) | [52](#bugs-search-index-and-mappings) |
-| Queries and aggregations | [28](#queries-and-aggregations) | [45](#bugs-queries-and-aggregations) |
+| Replication and recovery | [15](#replication-and-recovery) | [61](#bugs-replication-and-recovery) |
+| Failure detection and overload | [12](#failure-detection-and-overload) | [17](#bugs-failure-detection-and-overload) |
+| Storage and the column format | [23](#storage-and-the-column-format) | [41](#bugs-storage-and-the-column-format) |
+| HTTP, transport and the write path | [23](#http-transport-and-the-write-path) | [62](#bugs-http-transport-and-the-write-path) |
+| Search index and mappings | [33](#search-index-and-mappings) | [65](#bugs-search-index-and-mappings) |
+| Queries and aggregations | [28](#queries-and-aggregations) | [52](#bugs-queries-and-aggregations) |
 | Controllers | [14](#controllers) | [29](#bugs-controllers) |
 | Allocation and restarts | [11](#allocation-and-restarts) | [24](#bugs-allocation-and-restarts) |
-| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [26](#bugs-catalog-lifecycle-and-tenants) |
-| Snapshots and archives | [4](#snapshots-and-archives) | [45](#bugs-snapshots-and-archives) |
-| Upgrades | [4](#upgrades) | [20](#bugs-upgrades) |
-| Security | [2](#security) | [16](#bugs-security) |
-| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [51](#bugs-commands-clients-and-monitoring) |
-| Benchmarks and scale runs | [14](#benchmarks-and-scale-runs) |  |
-| Tests, reviews and code structure | [28](#tests-reviews-and-code-structure) | [4](#bugs-tests-reviews-and-code-structure) |
+| Catalog, lifecycle and tenants | [13](#catalog-lifecycle-and-tenants) | [39](#bugs-catalog-lifecycle-and-tenants) |
+| Snapshots and archives | [4](#snapshots-and-archives) | [58](#bugs-snapshots-and-archives) |
+| Upgrades | [5](#upgrades) | [22](#bugs-upgrades) |
+| Security | [2](#security) | [21](#bugs-security) |
+| Commands, clients and monitoring | [3](#commands-clients-and-monitoring) | [55](#bugs-commands-clients-and-monitoring) |
+| Benchmarks and scale runs | [15](#benchmarks-and-scale-runs) |  |
+| Tests, reviews and code structure | [31](#tests-reviews-and-code-structure) | [5](#bugs-tests-reviews-and-code-structure) |
 
 ## Design decisions
 
@@ -257,6 +257,7 @@ test or review that found it. Entries describe the code of their time, and curre
 | [380 Migrating a log of commands](380-migration-of-the-command-log.md) | Each entry of 0.1.0's log is converted to records at the same index and term, by a frozen copy of its state machine. |
 | [573 Upgrades in the simulator, a strict rolling upgrade, and the cost of the new controller](573-upgrades-in-the-simulator.md) | Only in commit 3c681986. The simulated upgrades are not ported yet. |
 | [600 Dropping feature level 1](600-dropping-feature-level-1.md) | Six faults close by deletion, and older data opens after a stop of the whole cluster. |
+| [900 Running beside release 0.4.0](900-level-3-is-frozen.md) | Search format 12 is reverted, and three messages wait for level 4. |
 
 ### Security
 
@@ -326,6 +327,8 @@ test or review that found it. Entries describe the code of their time, and curre
 | [870 The time of the test suite](870-test-time.md) | The longest classes start first, and a profile without the longest randomized tests runs in under 7 minutes on two cores. |
 | [885 A million seeds for 0.4.0](885-simulator-run-of-0-4-0.md) | Five seeds failed: a forced promotion of a copy that turns out corrupt, and four through defects of the simulator. |
 | [888 Independent check of the promises of 0.4.0](888-check-of-promises-in-0-4-0.md) | Recorded faults and an upgrade showed no loss or wrong answer. An abandoned upload can leave blobs in a bucket. |
+| [901 Tests that asserted how much happened in a time](901-tests-that-counted-on-time.md) | Fault points, or more rounds of the workload, replace the races. |
+| [902 Checks of the first fixes of 0.5.0](902-checks-of-the-first-fixes.md) | Independent tests found regressions in most groups of fixes; what is unverified. |
 
 ## Bugs
 
@@ -385,6 +388,13 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A copy that is out of sync at the flood stage never releases its history](storage-2-flood-stage-keeps-history.md)
 - [A copy with a file that cannot be opened was never rebuilt](storage-4-unopenable-file-blocks-rebuild.md)
 - [A copy at the flood stage released history that another still needed](storage-5-flood-stage-releases-early.md)
+- [`promote-stale` opened a recreated copy empty](links-1-stale-promotion-opens-recreated-copy.md)
+- [An empty promotion left the shard red during an upgrade](links-2-empty-promotion-fails-in-mixed-cluster.md)
+- [After a failover and a rollover, a stored bulk got 503](resend-1-rollover-hides-a-stored-result.md)
+- [A force-promoted shard was never archived](segments-7-stale-history-id.md)
+- [A point in time returned documents of another history](segments-8-point-in-time-reads-other-history.md)
+- [Advice after lost metadata overwrote the newest copy](upgrade-1-promotion-overwrites-newer-copy.md)
+- [A forced promotion opened its shard empty](upgrade-8-forced-promotion-opens-empty-shard.md)
 
 ### Bugs: failure detection and overload
 
@@ -401,6 +411,10 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A primary resigned to a silent replica and stopped being a candidate](replication-4-resignation-to-silent-replica.md)
 - [Jitter around 175 ms on every link removes healthy replicas](resign-2-jitter-removes-replicas.md)
 - [A saturated network stops all writes](stress-1-saturated-network.md)
+- [A primary that no node could connect to kept its role](failover-1-unreachable-primary-stays-green.md)
+- [A restart left shards red on a node that could not connect to its peers](failover-2-primary-on-a-node-without-egress.md)
+- [Metadata changes failed across a link that writes bypassed](failover-4-metadata-changes-skip-the-relay.md)
+- [A link that dropped only large packets blocked writes](suspects-20-link-drops-large-packets.md)
 
 ### Bugs: storage and the column format
 
@@ -434,6 +448,17 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A force merge reported success on a copy that could lack the delete](storage-7-force-merge-without-barrier.md)
 - [Snapshots after an erasure still held the source](tools-1-erased-source-in-later-snapshots.md)
 - [The erase procedure passed, or never ended, beside an absent node](tools-7-erasure-beside-absent-node.md)
+- [`_forcemerge` ends the node with `OutOfMemoryError`](columns-1-force-merge-exhausts-heap.md)
+- [Sealing lists of numbers exhausts the minimum heap](columns-2-sealing-lists-of-numbers.md)
+- [A salvage exports damaged sources as intact](columns-3-salvage-exports-damaged-sources.md)
+- [A salvage exports wrong ids and reports a repair](columns-4-salvage-exports-wrong-ids.md)
+- [A salvage cannot rebuild a sealed batch of rows](columns-5-salvage-loses-ids-of-sealed-rows.md)
+- [An erased id stays on disk](columns-7-force-merge-keeps-erased-id.md)
+- [Merges that waited for disk space never resumed](disk-1-deferred-merges-never-resume.md)
+- [One node near its flood stage failed sorts for the whole cluster](disk-2-searches-refused-with-free-space.md)
+- [A forced merge left a node at the flood stage](disk-3-forcemerge-leaves-node-at-flood-stage.md)
+- [Ingest filled the disks past the flood stage, and then no index could be deleted](limits-3-full-disks-prevent-deletion.md)
+- [One flipped bit lost all ids of a batch that had an id with U+FFFD](resend-2-repair-beside-a-replacement-character.md)
 
 ### Bugs: HTTP, transport and the write path
 
@@ -484,6 +509,21 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Concurrent bulks all get 429 on an idle node](stress-13-bulks-starve-each-other.md)
 - [Pattern matching occupied shared threads after its client had left](tenant-6-pattern-matching-occupies-threads.md)
 - [Three unlisted bounds refused ordinary requests](tenant-8-unlisted-bounds.md)
+- [A write at the switch to the archive waited 30 s and got 503](archive-11-write-at-the-archive-switch.md)
+- [A resend to an archived index duplicated every line](archive-3-resend-to-an-archive.md)
+- [A valid bulk got 500 if its body ended a pooled buffer](columns-6-bulk-at-the-end-of-a-buffer.md)
+- [One blocked data stream lost and duplicated the OTLP records of healthy ones](lines-1-blocked-stream-loses-other-records.md)
+- [One line that named a missing pipeline stopped the lines behind it](lines-2-missing-pipeline-stops-other-lines.md)
+- [A large update got 413 in an index with a pipeline](lines-3-large-update-gets-413.md)
+- [A missing pipeline gave a status that shippers discard](open-7-statuses-that-shippers-discard.md)
+- [A held bulk hung once its backing index was archived](record-1-write-pending-at-the-archive-switch.md)
+- [The documented function stored lines of a small bulk twice](record-2-mixed-response-of-a-first-attempt.md)
+- [One message with NUL characters failed its whole bulk](shippers-1-nul-characters-fail-a-bulk.md)
+- [A paused node rejected valid lines with 400](shippers-2-pause-rejects-valid-lines.md)
+- [A sliced resend stored lines twice](suspects-10-sliced-resend.md)
+- [A pipeline's result for an upsert changed the update of an existing document](suspects-14-pipeline-changes-an-update.md)
+- [One OTLP record made the exporter discard all others](suspects-7-one-otlp-record-discards-an-export.md)
+- [The documented function stored a bulk twice through an alias](suspects-9-resend-through-a-moved-alias.md)
 
 ### Bugs: search index and mappings
 
@@ -539,6 +579,19 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Numeric strings in the text variant of a typed path matched wrongly](variant-2-numeric-strings-in-variants.md)
 - [Past the field limit, a date in a template's format matched 1970 on all fields](version-4-template-format-on-all-fields.md)
 - [A telephone number was detected as a date](version-6-telephone-number-as-date.md)
+- [One small document crashed every node with a copy](access-1-token-length-crashes-every-copy.md)
+- [A pattern of 27 characters crashed a node](access-2-nested-repetition-exhausts-heap.md)
+- [A few searches for different words exhausted the heap](limits-1-postings-of-tails.md)
+- [Searching an index of large documents exhausted the heap](limits-4-large-documents-in-tails.md)
+- [Fewer than 5,000 active shards used up the memory mappings](limits-5-segments-exhaust-mappings.md)
+- [One mixed array failed searches and merges](queries-3-several-scalars-at-a-hashed-path.md)
+- [A map attribute made dotted numbers keywords](reports-1-map-attribute-makes-numbers-keywords.md)
+- [ES|QL did not know the short name of a map's key](reports-7-esql-omits-short-name-of-map-key.md)
+- [A rebuilt index counted deleted documents](segments-2-rebuild-from-parts-of-uncompacted-replicas.md)
+- [One aggregation filled the disk, and writes stayed refused](segments-3-restored-terms-fill-the-disk.md)
+- [A resource's map hid a record attribute from its short name](suspects-11-resource-map-hides-record-attribute.md)
+- [Writing texts of distinct tokens exhausted the heap](views-1-memory-of-writing-a-text.md)
+- [An ignored string matches in a segment of 0.4.0 (open)](views-2-ignored-string-in-an-old-segment.md)
 
 ### Bugs: queries and aggregations
 
@@ -587,6 +640,13 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Counts through filtered aliases crashed a node](tenant-5-alias-filters-not-charged.md)
 - [A query string for `<nil>` matched and deleted every document](variant-1-word-in-angle-brackets.md)
 - [A range on all fields of a wide index got 429](variant-3-range-on-wide-shards.md)
+- [`REPLACE` or `GROK` with many groups crashed a node](access-3-regex-groups-exhaust-heap.md)
+- [A short page of a tail had `has_more`](core-4-short-tail-page-has-more.md)
+- [One `DISSECT` request ended a node](piped-1-dissect-separator-exhausts-heap.md)
+- [A result was cut at 10,000 rows without a warning](piped-4-result-cut-without-warning.md)
+- [A scroll omitted hits after a compaction](queries-1-scores-changed-within-a-view.md)
+- [A scroll and a point in time repeated hits after a compaction](queries-2-completions-changed-within-a-view.md)
+- [A leading wildcard used the trigrams of another field](senders-1-trigrams-of-another-field.md)
 
 ### Bugs: controllers
 
@@ -675,6 +735,19 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A create through a moved alias got 409 from the former index](simulator-950744925-conflict-through-a-moved-alias.md)
 - [One killed node blocked all catalog changes for minutes](tenant-1-waiters-of-a-killed-node.md)
 - [A policy rolled over an index that it did not manage](tenant-7-rollover-under-outdated-policy.md)
+- [A policy that keeps its archives deleted an index that it never archived](archive-1-policy-deletes-unarchived-index.md)
+- [`wait_for_snapshot` deleted an index whose latest writes were in no snapshot](archive-2-snapshot-lacks-last-writes.md)
+- [An index that was added to a data stream and removed again was deleted by the stream's policy](deletion-2-removed-index-keeps-inherited-policy.md)
+- [A restore selected an index by a data stream to which it did not belong](streams-11-restore-selects-by-former-stream.md)
+- [An added backing index never expired in a stream with a policy](streams-12-added-index-never-expires.md)
+- [Lines for a data stream got 201 in an index that was removed from it](streams-2-write-to-removed-backing-index.md)
+- [Pausing a retention deleted the earlier indices of its stream](streams-3-paused-retention-revives-policy.md)
+- [A template for plain indices took over existing data streams](streams-4-plain-template-takes-over-stream.md)
+- [A line during a large restore replaced the retention of its stream](streams-5-write-during-restore-replaces-retention.md)
+- [A cut-off node wrote to a backing index that was then deleted](suspects-1-stale-node-writes-to-expiring-index.md)
+- [`"lifecycle": null` kept the retention of a component template](suspects-2-null-lifecycle-ignored.md)
+- [The retention of a stream deleted an archive that its policy was to keep](suspects-3-retention-deletes-kept-archive.md)
+- [One clock that was ahead made `wait_for_snapshot` delete writes that were in no snapshot](tooling-2-snapshot-clock-permits-deletion.md)
 
 ### Bugs: snapshots and archives
 
@@ -723,6 +796,19 @@ test or review that found it. Entries describe the code of their time, and curre
 - [A restore of many indices exhausted the heap](tools-8-restore-progress-memory.md)
 - [A refused restore left blocked indices in a live alias](tools-10-refused-restore-leaves-indices.md)
 - [An index that was restored at feature level 1 changed its answers in its next copy](version-1-copy-of-a-restored-index.md)
+- [An abandoned upload left its blobs in the bucket](archive-10-abandoned-blobs.md)
+- [A deleted mount kept its archive from expiring](archive-12-deleted-mount-keeps-pin.md)
+- [A retryable 409 failed a snapshot](archive-13-conditional-conflict.md)
+- [An index was released to an archive that the moved repository lacked](archive-4-move-lacks-archive.md)
+- [A paused deletion removed a later snapshot of the same name](archive-5-paused-deletion.md)
+- [One truncated listing deleted an archive that had to stay](archive-6-truncated-listing.md)
+- [An archive had state SUCCESS and no blobs](archive-7-success-without-blobs.md)
+- [A mount never resumed after an outage of the store](archive-8-mount-does-not-resume.md)
+- [An archive held deleted documents](open-43-deleted-documents-in-archive.md)
+- [After one 403, a mount had no pin](suspects-4-mount-without-pin.md)
+- [One false 404 made the deletion of an index delete its archive](suspects-5-false-not-found.md)
+- [Another cluster deleted a snapshot between two attempts of its restore](suspects-6-deletion-between-restore-attempts.md)
+- [A retention deleted the newest snapshot of its policy](tooling-5-retention-deletes-newest-snapshot.md)
 
 ### Bugs: upgrades
 
@@ -746,6 +832,8 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Two releases converted one log of 0.1.0 differently](tools-6-two-conversions.md)
 - [A date format that 0.2.0 cannot parse was stored before the finalization](tools-9-date-format-before-finalization.md)
 - [A rollback to 0.2.0 reported every search index as corrupt](upgrade-search-format.md)
+- [A listing by 0.4.0 turned a completed archive into `FAILED`](deletion-1-old-listing-fails-an-archive.md)
+- [The finalization removed replicas by an action that 0.1.0 stored without effect](upgrade-6-stored-allocation-drops-replicas.md)
 
 ### Bugs: security
 
@@ -765,6 +853,11 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Updates of roles bypassed the metadata limit](tenant-2-role-updates-bypass-metadata-limit.md)
 - [Connections without a certificate crashed a secured node](tenant-3-connections-without-handshake.md)
 - [A cut-off node answered 401 to a valid key](tools-5-cut-off-node-refuses-valid-key.md)
+- [`GET _tasks/ID` showed document ids and query values without `read`](access-12-task-result-shows-ids.md)
+- [An `_async_search` result outlived the privilege to read it](access-17-async-result-outlives-privilege.md)
+- [A key with `role_descriptors` as an array had all privileges of its owner](access-8-descriptors-of-another-type.md)
+- [A deleted API key kept deleting documents](access-9-revoked-key-keeps-deleting.md)
+- [A waiting health request got its result after its key was deleted](resend-3-waiting-health-outlives-its-key.md)
 
 ### Bugs: commands, clients and monitoring
 
@@ -819,6 +912,10 @@ test or review that found it. Entries describe the code of their time, and curre
 - [After `dynamic` was turned off and on again, a migrated copy omitted values](version-2-dynamic-turned-off-and-on.md)
 - [Under a template with the latest mapping, a migrated copy omitted variants](version-3-migration-under-a-template.md)
 - [A migrated data stream omitted values past the field limit](version-5-migration-past-the-field-limit.md)
+- [A migrated backing index became read-only before it was copied](shippers-13-migration-copy-becomes-read-only.md)
+- [The migration script ran the default pipeline again](shippers-3-migration-runs-pipelines.md)
+- [`seqstore ingest` reported refused lines as stored](shippers-6-conflict-counted-as-stored.md)
+- [`seqstore ingest` stored lines twice if a pipeline set `_routing` or `_id`](suspects-8-ingest-with-pipeline-keys.md)
 
 ### Bugs: tests, reviews and code structure
 
@@ -826,3 +923,4 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Faults during a delegated build were checked only by reading](known-43-faults-during-delegation.md)
 - [A simulated alias move lowered the alias epoch](replica-4-simulated-move-lowers-epoch.md)
 - [A check refused an operator's removal of a former primary](simulator-4-removal-in-one-entry.md)
+- [A test of frozen tails counted on a race](open-56-frozen-tail-test.md)

@@ -12,6 +12,5 @@ or if a processor failed or chose the index. A target that was deleted during it
 A bulk whose every destination waits still gets 429, because the node cannot tell whether its sender has others. That sender's later lines wait too.
 
 **Rejected option.** A 429 for an OTLP export with only blocked records. The exporter has one queue for all data streams, so a burst of blocked records would still overflow it.
-Only a limit of the cluster keeps that 429, as in 0.4.0.
 
 **Test.** `OtlpIT.rejectsOnlyTheRecordsOfABlockedDataStream` and `IngestPipelineIT.holdsNoBulkForADeferralThatConcernsOnlySomeLines`.

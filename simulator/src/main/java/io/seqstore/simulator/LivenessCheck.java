@@ -165,6 +165,10 @@ final class LivenessCheck {
     /** The new history is compared with no earlier write, so the copy is checked first. */
     private void acceptUnprovenCopy(ShardMetadata shard, String nodeName) {
         cluster.getChecker().checkHoldsAcknowledged(shard.shardId(), nodeName);
+        // This operator never starts the shard empty, so a copy that stays unreadable fails the liveness check.
+        if (!cluster.inspectCopies(shard.shardId()).hasReadableCopy(nodeName)) {
+            return;
+        }
         cluster.forcePromotion(shard.shardId(), nodeName)
                 .ifPresent(_ -> cluster.getCoverage().countState(Coverage.State.UNPROVEN_COPY_ACCEPTED));
     }

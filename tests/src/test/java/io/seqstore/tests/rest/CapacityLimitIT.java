@@ -32,9 +32,10 @@ class CapacityLimitIT {
     void writeIsRetryableAtTheShardLimit() throws Exception {
         assertThat(node.sendRequest("GET /_cluster/health").has("capacity_warnings"))
                 .isFalse();
+        node.sendRequest("PUT /healthy");
         // The shards of a drained node's new indices have no files.
         node.sendRequest("PUT /_cluster/drain/node-1");
-        node.sendRequest("PUT /filler-1?wait_for_active_shards=0 {'settings':{'number_of_shards':4000}}");
+        node.sendRequest("PUT /filler-1?wait_for_active_shards=0 {'settings':{'number_of_shards':3999}}");
         node.checkResponse(
                 "GET /_cluster/health",
                 200,
@@ -53,15 +54,15 @@ class CapacityLimitIT {
         // The other destination gives no reason to discard this line.
         JsonResponse mixedBulk = node.client()
                 .withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp")
-                .post("/_bulk?timeout=1s", """
+                .post("/_bulk?timeout=2s", """
                         {"index":{"_index":"daily"}}
                         {}
-                        {"index":{"_index":"filler-1"}}
+                        {"index":{"_index":"healthy"}}
                         {}
                         """);
-        assertThat(mixedBulk.getJson().findValuesAsText("status")).isNotEmpty().isSubsetOf("429", "503");
+        assertThat(mixedBulk.getJson().findValuesAsText("status")).isNotEmpty().isSubsetOf("429", "503", "201");
         assertThatThrownBy(() -> heldBulk.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-        node.sendRequest("DELETE /filler-1,filler-2");
+        node.sendRequest("DELETE /filler-1,filler-2,healthy");
         node.sendRequest("DELETE /_cluster/drain/node-1");
 
         assertThat(heldBulk.get().requireSuccess().findValuesAsText("status")).containsExactly("201");

@@ -1,0 +1,1 @@
+# Checks of the first fixes of 0.5.0

@@ -87,6 +87,8 @@ final class PipelineRunner {
 
     private boolean hasDeferral;
 
+    private @Nullable StoreException earlierSliceDeferral;
+
     /** By index name, because the ids of all slices need not fit in memory. */
     private final Map<String, StoreException> earlierSliceDeferrals = new HashMap<>();
 
@@ -146,11 +148,14 @@ final class PipelineRunner {
         for (int itemIndex = 0; hasDeferral && itemIndex < items.getItemCount(); itemIndex++) {
             WriteItems.Item item = items.getItem(itemIndex);
             StoreException failure = item.failure();
-            if (failure != null
-                    && item.header().item().id() != null
-                    && RejectionPolicy.isDeferral(results.getFailure(itemIndex))) {
-                earlierSliceDeferrals.computeIfAbsent(
-                        item.header().target().getIndexName(), _ -> RejectionPolicy.deferLaterWrite(failure));
+            if (failure != null && RejectionPolicy.isDeferral(results.getFailure(itemIndex))) {
+                if (earlierSliceDeferral == null && RejectionPolicy.isDeferral(failure)) {
+                    earlierSliceDeferral = RejectionPolicy.deferLaterWrite(failure);
+                }
+                if (item.header().item().id() != null) {
+                    earlierSliceDeferrals.computeIfAbsent(
+                            item.header().target().getIndexName(), _ -> RejectionPolicy.deferLaterWrite(failure));
+                }
             }
         }
         request.getBody().releaseMemory(reservedBytes);
@@ -236,6 +241,9 @@ final class PipelineRunner {
         /** The first document is processed even after the deadline, so that each retry makes progress. */
         private boolean hasStartedDocument;
 
+        /** For the items after a deferred one, whose own final index and id are unknown. */
+        private @Nullable StoreException changedKeyDeferral = earlierSliceDeferral;
+
         Pass(WriteItems items, Duration timeout) {
             this.items = items;
             deadlineNanos = System.nanoTime() + timeout.toNanos();
@@ -289,6 +297,9 @@ final class PipelineRunner {
                 StoreException failure = RejectionPolicy.convertPipelineFailure(cause);
                 if (blocksLaterItems(failure)) {
                     throw failure;
+                }
+                if (changedKeyDeferral == null && RejectionPolicy.isDeferral(failure)) {
+                    changedKeyDeferral = RejectionPolicy.deferLaterWrite(failure);
                 }
                 hasDeferral |= RejectionPolicy.isDeferral(failure);
                 items.failItem(itemIndex, reserveFailure(failure));
@@ -353,6 +364,12 @@ final class PipelineRunner {
             String indexName = hasFailed ? targetName : requireNonNullElse(document.findMetadataText("_index"), "");
             boolean isRedirected = !indexName.equals(targetName);
             WriteHeader changed = hasFailed ? header : applyKeys(header, document);
+            String id = changed.item().id();
+            if (changedKeyDeferral != null
+                    && id != null
+                    && (isRedirected || !id.equals(header.item().id()))) {
+                throw changedKeyDeferral;
+            }
             byte[] output = encodeOutput(root);
             // The output of a first pipeline is replaced by that of the final one.
             int replacedBytes = header.target().getName().isChosenByPipeline() ? item.sourceLength() : 0;

@@ -184,6 +184,24 @@ class IngestPipelineIT {
                 .containsExactly("201", "201", "201", "201", "200", "200", "200");
     }
 
+    @ParameterizedTest
+    @CsvSource({"_index,redirected,',\"_id\":\"1\"'", "_id,derived,''"})
+    void defersALaterWriteWhoseKeyAPipelineChanges(String field, String value, String idMember) {
+        putPipeline(
+                        value,
+                        "{'pipeline':{'name':'absent','if':'ctx.version == 1'}},{'set':{'field':'%s','value':'%s'}}"
+                                .formatted(field, value))
+                .requireSuccess();
+        String action = "{'index':{'_index':'overtaken'" + idMember + "}}\n";
+
+        JsonNode response = sendBulk(
+                "/_bulk?pipeline=" + value,
+                action + "{'version':1}\n" + action
+                        + "{'version':2}\n{'index':{'_index':'overtaken','pipeline':'_none'}}\n{}\n");
+
+        assertThat(response.findValuesAsText("status")).containsExactly("429", "429", "201");
+    }
+
     @Test
     void rejectsOnlyTheLineWhoseFieldNamesAMissingPipeline() {
         putPipeline("service-cart", "{'set':{'field':'a','value':1}}").requireSuccess();

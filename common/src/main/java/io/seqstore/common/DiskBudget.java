@@ -45,15 +45,17 @@ public final class DiskBudget {
     private boolean atFloodStage;
     private boolean hysteresisActive;
 
-    public DiskBudget(UsableSpace usableSpace, LongSupplier unwrittenBytes, long floodStageBytes) {
+    public DiskBudget(UsableSpace usableSpace, LongSupplier unwrittenBytes, long floodStageBytes, long totalBytes) {
         this.usableSpace = usableSpace;
         this.unwrittenBytes = unwrittenBytes;
         this.floodStageBytes = floodStageBytes;
-        resumptionBytes = floodStageBytes + Math.min(floodStageBytes / 2, MAX_HYSTERESIS_BYTES);
+        // The level must be reachable even if the flood stage takes most of the disk.
+        long maxHysteresisBytes = Math.clamp((totalBytes - floodStageBytes) / 10, 0, MAX_HYSTERESIS_BYTES);
+        resumptionBytes = floodStageBytes + Math.min(floodStageBytes / 2, maxHysteresisBytes);
     }
 
     public static DiskBudget createUnlimited() {
-        return new DiskBudget(() -> Long.MAX_VALUE, () -> 0, 0);
+        return new DiskBudget(() -> Long.MAX_VALUE, () -> 0, 0, Long.MAX_VALUE);
     }
 
     /** Updates {@link #isAtFloodStage} and the space for merges, and returns the free bytes. Call it periodically. */

@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class DiskBudgetTest {
     private long usableBytes;
     private long unwrittenBytes;
-    private final DiskBudget budget = new DiskBudget(() -> usableBytes, () -> unwrittenBytes, 1000);
+    private final DiskBudget budget = new DiskBudget(() -> usableBytes, () -> unwrittenBytes, 1000, 100_000);
 
     @Test
     void floodStageEndsOnlyAtHalfAsMuchAgain() throws IOException {
@@ -20,6 +20,18 @@ class DiskBudgetTest {
         assertThat(sampleFloodStage(1499)).isTrue();
         assertThat(sampleFloodStage(1500)).isFalse();
         assertThat(sampleFloodStage(1000)).isFalse();
+    }
+
+    @Test
+    void floodStageOfMostOfTheDiskEndsBeforeTheDiskIsEmpty() throws IOException {
+        DiskBudget small = new DiskBudget(() -> usableBytes, () -> 0, 900, 1200);
+        usableBytes = 899;
+        small.sampleFreeBytes();
+        assertThat(small.isAtFloodStage()).isTrue();
+
+        usableBytes = 930;
+        small.sampleFreeBytes();
+        assertThat(small.isAtFloodStage()).isFalse();
     }
 
     @Test

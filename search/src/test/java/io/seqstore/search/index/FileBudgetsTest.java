@@ -33,7 +33,7 @@ class FileBudgetsTest {
 
     private long capacityBytes = 1L << 40;
     private final DiskBudget diskBudget =
-            new DiskBudget(() -> capacityBytes - countBytes(""), () -> 0, FLOOD_STAGE_BYTES);
+            new DiskBudget(() -> capacityBytes - countBytes(""), () -> 0, FLOOD_STAGE_BYTES, Long.MAX_VALUE);
     private final MappingBudget mappingBudget = new MappingBudget(MAPPING_LIMIT);
     private final Random random = new Random(1);
     private final List<ShardIndex> indices = new ArrayList<>();

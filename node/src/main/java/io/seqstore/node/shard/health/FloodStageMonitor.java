@@ -39,7 +39,8 @@ public final class FloodStageMonitor {
                 : computeDefaultFreeBytes(
                         fileStore.getTotalSpace(), StorageConfig.from(settings).walBytes());
         storage.setFloodStageFreeBytes(minFreeBytes);
-        budget = new DiskBudget(fileStore::getUsableSpace, storage::getUnwrittenBytes, minFreeBytes);
+        budget = new DiskBudget(
+                fileStore::getUsableSpace, storage::getUnwrittenBytes, minFreeBytes, fileStore.getTotalSpace());
     }
 
     /** On a small disk, 3% is less than the writes that arrive before every primary knows of the flood stage. */

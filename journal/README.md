@@ -7,8 +7,8 @@ test or review that found it. Entries describe the code of their time, and curre
 |---|---|---|
 | Replication and recovery | [15](#replication-and-recovery) | [61](#bugs-replication-and-recovery) |
 | Failure detection and overload | [12](#failure-detection-and-overload) | [17](#bugs-failure-detection-and-overload) |
-| Storage and the column format | [23](#storage-and-the-column-format) | [41](#bugs-storage-and-the-column-format) |
-| HTTP, transport and the write path | [23](#http-transport-and-the-write-path) | [62](#bugs-http-transport-and-the-write-path) |
+| Storage and the column format | [23](#storage-and-the-column-format) | [42](#bugs-storage-and-the-column-format) |
+| HTTP, transport and the write path | [23](#http-transport-and-the-write-path) | [63](#bugs-http-transport-and-the-write-path) |
 | Search index and mappings | [33](#search-index-and-mappings) | [65](#bugs-search-index-and-mappings) |
 | Queries and aggregations | [28](#queries-and-aggregations) | [52](#bugs-queries-and-aggregations) |
 | Controllers | [14](#controllers) | [29](#bugs-controllers) |
@@ -457,6 +457,7 @@ test or review that found it. Entries describe the code of their time, and curre
 - [Merges that waited for disk space never resumed](disk-1-deferred-merges-never-resume.md)
 - [One node near its flood stage failed sorts for the whole cluster](disk-2-searches-refused-with-free-space.md)
 - [A forced merge left a node at the flood stage](disk-3-forcemerge-leaves-node-at-flood-stage.md)
+- [A flood stage of most of the disk never ended](disk-4-flood-stage-never-ends.md)
 - [Ingest filled the disks past the flood stage, and then no index could be deleted](limits-3-full-disks-prevent-deletion.md)
 - [One flipped bit lost all ids of a batch that had an id with U+FFFD](resend-2-repair-beside-a-replacement-character.md)
 
@@ -515,6 +516,7 @@ test or review that found it. Entries describe the code of their time, and curre
 - [One blocked data stream lost and duplicated the OTLP records of healthy ones](lines-1-blocked-stream-loses-other-records.md)
 - [One line that named a missing pipeline stopped the lines behind it](lines-2-missing-pipeline-stops-other-lines.md)
 - [A large update got 413 in an index with a pipeline](lines-3-large-update-gets-413.md)
+- [A retry overwrote a later write whose key a pipeline had changed](last-1-later-write-overtakes-deferred-write.md)
 - [A missing pipeline gave a status that shippers discard](open-7-statuses-that-shippers-discard.md)
 - [A held bulk hung once its backing index was archived](record-1-write-pending-at-the-archive-switch.md)
 - [The documented function stored lines of a small bulk twice](record-2-mixed-response-of-a-first-attempt.md)

@@ -16,12 +16,23 @@ Most groups had a regression, and so did the fixes of those regressions (last-1)
 ## Scripts of earlier bugs
 
 - The 70 scripts of the bugs fixed here passed at ffc7d24f. Six more, on data streams, expect feature level 3, and passed once changed to 4. The script of suspects-5 no longer injects its fault.
-- Of the 156 scripts of bugs fixed in earlier releases, 153 passed at 334917d2. One showed disk-4. One ended in a race of its own. One forces a promotion that [upgrade-1](upgrade-1-promotion-overwrites-newer-copy.md) now refuses unless `lost_nodes` names the running copy too.
+- Of the 156 scripts of bugs fixed in earlier releases, 153 passed at 334917d2. One showed disk-4, and passes with its fix. In one, the restore ends before the script pauses it, as on 0.4.0; it passes with six times the documents.
+  One forces a promotion that [upgrade-1](upgrade-1-promotion-overwrites-newer-copy.md) now refuses; it passes if `lost_nodes` names the running copy too.
 
 ## The promise checker
 
 On intermediate commits, seeds 731907 (`streams`) and 8813071 (`mixed`) failed, and 8813072 passed. The testers attributed the failures to races and gaps of the checker, and found no lost write.
-Three exceeded timeouts, at a load average of about 200 on 32 cores, are unexplained. At 334917d2, seed 88123 (`streams`) passed, with 3 fault scenarios and 347,432 acknowledged writes.
+Three exceeded timeouts, at a load average of about 200 on 32 cores, are unexplained. All four runs at 334917d2 passed; the last three used five nodes and power loss.
+
+| Profile | Seed | Fault scenarios | Acknowledged writes |
+|---|---|---|---|
+| `streams` | 88123 | 3 | 347,432 |
+| `streams`, with archives and sliced resends | 914171 | 26 | 1,838,989 |
+| `mixed` | 914172 | 17 | 285,162 |
+| `hot` | 914173 | 12 | 662,893 |
+
+They did not cover `rack`, S3 or mixed releases, and the checker accepts every 503. In run 914171, one node logged 36 warnings of corruption, probably because the checker had not synced a restored disk before
+it cut the power; no control was run.
 
 ## Tests that became weaker
 
@@ -33,4 +44,5 @@ the log case of `CopySalvageTest` cover less. `RestorePlanTest` no longer checks
 - Several tests were written after their fix, and were not seen to fail.
 - Many new integration tests have not run 20 times on one busy core: `Level3UpgradeIT`, `ShipperFaultIT`, `ResendIT`, those of promotions, OTLP and the flood stage, and the expected failures in `tests/known`.
 - The simulators have not run a million seeds on this code.
-- Two leads: a scroll that keeps the inputs of a forced merge may start the flood stage's hysteresis, and a waiting health request may get 503 instead of 408 after a loss of the quorum.
+- Three leads: a scroll that keeps the inputs of a forced merge may start the flood stage's hysteresis; a waiting health request may get 503 instead of 408 after a loss of the quorum; and a node that stops
+  during a partition once logged a `RejectedExecutionException` from `WriteEndpoints`.

@@ -326,11 +326,10 @@ public final class IndexPlanner {
     }
 
     private MetadataChange createFenceChange(IndexMetadata index) {
-        String streamName = IndexNames.getResourceName(index.name());
-        boolean staysInStream = rolledOverGroups.contains(streamName)
-                && getGroup(streamName).findMember(index.name()) != null
-                && IndexGroup.findGroups(metadata, index.name()).size() == 1;
-        return staysInStream ? AliasFence.createRolloverChange(index) : AliasFence.createEpochChange(index);
+        boolean keepsEveryName = IndexGroup.findGroups(metadata, index.name()).keySet().stream()
+                .allMatch(name -> !editedGroups.containsKey(name)
+                        || (rolledOverGroups.contains(name) && getGroup(name).findMember(index.name()) != null));
+        return keepsEveryName ? AliasFence.createRolloverChange(index) : AliasFence.createEpochChange(index);
     }
 
     List<IndexMetadata> listDeletedIndices() {

@@ -18,7 +18,7 @@ import java.util.Map;
 public final class AliasFence {
     public static final Setting<Long> EPOCH = new Setting<>("index.write.alias_epoch", "0", Long::parseLong);
 
-    /** The epoch that the rollover of a data stream began. The index is still in that stream, so no write of the epoch before is hidden. */
+    /** The epoch that a rollover began. The index is still in its data stream or aliases, so no write of the epoch before is hidden. */
     public static final String ROLLOVER_EPOCH_KEY = "index.write.rollover_epoch";
 
     private static final String REFUSAL_TYPE = "alias_moved_exception";
@@ -35,7 +35,7 @@ public final class AliasFence {
                 index.indexId(), Map.of(EPOCH.key(), Long.toString(getEpoch(index) + 1)), List.of(ROLLOVER_EPOCH_KEY));
     }
 
-    /** As {@link #createEpochChange}, for an index that stops being the write index of its data stream and has no alias. */
+    /** As {@link #createEpochChange}, for an index that stops being a write index and loses no name. */
     public static MetadataChange createRolloverChange(IndexMetadata index) {
         String epoch = Long.toString(getEpoch(index) + 1);
         return new MetadataChange.UpdateSettings(

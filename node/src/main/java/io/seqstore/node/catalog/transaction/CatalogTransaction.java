@@ -195,11 +195,13 @@ public final class CatalogTransaction {
                         LOCKS.createChange(metadata, CHANGE_LOCK, true));
     }
 
-    /** Aliases can share an index. Of concurrent increments of its epoch, only those from 0 cannot lower it. */
+    /** Aliases can share an index. Of concurrent increments of its epoch, only those from 0 cannot lower it, and only
+     * those of rollovers that keep the index in the alias cannot hide a move. */
     private static boolean commutesWithOtherAliases(MetadataChange change, EntryKey aliasKey) {
         return switch (change) {
             case MetadataChange.UpdateSettings update ->
-                update.values().getOrDefault(AliasFence.EPOCH.key(), "1").equals("1");
+                !update.values().containsKey(AliasFence.EPOCH.key())
+                        || "1".equals(update.values().get(AliasFence.ROLLOVER_EPOCH_KEY));
             case MetadataChange.CreateIndex _, MetadataChange.RequireEntry _, MetadataChange.RequireIndexAbsent _ ->
                 true;
             default -> writesEntry(change, aliasKey);

@@ -2,11 +2,16 @@ package io.seqstore.node.catalog.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.seqstore.common.batch.RequestId;
+import io.seqstore.common.batch.WriteAction;
+import io.seqstore.common.batch.WriteItem;
+import io.seqstore.common.batch.WriteRequest;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.controller.state.Command;
 import io.seqstore.node.catalog.Catalog;
 import io.seqstore.node.catalog.name.AliasOptions;
 import io.seqstore.node.catalog.template.IndexDefinition;
+import io.seqstore.replication.primary.AliasFence;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -54,6 +59,37 @@ class AliasRolloverTest {
 
         assertThat(catalog.applyCommands(List.of(planSwitch("c", "c-next"), delayedSwitch)))
                 .containsExactly(true, false);
+    }
+
+    @Test
+    void storedWriteKeepsItsResultAfterARolloverThatKeepsEveryName() {
+        createIndex("a-000001", "a", "all");
+        catalog.applyCommands(List.of(planSuccessor("a", null)));
+        catalog.applyCommands(List.of(planSwitch("a", null)));
+
+        assertThat(mayHaveLostName("a-000001")).isFalse();
+
+        catalog.commitPlan(null, planner -> planner.removeAliases(List.of("a"), "a-000001"));
+        assertThat(mayHaveLostName("a-000001")).isTrue();
+    }
+
+    @Test
+    void concurrentRolloverDoesNotHideTheMoveOfAnotherAlias() {
+        createIndex("shared", "a");
+        catalog.commitPlan(null, planner -> planner.addAlias("b", "shared", new AliasOptions(null, null)));
+        catalog.applyCommands(List.of(planSuccessor("a", "a-next"), planSuccessor("b", "b-next")));
+
+        assertThat(catalog.applyCommands(List.of(planSwitch("b", "b-next"), planSwitch("a", "a-next"))))
+                .containsExactly(true, false);
+        assertThat(mayHaveLostName("shared")).isTrue();
+    }
+
+    private boolean mayHaveLostName(String indexName) {
+        WriteRequest request = new WriteRequest.Builder()
+                .addItem(WriteItem.of(WriteAction.DELETE, "1", null), new byte[0], 0, 0)
+                .build(new RequestId(1, 1))
+                .withAliasEpoch(0);
+        return AliasFence.mayHaveLostName(request, catalog.getMetadata().getIndex(indexName));
     }
 
     private void createIndex(String indexName, String... aliases) {

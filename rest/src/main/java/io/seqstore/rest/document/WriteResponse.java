@@ -83,9 +83,7 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
                     && !(clientType == ClientType.JAVASCRIPT_BULK_HELPER && retryableFailure.getStatus() == 429)) {
                 throw retryableFailure;
             }
-            if (retryableFailure != null
-                    && clientType == ClientType.SYSLOG_NG
-                    && !RejectionPolicy.isDeferral(retryableFailure)) {
+            if (retryableFailure != null && clientType == ClientType.SYSLOG_NG) {
                 // It would take status 200 for the success of every item.
                 throw StoreException.ofUnavailableShard(
                         "only a part of the bulk is stored: " + retryableFailure.getReason());

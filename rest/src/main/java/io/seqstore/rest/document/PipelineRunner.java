@@ -47,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * each time slice, so a slow pattern delays no write without a pipeline, and no other request by more than one document.
  *
  * <p>Once an item is refused with a status that clients retry, all later items are refused too, because they could otherwise
- * reach its document first. An item that waits for an operator blocks only the writes to its document. One thread uses it at a time.
+ * reach its document first. An item that waits for an operator blocks only the writes that can be to its document. One thread uses it at a time.
  */
 final class PipelineRunner {
     /** The error type of an item that fits only in a smaller request. */
@@ -87,10 +87,8 @@ final class PipelineRunner {
 
     private boolean hasDeferral;
 
+    /** For every later item with an id, because the ids of all slices need not fit in memory. */
     private @Nullable StoreException earlierSliceDeferral;
-
-    /** By index name, because the ids of all slices need not fit in memory. */
-    private final Map<String, StoreException> earlierSliceDeferrals = new HashMap<>();
 
     /** By the body of an update whose upsert a pipeline did not pass, the result that it gets if its document is missing. */
     private final IdentityHashMap<byte[], StoreException> upsertResults = new IdentityHashMap<>();
@@ -145,17 +143,14 @@ final class PipelineRunner {
             }
         }
         upsertResults.clear();
-        for (int itemIndex = 0; hasDeferral && itemIndex < items.getItemCount(); itemIndex++) {
-            WriteItems.Item item = items.getItem(itemIndex);
-            StoreException failure = item.failure();
-            if (failure != null && RejectionPolicy.isDeferral(results.getFailure(itemIndex))) {
-                if (earlierSliceDeferral == null && RejectionPolicy.isDeferral(failure)) {
-                    earlierSliceDeferral = RejectionPolicy.deferLaterWrite(failure);
-                }
-                if (item.header().item().id() != null) {
-                    earlierSliceDeferrals.computeIfAbsent(
-                            item.header().target().getIndexName(), _ -> RejectionPolicy.deferLaterWrite(failure));
-                }
+        for (int itemIndex = 0;
+                hasDeferral && earlierSliceDeferral == null && itemIndex < items.getItemCount();
+                itemIndex++) {
+            StoreException failure = items.getItem(itemIndex).failure();
+            if (failure != null
+                    && RejectionPolicy.isDeferral(failure)
+                    && RejectionPolicy.isDeferral(results.getFailure(itemIndex))) {
+                earlierSliceDeferral = RejectionPolicy.deferLaterWrite(failure);
             }
         }
         request.getBody().releaseMemory(reservedBytes);
@@ -176,20 +171,34 @@ final class PipelineRunner {
         }
     }
 
-    /** Fails each item that would overtake a deferred write to its document. Requires resolved targets. */
+    /**
+     * Fails each item that could overtake a deferred write to its document. The pipeline of that write can still choose its index, and
+     * derive its id if it has none. No pipeline changes the key of a delete, and rarely that of an update, so they name final keys.
+     */
     void deferLaterWrites(WriteItems items) {
-        Map<WriteItems.DocumentKey, StoreException> deferrals = new HashMap<>();
+        Set<String> deferredIds = new HashSet<>();
+        StoreException deferral = earlierSliceDeferral;
+        boolean hasUnknownId = deferral != null;
         for (int itemIndex = 0; hasDeferral && itemIndex < items.getItemCount(); itemIndex++) {
-            WriteItems.DocumentKey key = items.getDocumentKey(itemIndex);
-            if (key.id() == null) {
-                continue;
-            }
-            StoreException failure = items.getItem(itemIndex).failure();
-            StoreException deferral = deferrals.getOrDefault(key, earlierSliceDeferrals.get(key.indexName()));
-            if (deferral != null) {
+            WriteItems.Item item = items.getItem(itemIndex);
+            String id = item.header().item().id();
+            WriteAction action = item.header().action();
+            StoreException failure = item.failure();
+            if (failure != null && RejectionPolicy.isDeferral(failure)) {
+                deferral = deferral != null ? deferral : RejectionPolicy.deferLaterWrite(failure);
+                if (id == null) {
+                    hasUnknownId = true;
+                } else {
+                    deferredIds.add(id);
+                }
+            } else if (deferral != null
+                    && id != null
+                    && (hasUnknownId
+                            || deferredIds.contains(id)
+                            || action == WriteAction.DELETE
+                            || action == WriteAction.UPDATE)) {
                 items.failItem(itemIndex, deferral);
-            } else if (failure != null && RejectionPolicy.isDeferral(failure)) {
-                deferrals.put(key, RejectionPolicy.deferLaterWrite(failure));
+                deferredIds.add(id);
             }
         }
     }

@@ -27,13 +27,15 @@ final class RejectionPolicy {
      * @param createsTarget whether the request creates a missing target, so that a 404 means that it was deleted meanwhile
      */
     static StoreException convertTargetFailure(StoreException failure, boolean createsTarget) {
-        // The next attempt creates a deleted target. A limit of the cluster soon concerns every destination, so it is
-        // never a line's own error.
-        if ((failure.getStatus() == 404 && createsTarget) || CapacityLimit.isExceededIn(failure)) {
+        // The next attempt creates a deleted target.
+        if (failure.getStatus() == 404 && createsTarget) {
             return new StoreException(429, DEFERRAL_TYPE, failure.getReason());
         }
+        if (CapacityLimit.isExceededIn(failure)) {
+            return new Deferral(failure, Scope.CLUSTER);
+        }
         return failure.getStatus() == 400 && !failure.getType().equals(INVALID_NAME_TYPE)
-                ? new Deferral(failure, false)
+                ? new Deferral(failure, Scope.DESTINATION)
                 : failure;
     }
 
@@ -45,16 +47,16 @@ final class RejectionPolicy {
         IndexMetadata index = target.getIndex();
         return index.name().equals(target.getName().text()) || index.settings().getArchive() != null
                 ? refusal
-                : new Deferral(refusal, false);
+                : new Deferral(refusal, Scope.DESTINATION);
     }
 
     static StoreException convertPipelineFailure(StoreException failure) {
-        return failure instanceof UnavailablePipelineException ? new Deferral(failure, false) : failure;
+        return failure instanceof UnavailablePipelineException ? new Deferral(failure, Scope.DESTINATION) : failure;
     }
 
     /** Whether a document reaches the processor that threw {@code failure} can depend on its content. */
     static StoreException deferProcessorFailure(UnavailablePipelineException failure) {
-        return new Deferral(failure, true);
+        return new Deferral(failure, Scope.DOCUMENT);
     }
 
     /** Returns the failure of an item that must not overtake an earlier write to its document, which has {@code deferral}. */
@@ -62,13 +64,14 @@ final class RejectionPolicy {
         return new Deferral(
                 StoreException.ofOverload("not applied, because an earlier item of the bulk must be retried first: "
                         + deferral.getReason()),
-                ((Deferral) deferral).dependsOnContent);
+                ((Deferral) deferral).scope);
     }
 
     /**
      * For a client whose other lines wait for, or are resent with, a refused item. A deferral remains only if it concerns every destination that the
      * sender named, whatever the content. Any other is replaced by its cause. An OTLP exporter shares one queue among all destinations
-     * and drops new records while it retries, so it keeps no deferral.
+     * and drops new records while it retries, so it keeps only that of a limit, in an export without another destination.
+     * The other clients always keep that one, since a limit of the cluster soon concerns every destination.
      */
     static void rejectPartialDeferrals(WriteItems items, BulkResults results, ClientType clientType) {
         int[] deferredIndices = IntStream.range(0, results.hasFailures() ? results.getItemCount() : 0)
@@ -80,7 +83,10 @@ final class RejectionPolicy {
         }
         Set<WriteTarget.Name> deferredNames = new HashSet<>();
         for (int index : deferredIndices) {
-            deferredNames.add(items.getHeader(index).target().getName());
+            // The destination of an item that only follows a deferred one can be healthy.
+            if (!((Deferral) results.getFailure(index)).originalFailure.isRetryable()) {
+                deferredNames.add(items.getHeader(index).target().getName());
+            }
         }
         boolean hasOtherDestination = IntStream.range(0, results.getItemCount())
                 .anyMatch(index -> (results.getOutcome(index) != WriteOutcome.FAILED
@@ -89,10 +95,15 @@ final class RejectionPolicy {
                                 items.getHeader(index).target().getName()));
         for (int index : deferredIndices) {
             Deferral deferral = (Deferral) results.getFailure(index);
-            if (hasOtherDestination
-                    || deferral.dependsOnContent
-                    || clientType == ClientType.OTLP
-                    || items.getHeader(index).target().getName().isChosenByPipeline()) {
+            boolean isRejected = switch (deferral.scope) {
+                case DOCUMENT -> true;
+                case DESTINATION ->
+                    hasOtherDestination
+                            || clientType == ClientType.OTLP
+                            || items.getHeader(index).target().getName().isChosenByPipeline();
+                case CLUSTER -> hasOtherDestination && clientType == ClientType.OTLP;
+            };
+            if (isRejected) {
                 results.failItems(new int[] {index}, deferral.originalFailure);
             }
         }
@@ -103,14 +114,21 @@ final class RejectionPolicy {
         return failure instanceof Deferral;
     }
 
+    /** What the cause of a deferral concerns. */
+    private enum Scope {
+        DOCUMENT,
+        DESTINATION,
+        CLUSTER
+    }
+
     private static final class Deferral extends StoreException {
         final StoreException originalFailure;
-        final boolean dependsOnContent;
+        final Scope scope;
 
-        Deferral(StoreException originalFailure, boolean dependsOnContent) {
+        Deferral(StoreException originalFailure, Scope scope) {
             super(429, DEFERRAL_TYPE, originalFailure.getReason());
             this.originalFailure = originalFailure;
-            this.dependsOnContent = dependsOnContent;
+            this.scope = scope;
         }
     }
 }

@@ -177,11 +177,42 @@ class IngestPipelineIT {
                 """;
 
         assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
-                .containsExactly("429", "429", "201", "429", "429", "201", "201");
+                .containsExactly("429", "429", "201", "429", "429", "429", "429");
         assertThat(client.post("/deferred/_doc?pipeline=later", "{}").status()).isEqualTo(429);
         putPipeline("later", "{'set':{'field':'a','value':1}}").requireSuccess();
         assertThat(sendBulk("/deferred/_bulk", items).findValuesAsText("status"))
-                .containsExactly("201", "201", "201", "201", "200", "200", "200");
+                .containsExactly("201", "201", "201", "201", "200", "201", "201");
+    }
+
+    @Test
+    void defersOnlyTheLaterWritesThatCanReachTheDocumentOfADeferredId() {
+        JsonNode response = sendBulk("/named/_bulk", """
+                {'index':{'_id':'1','pipeline':'never-stored'}}
+                {}
+                {'index':{'_id':'2'}}
+                {}
+                {'index':{'_index':'named-final','_id':'1'}}
+                {}
+                {'delete':{'_id':'derived'}}
+                {'index':{'_id':'derived'}}
+                {}
+                {'update':{'_id':'2'}}
+                {'doc':{'a':1}}
+                """);
+
+        assertThat(response.findValuesAsText("status")).containsExactly("429", "201", "429", "429", "429", "429");
+    }
+
+    @Test
+    void failsTheRequestOfSyslogNgIfAPartIsStillDeferredAfterTheHold() {
+        client.put("/partly-held/_doc/1", "{}").requireSuccess();
+
+        JsonResponse response = client.withHeader("User-Agent", "syslog-ng 3.38.1/libcurl 7.88.1")
+                .post(
+                        "/partly-held/_bulk?pipeline=never-stored&timeout=1s",
+                        convertQuotes("{'delete':{'_id':'1'}}\n{'index':{'_id':'2'}}\n{}\n"));
+
+        assertThat(response.status()).as(response.text()).isEqualTo(503);
     }
 
     @ParameterizedTest

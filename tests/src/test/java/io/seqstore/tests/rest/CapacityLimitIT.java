@@ -33,9 +33,10 @@ class CapacityLimitIT {
         assertThat(node.sendRequest("GET /_cluster/health").has("capacity_warnings"))
                 .isFalse();
         node.sendRequest("PUT /healthy");
+        node.sendRequest("PUT /_data_stream/logs-healthy.otel-default");
         // The shards of a drained node's new indices have no files.
         node.sendRequest("PUT /_cluster/drain/node-1");
-        node.sendRequest("PUT /filler-1?wait_for_active_shards=0 {'settings':{'number_of_shards':3999}}");
+        node.sendRequest("PUT /filler-1?wait_for_active_shards=0 {'settings':{'number_of_shards':3998}}");
         node.checkResponse(
                 "GET /_cluster/health",
                 200,
@@ -47,6 +48,15 @@ class CapacityLimitIT {
         node.checkError("PUT /daily", 400, "above the limit of 5000");
         node.checkError("POST /daily/_doc {}", 429, "above the limit of 5000");
         node.checkError("POST /logs-new-default/_bulk {'create':{}}\n{}\n", 429, "above the limit of 5000");
+
+        String record = "{'attributes':[{'key':'data_stream.dataset','value':{'stringValue':'%s'}}]}";
+        String export = "POST /v1/logs?timeout=1s {'resourceLogs':[{'scopeLogs':[{'logRecords':[%s]}]}]}";
+        node.checkStatus(export.formatted(record.formatted("new")), 429);
+        assertThat(node.sendRequest(export.formatted(record.formatted("new") + "," + record.formatted("healthy")))
+                        .at("/partialSuccess/rejectedLogRecords")
+                        .asInt())
+                .isOne();
+        assertThat(node.countDocuments("logs-healthy.otel-default")).isOne();
 
         CompletableFuture<JsonResponse> heldBulk = CompletableFuture.supplyAsync(() -> node.client()
                 .withHeader("x-elastic-client-meta", "es=8.19.0,js=20.1.0,t=8.9.6,hc=20.1.0,h=bp")
@@ -63,6 +73,7 @@ class CapacityLimitIT {
         assertThat(mixedBulk.getJson().findValuesAsText("status")).isNotEmpty().isSubsetOf("429", "503", "201");
         assertThatThrownBy(() -> heldBulk.get(2, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
         node.sendRequest("DELETE /filler-1,filler-2,healthy");
+        node.sendRequest("DELETE /_data_stream/logs-healthy.otel-default");
         node.sendRequest("DELETE /_cluster/drain/node-1");
 
         assertThat(heldBulk.get().requireSuccess().findValuesAsText("status")).containsExactly("201");

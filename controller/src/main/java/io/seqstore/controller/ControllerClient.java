@@ -42,7 +42,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongFunction;
@@ -88,7 +87,7 @@ public final class ControllerClient implements AutoCloseable {
     private volatile Supplier<Map<ShardId, Long>> writeCounters = Map::of;
     private volatile Supplier<Set<String>> impairedPeers = Set::of;
     private volatile Supplier<Set<String>> outlierPeers = Set::of;
-    private final AtomicBoolean loadedSinceReport = new AtomicBoolean();
+    private volatile long loadEndMillis = Long.MIN_VALUE;
     private volatile BooleanSupplier floodStage = () -> false;
     private volatile BooleanSupplier diskFailed = () -> false;
     private volatile BooleanSupplier shardThreadStalled = () -> false;
@@ -200,9 +199,9 @@ public final class ControllerClient implements AutoCloseable {
         outlierPeers = outlierNames;
     }
 
-    /** Sets {@link NodeUsage#loaded} in the next report. */
+    /** Sets {@link NodeUsage#loaded} and {@link Heartbeat#loaded} for one interval of the reports. */
     public void recordLoad() {
-        loadedSinceReport.set(true);
+        loadEndMillis = ports.getMonotonicMillis() + USAGE_INTERVAL_MILLIS;
     }
 
     /** Supplies whether this node's disk is at its flood-stage watermark. */
@@ -359,9 +358,13 @@ public final class ControllerClient implements AutoCloseable {
         return result;
     }
 
+    private boolean isLoaded() {
+        return ports.getMonotonicMillis() < loadEndMillis;
+    }
+
     private void sendHeartbeats() {
         // A primary needs its own thread and the controller-client thread to resign.
-        boolean stalled = shardThreadStalled.getAsBoolean() || loop.isStalled();
+        boolean stalled = shardThreadStalled.getAsBoolean() || loop.isStalled(isLoaded());
         if (stalled && !withholdingHeartbeats) {
             LOG.warn("sending no heartbeats while a shard thread or the controller-client thread is stalled");
         }
@@ -369,8 +372,8 @@ public final class ControllerClient implements AutoCloseable {
         if (stalled) {
             return;
         }
-        Heartbeat heartbeat =
-                new Heartbeat(incarnation, stopping, durableLogPosition.getAsLong(), witnessStore.getWitness());
+        Heartbeat heartbeat = new Heartbeat(
+                incarnation, stopping, durableLogPosition.getAsLong(), witnessStore.getWitness(), isLoaded());
         for (NodeAddress controller : subscription.getReachableControllers()) {
             network.send(controller, MessageTypes.HEARTBEAT, heartbeat.encode());
         }
@@ -413,7 +416,7 @@ public final class ControllerClient implements AutoCloseable {
                         impairedPeers.get(),
                         diskFailed.getAsBoolean(),
                         outlierPeers.get(),
-                        loadedSinceReport.getAndSet(false));
+                        isLoaded());
                 network.send(leader, MessageTypes.REPORT_USAGE, usage.encode());
             }
         } catch (IOException e) {

@@ -104,6 +104,10 @@ public final class Rebalancer {
         return new Rebalancer(metadata, writeRates, isStable, isExcluded).planRound();
     }
 
+    public static boolean mustEvacuate(NodeMetadata node) {
+        return node.draining() || node.diskState().exceedsHighWatermark();
+    }
+
     private List<Move> planRound() {
         metadata.getShards().forEach(this::countShard);
         List<NodeMetadata> nodes = metadata.getNodes().stream()
@@ -111,7 +115,7 @@ public final class Rebalancer {
                 .sorted(Comparator.comparingDouble(node -> -getLoad(node.name()).copyLoad))
                 .toList();
         for (NodeMetadata node : nodes) {
-            if (node.draining() || node.diskState().exceedsHighWatermark()) {
+            if (mustEvacuate(node)) {
                 evacuateNode(node);
             }
         }

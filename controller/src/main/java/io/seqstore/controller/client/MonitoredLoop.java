@@ -8,6 +8,9 @@ public final class MonitoredLoop implements EventLoop {
     /** As for a shard thread under load: a cold JVM can need seconds to apply the metadata of a large cluster. */
     private static final long TASK_TIMEOUT_MILLIS = 8_000;
 
+    /** Load slows this thread and its disk like all others. */
+    private static final long LOADED_EXTENSION_MILLIS = 6_000;
+
     private final EventLoop loop;
     private final LongSupplier monotonicMillis;
     private volatile long deadlineMillis = Long.MAX_VALUE;
@@ -27,8 +30,8 @@ public final class MonitoredLoop implements EventLoop {
         loop.schedule(delayMillis, () -> runWithTimeout(TASK_TIMEOUT_MILLIS, task));
     }
 
-    public boolean isStalled() {
-        return monotonicMillis.getAsLong() > deadlineMillis;
+    public boolean isStalled(boolean loaded) {
+        return monotonicMillis.getAsLong() - (loaded ? LOADED_EXTENSION_MILLIS : 0) > deadlineMillis;
     }
 
     /** Runs {@code step} at once, and is stalled while it exceeds {@code timeoutMillis}. Only the loop's thread may call it. */

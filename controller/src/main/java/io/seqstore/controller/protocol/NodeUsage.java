@@ -13,7 +13,7 @@ import java.util.Set;
  * @param writeRates operations per second of each shard whose primary is on the node and is not idle
  * @param impairedPeers the nodes to which the node's links are slow or broken
  * @param outlierPeers those of {@code impairedPeers} that are much slower than another peer
- * @param loaded the node has been short of processor time since its previous report
+ * @param loaded the node has been short of processor time in the last 5 s
  */
 public record NodeUsage(
         double diskUsedFraction,

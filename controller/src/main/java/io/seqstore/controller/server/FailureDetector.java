@@ -1,5 +1,6 @@
 package io.seqstore.controller.server;
 
+import io.seqstore.common.AdaptiveTimeout;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.NodeState;
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Derives node states from heartbeats and closed connections. Time is counted in ticks of the controller's own thread,
- * so a controller that is paused or starved of CPU does not blame the nodes. Deterministic and not thread-safe.
+ * so a controller that is paused or starved of CPU does not blame the nodes. A node that reports load gets more time once
+ * heartbeats of loaded nodes have been late. Deterministic and not thread-safe.
  */
 public final class FailureDetector {
     public static final long TICK_MILLIS = 100;
@@ -22,8 +24,12 @@ public final class FailureDetector {
     /** When most nodes are silent at once, the likelier fault is the controller's own network or machine. */
     private static final int MAJORITY_SILENCE_FACTOR = 4;
 
+    /** A loaded node gets the time that the latest one in this many loaded nodes needs, since its own first pause has no precedent. */
+    private static final int LATE_NODE_DIVISOR = 10;
+
     private static final class Observation {
         final long incarnation;
+        final AdaptiveTimeout delays = new AdaptiveTimeout();
         long heardAtMillis;
         boolean disconnected;
 
@@ -41,6 +47,10 @@ public final class FailureDetector {
         Observation(long incarnation, long nowMillis) {
             this.incarnation = incarnation;
             heardAtMillis = nowMillis;
+        }
+
+        boolean isLoaded() {
+            return heartbeat != null && heartbeat.loaded();
         }
     }
 
@@ -70,6 +80,11 @@ public final class FailureDetector {
     public void recordHeartbeat(String nodeName, Heartbeat heartbeat) {
         Observation observation = getObservation(nodeName, heartbeat.incarnation());
         if (observation.incarnation == heartbeat.incarnation()) {
+            long gapMillis = nowMillis - observation.heardAtMillis;
+            // No timeout covers a longer gap, so that was a fault.
+            if (observation.isLoaded() && gapMillis <= getMaxTimeoutMillis()) {
+                observation.delays.recordDelay(gapMillis - Heartbeat.INTERVAL_MILLIS, nowMillis);
+            }
             observation.heardAtMillis = nowMillis;
             observation.disconnected = false;
             observation.heartbeat = heartbeat;
@@ -97,11 +112,14 @@ public final class FailureDetector {
 
     /** Returns the commands that bring the node states in {@code metadata} in line with the observations. */
     public List<Command> computeStateChanges(ClusterMetadata metadata) {
-        long absenceTimeoutMillis = timeoutMillis * (isMajoritySilent(metadata) ? MAJORITY_SILENCE_FACTOR : 1);
+        long minTimeoutMillis = isMajoritySilent(metadata) ? getMaxTimeoutMillis() : timeoutMillis;
         List<Command> commands = new ArrayList<>();
         for (NodeMetadata node : metadata.getNodes()) {
             Observation observation = getObservation(node.name(), node.incarnation());
             long silenceMillis = nowMillis - observation.heardAtMillis;
+            long absenceTimeoutMillis = silenceMillis > minTimeoutMillis && node.isReachable() && observation.isLoaded()
+                    ? Math.clamp(computeLoadedTimeoutMillis(observation), minTimeoutMillis, getMaxTimeoutMillis())
+                    : minTimeoutMillis;
             NodeState state = node.state();
             if (observation.disconnected || silenceMillis > absenceTimeoutMillis) {
                 state = NodeState.ABSENT;
@@ -148,6 +166,22 @@ public final class FailureDetector {
             }
         }
         return commands;
+    }
+
+    private long getMaxTimeoutMillis() {
+        return MAJORITY_SILENCE_FACTOR * timeoutMillis;
+    }
+
+    private long computeLoadedTimeoutMillis(Observation observation) {
+        long[] timeoutsMillis = observations.values().stream()
+                .filter(Observation::isLoaded)
+                .mapToLong(other -> other.delays.computeTimeoutMillis(nowMillis))
+                .sorted()
+                .toArray();
+        return Heartbeat.INTERVAL_MILLIS
+                + Math.max(
+                        observation.delays.computeTimeoutMillis(nowMillis),
+                        timeoutsMillis[timeoutsMillis.length - Math.ceilDiv(timeoutsMillis.length, LATE_NODE_DIVISOR)]);
     }
 
     private boolean isMajoritySilent(ClusterMetadata metadata) {

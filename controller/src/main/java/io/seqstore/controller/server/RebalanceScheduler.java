@@ -9,6 +9,7 @@ import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.controller.allocation.ImpairedLinks;
 import io.seqstore.controller.allocation.Move;
+import io.seqstore.controller.allocation.MoveBudget;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.allocation.SlowNodes;
 import io.seqstore.controller.protocol.NodeUsage;
@@ -57,6 +58,7 @@ public final class RebalanceScheduler {
 
     private final ImpairedLinks impairedLinks = new ImpairedLinks();
     private final SlowNodes slowNodes = new SlowNodes();
+    private final MoveBudget moveBudget = new MoveBudget();
     private long leaderSinceMillis;
     private long plannedVersion;
     private long roundCount;
@@ -145,7 +147,9 @@ public final class RebalanceScheduler {
         Set<String> slowNodeNames = slowNodes.findSlowNodes(metadata, impairedLinks.getOutlierPeersByNode());
         // Primaries return by balancing, once the node has been healthy for the rebalance delay.
         slowNodeNames.forEach(nodeName -> lastFaultMillisByNode.put(nodeName, nowMillis));
-        List<Move> handoffs = SlowNodes.planHandoffs(metadata, slowNodeNames, this::isLoaded);
+        moveBudget.beginRound(metadata, this::isLoaded);
+        List<Move> handoffs =
+                moveBudget.admitMoves(SlowNodes.planHandoffs(metadata, slowNodeNames, this::isLoaded), _ -> false);
         if (!handoffs.isEmpty()) {
             LOG.info(
                     "moving {} primaries off the nodes {}, which their peers find slow",
@@ -157,15 +161,17 @@ public final class RebalanceScheduler {
             // With bad links but no responsible node, the whole network is slow, and a drain must still end.
             Predicate<Move> isExcludedCopy =
                     move -> floodStageMillisByTarget.containsKey(new MoveTarget(move.shardId(), move.targetNode()))
+                            || (isLoaded(move.targetNode()) && !isEvacuation(metadata, move))
                             || (!impairedNodes.isEmpty()
                                     && impairedLinks
                                             .getPeersCutOffFromPrimary(metadata.getShard(move.shardId()))
                                             .contains(move.targetNode()));
-            List<Move> moves = Rebalancer.planMoves(
+            List<Move> plannedMoves = Rebalancer.planMoves(
                     metadata,
                     writeRates,
                     node -> isStable(node, nowMillis),
                     move -> move.kind() == Move.Kind.COPY ? isExcludedCopy.test(move) : mustAwaitCapacity(move));
+            List<Move> moves = moveBudget.admitMoves(plannedMoves, move -> isEvacuation(metadata, move));
             moves.stream()
                     .filter(move -> move.kind() == Move.Kind.PRIMARY && isWritten(move))
                     .forEach(move -> unreportedTargets.add(move.targetNode()));
@@ -176,12 +182,15 @@ public final class RebalanceScheduler {
 
     /**
      * A new JVM serves its first primaries at several times their cost. So a node gets more primaries with writes only after a report
-     * that covers the last ones, and that shows it no more loaded than their source.
+     * that covers the last ones, and that shows no load.
      */
     private boolean mustAwaitCapacity(Move handoff) {
         return isWritten(handoff)
-                && (unreportedTargets.contains(handoff.targetNode())
-                        || (isLoaded(handoff.targetNode()) && !isLoaded(handoff.sourceNode())));
+                && (unreportedTargets.contains(handoff.targetNode()) || isLoaded(handoff.targetNode()));
+    }
+
+    private static boolean isEvacuation(ClusterMetadata metadata, Move move) {
+        return move.kind() == Move.Kind.COPY && Rebalancer.mustEvacuate(metadata.getNode(move.sourceNode()));
     }
 
     private boolean isWritten(Move handoff) {

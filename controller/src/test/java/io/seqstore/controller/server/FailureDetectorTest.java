@@ -19,6 +19,7 @@ class FailureDetectorTest {
     private final FailureDetector detector = new FailureDetector(1_500);
     private final Planner planner = new Planner(PlacementRule.DEFAULT);
     private ControllerState state = ControllerState.EMPTY;
+    private boolean loaded;
 
     @BeforeEach
     void registerNodes() {
@@ -51,7 +52,7 @@ class FailureDetectorTest {
 
     @Test
     void forgetsARemovedNode() {
-        detector.recordHeartbeat("c", new Heartbeat(3, false, 7, ClusterWitness.NONE));
+        detector.recordHeartbeat("c", new Heartbeat(3, false, 7, ClusterWitness.NONE, loaded));
         advanceTime(1_600, "a", "b");
         commitCommands(List.of(new Command.RemoveNode("c")));
         detector.removeDepartedNodes(state.getMetadata());
@@ -60,7 +61,7 @@ class FailureDetectorTest {
 
     @Test
     void nodeWhoseRegistrationWasLostBecomesAbsent() {
-        detector.recordHeartbeat("c", new Heartbeat(99, false, 0, ClusterWitness.NONE));
+        detector.recordHeartbeat("c", new Heartbeat(99, false, 0, ClusterWitness.NONE, loaded));
         assertThat(advanceTime(1_600, "a", "b")).containsExactly("c");
     }
 
@@ -71,7 +72,12 @@ class FailureDetectorTest {
             for (String name : senders) {
                 detector.recordHeartbeat(
                         name,
-                        new Heartbeat(state.getMetadata().getNode(name).incarnation(), false, 0, ClusterWitness.NONE));
+                        new Heartbeat(
+                                state.getMetadata().getNode(name).incarnation(),
+                                false,
+                                0,
+                                ClusterWitness.NONE,
+                                loaded));
             }
             commitCommands(detector.computeStateChanges(state.getMetadata()));
         }

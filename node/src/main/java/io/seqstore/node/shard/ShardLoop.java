@@ -43,6 +43,7 @@ public final class ShardLoop implements Executor {
     private final LoopTimer timer;
     private @Nullable ShardHost host;
     private long lastTickMillis = getMonotonicMillis();
+    private volatile long lastPassMillis = lastTickMillis;
 
     /** Since when a poller has had work without a tick, or {@code Long.MAX_VALUE}. */
     private long pollWaitStartMillis = Long.MAX_VALUE;
@@ -106,6 +107,11 @@ public final class ShardLoop implements Executor {
             }
         });
         return result;
+    }
+
+    /** Returns when the last pass ended. Unlike a tick, that does not wait for the queued tasks. */
+    public long getLastPassMillis() {
+        return lastPassMillis;
     }
 
     /** Only on this loop. */
@@ -194,6 +200,7 @@ public final class ShardLoop implements Executor {
     /** A write that completes within one interval cancels its tick, which costs far less than a wake-up. */
     private void planNextTick() {
         long nowMillis = getMonotonicMillis();
+        lastPassMillis = nowMillis;
         long deadlineMillis = Math.min(lastTickMillis + ShardHost.MAX_TICK_INTERVAL_MILLIS, outbox.getDeadlineMillis());
         if (host != null) {
             deadlineMillis = Math.min(deadlineMillis, host.getNextTickMillis());

@@ -3,10 +3,13 @@ package io.seqstore.replication.copy;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.health.HealthVerdict;
+import io.seqstore.replication.health.NodeProgress;
 import io.seqstore.replication.health.SyncHistory;
 import io.seqstore.replication.port.HostConfig;
 import io.seqstore.replication.port.HostPorts;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /** What the copies of one host share: ports, metadata, time and recovery budgets. */
@@ -19,6 +22,7 @@ public final class HostContext {
     private static final long FILE_COPY_BURST_MILLIS = 100;
 
     private final Set<String> laggingNodes = new HashSet<>();
+    private final Map<String, NodeProgress> progressByNode = new HashMap<>();
     private final HostConfig config;
     private final HostPorts ports;
     private final SyncHistory syncHistory;
@@ -49,6 +53,10 @@ public final class HostContext {
 
     public SyncHistory getSyncHistory() {
         return syncHistory;
+    }
+
+    public NodeProgress getNodeProgress(String nodeName) {
+        return progressByNode.computeIfAbsent(nodeName, _ -> new NodeProgress());
     }
 
     public HealthVerdict getHealthVerdict() {

@@ -28,14 +28,20 @@ public final class Timeouts {
     /** How long a required copy may make no progress. */
     public static final long STALL_MILLIS = 1_800;
 
-    /** The same under overload, or while the disk of the reference copy is slow too. */
+    /** The same for all copies of a node together under load, or while the disk of the reference copy is slow too. */
     public static final long MAX_STALL_MILLIS = 8_000;
+
+    /** How long one copy or thread may wait its turn on a loaded node that makes progress. */
+    public static final long MAX_QUEUE_MILLIS = 30_000;
 
     /** A copy that is this far behind lags, and an fsync that takes this long is slow. */
     public static final long LAG_MILLIS = 175;
 
     /** How long the fsyncs of a lagging copy may be slow while those of its reference copy are not. */
     public static final int SLOW_DISK_MILLIS = 1_000;
+
+    /** How long a disk or link may be slow, without a fast fsync or two fast pings, while load may be the cause. */
+    public static final int LOADED_SLOW_MILLIS = 20_000;
 
     /**
      * A copy that stays this far behind for {@link #SUSTAINED_LAG_MILLIS} is slow whatever the cause. It exceeds the time

@@ -2,6 +2,7 @@ package io.seqstore.replication.health;
 
 import static java.util.Objects.requireNonNull;
 
+import io.seqstore.common.AdaptiveTimeout;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.replication.copy.Timeouts;
 import java.util.ArrayList;
@@ -24,12 +25,17 @@ public final class HealthPolicy {
     /** A ping that fails sooner counts as this slow too. */
     public static final long PING_TIMEOUT_MILLIS = 1_500;
 
-    private static final long CPU_INTERVAL_MILLIS = 500;
+    /** A write passes about six threads, and each then waits for a processor as long as it runs, or longer. */
+    private static final double MIN_WAITING_THREADS_PER_PROCESSOR = 1;
 
-    /** A thread that is blocked or paused neither runs nor waits for a processor, so only load reaches these shares of its time. */
-    private static final double MIN_RUN_QUEUE_SHARE = 0.6;
+    /** The cluster is overloaded once one in this many of a node and its neighbors is saturated. */
+    private static final int OVERLOAD_DIVISOR = 4;
 
-    private static final double MIN_BUSY_SHARE = 0.8;
+    /** Below {@link Timeouts#STALL_MILLIS} by more than the delay of the first ping. */
+    private static final long SILENCE_MILLIS = 1_000;
+
+    /** Above the node timeout, so that under overload the controller decides about a silent process, and peers only about a link. */
+    private static final long OVERLOADED_SILENCE_MILLIS = 2_500;
 
     /** Above this share of pauses, as a moving average over the window, a slow ping may be the fault of its sender. */
     private static final double MAX_PAUSED_SHARE = 0.15;
@@ -50,6 +56,8 @@ public final class HealthPolicy {
      *
      * @param verdict for the shard hosts
      * @param load for the peers
+     * @param shortOfCapacity this node is loaded, or was saturated until just now, so it should get no more work
+     * @param starvedMillis the longest time that a shard thread has waited for a processor or the collector since its last pass
      * @param logStalled writes to the WAL neither complete nor fail, as on a frozen file system
      * @param pausedAlone this process keeps being paused and another data node is not, so clients and searches should use others
      * @param pingTargets each ping must be followed by {@link #recordPing}
@@ -59,13 +67,20 @@ public final class HealthPolicy {
     public record Decision(
             HealthVerdict verdict,
             NodeLoad load,
+            boolean shortOfCapacity,
+            long starvedMillis,
             boolean logStalled,
             boolean pausedAlone,
             List<String> pingTargets,
             List<String> keepAliveTargets,
             List<String> silentReplicaNodes) {
-        public static final Decision INITIAL =
-                new Decision(HealthVerdict.NORMAL, NodeLoad.NONE, false, false, List.of(), List.of(), List.of());
+        public static final Decision INITIAL = new Decision(
+                HealthVerdict.NORMAL, NodeLoad.NONE, false, 0, false, false, List.of(), List.of(), List.of());
+
+        /** Returns whether a shard thread is blocked or in an endless loop, and not merely starved. */
+        public boolean isLoopStalled(long millisSincePass) {
+            return verdict.isLoopStalled(millisSincePass - starvedMillis);
+        }
 
         public KeepAlive createKeepAlive() {
             return new KeepAlive(verdict.roundTripsMillis());
@@ -90,9 +105,9 @@ public final class HealthPolicy {
     /** The nodes that have answered a ping, and so reported their own pauses, since this process began to be paused. */
     private final Set<String> answeringNodes = new HashSet<>();
 
+    private final List<LoopHistory> loops = new ArrayList<>();
+    private final AdaptiveTimeout pingDelays = new AdaptiveTimeout();
     private @Nullable NodeSample previousSample;
-    private @Nullable NodeSample cpuIntervalStart;
-    private boolean cpuBound;
     private double pausedShare;
     private Set<String> impairedPeers = Set.of();
     private long lastKeepAliveMillis = Long.MIN_VALUE / 2;
@@ -146,14 +161,16 @@ public final class HealthPolicy {
 
     public Decision evaluateSample(NodeSample sample) {
         long nowMillis = sample.nowMillis();
-        updateCpuBound(sample);
+        long stepMillis =
+                previousSample == null ? 0 : Math.min(nowMillis - previousSample.nowMillis(), MAX_STEP_MILLIS);
+        boolean cpuBound = updateLoops(sample);
         updateLogStall(sample);
         boolean paused = updatePausedShare(nowMillis);
         previousSample = sample;
         // One congested link can be a fault of its peer.
         NodeLoad load = new NodeLoad(sample.backlogPercent(), sample.congestedLinkCount() > 1, cpuBound, paused);
-        recordLoad(localNode, load, nowMillis);
-        sample.peerLoads().forEach((nodeName, peerLoad) -> recordLoad(nodeName, peerLoad, nowMillis));
+        recordLoad(localNode, load, stepMillis, nowMillis);
+        sample.peerLoads().forEach((nodeName, peerLoad) -> recordLoad(nodeName, peerLoad, stepMillis, nowMillis));
         loadsByNode.values().removeIf(history -> history.isExpired(nowMillis));
         List<String> pingTargets = updateLinks(sample);
         if (pausedShare < MAX_PAUSED_SHARE) {
@@ -167,7 +184,7 @@ public final class HealthPolicy {
 
         // The keep-alives of a node with a blocked shard thread stop, so that its idle replicas are tested.
         boolean keepAlivesDue = nowMillis - lastKeepAliveMillis >= KeepAliveHistory.INTERVAL_MILLIS
-                && sample.loops().stream().allMatch(loop -> loop.lastTickMillis() > lastKeepAliveMillis);
+                && loops.stream().allMatch(loop -> loop.isActiveSince(lastKeepAliveMillis));
         if (keepAlivesDue) {
             lastKeepAliveMillis = nowMillis;
             keepAlives.updatePeers(sample.metadata(), sample.localShards(), nowMillis);
@@ -176,6 +193,8 @@ public final class HealthPolicy {
         return new Decision(
                 verdict,
                 load,
+                isShortOfCapacity(localNode, nowMillis),
+                loops.stream().mapToLong(LoopHistory::getStarvedMillis).max().orElse(0),
                 logStallMillis > Timeouts.MAX_STALL_MILLIS,
                 isPausedAlone(sample),
                 pingTargets,
@@ -189,6 +208,7 @@ public final class HealthPolicy {
     private boolean updatePausedShare(long nowMillis) {
         long elapsedMillis = previousSample == null ? 0 : nowMillis - previousSample.nowMillis();
         long delayMillis = Math.max(0, elapsedMillis - SAMPLE_INTERVAL_MILLIS);
+        pingDelays.recordDelay(delayMillis, nowMillis);
         pausedShare = (pausedShare * PAUSE_WINDOW_MILLIS + (double) delayMillis)
                 / (PAUSE_WINDOW_MILLIS + (double) elapsedMillis);
         return delayMillis > Timeouts.LAG_MILLIS || pausedShare >= MAX_PAUSED_SHARE;
@@ -210,26 +230,14 @@ public final class HealthPolicy {
                         .noneMatch(entry -> entry.getValue().mayDelayPings(nowMillis));
     }
 
-    private void updateCpuBound(NodeSample sample) {
-        NodeSample start = cpuIntervalStart == null ? sample : cpuIntervalStart;
-        long elapsedMillis = sample.nowMillis() - start.nowMillis();
-        cpuIntervalStart = start;
-        if (elapsedMillis >= CPU_INTERVAL_MILLIS) {
-            cpuIntervalStart = sample;
-            cpuBound = false;
-            for (int index = 0; index < sample.loops().size(); index++) {
-                NodeSample.Loop loop = sample.loops().get(index);
-                NodeSample.Loop startLoop = start.loops().get(index);
-                long runQueueMillis = loop.runQueueMillis() - startLoop.runQueueMillis();
-                long busyMillis = runQueueMillis
-                        + loop.runMillis()
-                        - startLoop.runMillis()
-                        + sample.collectionPauseMillis()
-                        - start.collectionPauseMillis();
-                cpuBound |= runQueueMillis >= MIN_RUN_QUEUE_SHARE * elapsedMillis
-                        || busyMillis >= MIN_BUSY_SHARE * elapsedMillis;
-            }
+    /** Returns whether the node is short of processor time. */
+    private boolean updateLoops(NodeSample sample) {
+        while (loops.size() < sample.loops().size()) {
+            loops.add(new LoopHistory(loops.size(), sample));
         }
+        loops.forEach(loop -> loop.recordSample(sample));
+        return sample.waitingThreadsPerProcessor() >= MIN_WAITING_THREADS_PER_PROCESSOR
+                || loops.stream().anyMatch(LoopHistory::isCpuBound);
     }
 
     private void updateLogStall(NodeSample sample) {
@@ -240,21 +248,40 @@ public final class HealthPolicy {
                 waiting ? logStallMillis + Math.min(sample.nowMillis() - previous.nowMillis(), MAX_STEP_MILLIS) : 0;
     }
 
-    private void recordLoad(String nodeName, NodeLoad load, long nowMillis) {
-        loadsByNode.computeIfAbsent(nodeName, _ -> new LoadHistory()).recordLoad(load, nowMillis);
+    private void recordLoad(String nodeName, NodeLoad load, long stepMillis, long nowMillis) {
+        loadsByNode.computeIfAbsent(nodeName, _ -> new LoadHistory()).recordLoad(load, stepMillis, nowMillis);
         if (load.paused()) {
             // If the node has only primaries, no replica lags.
             watchReportedNode(nodeName, nowMillis);
         }
     }
 
-    /** One backlog can be that of a new JVM, which is no reason to tolerate delays of the other nodes. */
+    /** One saturated node can be a new JVM, which is no reason to tolerate delays of the others. */
     private boolean isOverloaded(long nowMillis) {
-        return loadsByNode.values().stream().anyMatch(history -> history.isCongested(nowMillis))
-                || loadsByNode.values().stream()
-                                .filter(history -> history.isBacklogged(nowMillis))
-                                .count()
-                        > 1;
+        long saturatedCount = loadsByNode.values().stream()
+                .filter(history -> history.isSaturated(nowMillis))
+                .count();
+        return isCongested(nowMillis)
+                || saturatedCount >= Math.max(2, (keepAlives.getNeighborCount() + 1) / OVERLOAD_DIVISOR);
+    }
+
+    private boolean isCongested(long nowMillis) {
+        return loadsByNode.values().stream().anyMatch(history -> history.isCongested(nowMillis));
+    }
+
+    private boolean isShortOfCapacity(String nodeName, long nowMillis) {
+        LoadHistory history = loadsByNode.get(nodeName);
+        return history != null && (history.isLoaded(nowMillis) || history.isSaturated(nowMillis));
+    }
+
+    /** Returns how long a peer may answer no ping before load ceases to excuse it. */
+    private long computeSilenceTimeoutMillis(boolean overloaded, long nowMillis) {
+        return isCongested(nowMillis)
+                ? Timeouts.MAX_STALL_MILLIS
+                : Math.clamp(
+                        pingDelays.computeTimeoutMillis(nowMillis),
+                        overloaded ? OVERLOADED_SILENCE_MILLIS : SILENCE_MILLIS,
+                        Timeouts.MAX_STALL_MILLIS);
     }
 
     /** Returns the nodes to ping. */
@@ -266,7 +293,7 @@ public final class HealthPolicy {
         newRoundTripsMillis.forEach((nodeName, roundTripMillis) -> {
             LinkHistory link = linksByNode.get(nodeName);
             if (link != null) {
-                link.recordPing(roundTripMillis, sample.nowMillis());
+                pingDelays.recordDelay(link.recordPing(roundTripMillis, sample.nowMillis()), sample.nowMillis());
             }
         });
         newRoundTripsMillis.clear();
@@ -297,19 +324,28 @@ public final class HealthPolicy {
         Set<String> previousImpairedPeers = impairedPeers;
         impairedPeers = new HashSet<>();
         Set<String> silentPeers = new HashSet<>();
+        boolean overloaded = isOverloaded(nowMillis);
+        long loadedSilenceMillis = computeSilenceTimeoutMillis(overloaded, nowMillis);
         linksByNode.forEach((nodeName, link) -> {
             if (link.isMeasured()) {
                 roundTripsMillis.put(nodeName, link.getMeanRoundTripMillis());
             }
-            if (link.isSilent(nowMillis)) {
+            boolean peerLoaded = isShortOfCapacity(nodeName, nowMillis);
+            boolean anyLoad = overloaded || peerLoaded || isShortOfCapacity(localNode, nowMillis);
+            boolean silent = link.getSilenceMillis(nowMillis) >= (anyLoad ? loadedSilenceMillis : SILENCE_MILLIS);
+            if (silent) {
                 silentPeers.add(nodeName);
             }
+            // Under overload no node can take the work of a loaded one. If that node holds the others back, the
+            // overload ends.
+            boolean explainedByLoad =
+                    (overloaded && peerLoaded) || (anyLoad && link.getSlowMillis() < Timeouts.LOADED_SLOW_MILLIS);
             // A process that is itself paused much of the time cannot find another slow, so equally slow nodes blame
             // none.
             if (link.isImpaired()
-                    && (pausedShare < MAX_PAUSED_SHARE
-                            || link.isSilent(nowMillis)
-                            || previousImpairedPeers.contains(nodeName))) {
+                    && (silent
+                            || previousImpairedPeers.contains(nodeName)
+                            || (!explainedByLoad && pausedShare < MAX_PAUSED_SHARE))) {
                 impairedPeers.add(nodeName);
             }
         });
@@ -321,7 +357,7 @@ public final class HealthPolicy {
         Map<String, Map<String, Long>> peerRoundTripsMillis = new HashMap<>();
         reportsByNode.forEach((nodeName, report) -> peerRoundTripsMillis.put(nodeName, report.roundTripsMillis));
         return new HealthVerdict(
-                isOverloaded(nowMillis),
+                overloaded,
                 loaded,
                 loadedNodes,
                 silentPeers,

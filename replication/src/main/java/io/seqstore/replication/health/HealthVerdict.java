@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * What a node concludes from observations outside the protocol. It affects only which copies count as slow.
  *
- * @param overloaded this node or a peer has congested links, or several have been delaying writes for their indexing backlogs. That
- *     saturates the weakest node first, so it excuses every peer.
- * @param loaded this node is short of processor time for a shard thread or for indexing
+ * @param overloaded this node or a peer has congested links, or a quarter of them are saturated. That
+ *     saturates the weakest node first, so it excuses every peer that answers.
+ * @param loaded this node is short of processor time, or has an indexing backlog
  * @param loadedPeers the peers that report the same
- * @param silentPeers the nodes that have not answered a ping for a second, which no shortage of processor time explains
+ * @param silentPeers the nodes that have answered no ping for longer than the recent delays explain
  * @param isolated most of the nodes that send keep-alives to this node are silent, although they are live
  * @param roundTripsMillis the recent mean round trip to each node whose link is being measured, which includes {@code impairedPeers}
  * @param impairedPeers the nodes whose pings have been slow or failed for seconds
@@ -85,7 +85,7 @@ public record HealthVerdict(
 
     /** Returns whether load explains delays on the node of a peer, its slow fsyncs included. */
     public boolean isPeerLoaded(String nodeName) {
-        return overloaded || (loadedPeers.contains(nodeName) && !silentPeers.contains(nodeName));
+        return (overloaded || loadedPeers.contains(nodeName)) && !silentPeers.contains(nodeName);
     }
 
     /** Returns whether load on either node explains late answers of a peer. */
@@ -134,7 +134,7 @@ public record HealthVerdict(
     }
 
     /** Returns whether a shard thread is blocked, so that its primaries cannot resign. The timeouts are those of a replica. */
-    public boolean isLoopStalled(long millisSinceTick) {
-        return millisSinceTick > (overloaded || loaded ? Timeouts.MAX_STALL_MILLIS : Timeouts.STALL_MILLIS);
+    public boolean isLoopStalled(long blockedMillis) {
+        return blockedMillis > (overloaded || loaded ? Timeouts.MAX_STALL_MILLIS : Timeouts.STALL_MILLIS);
     }
 }

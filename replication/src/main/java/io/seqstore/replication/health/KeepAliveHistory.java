@@ -108,6 +108,10 @@ final class KeepAliveHistory {
         return neighborNodes.contains(nodeName);
     }
 
+    int getNeighborCount() {
+        return neighborNodes.size();
+    }
+
     List<String> listTargetNodes(Set<String> additionalNodes) {
         return Stream.of(targetNodes, witnessNodes, additionalNodes)
                 .flatMap(Set::stream)

@@ -16,9 +16,6 @@ final class LinkHistory {
     /** With fewer samples, jitter can make one of two equal links appear fast. */
     private static final int MIN_SAMPLE_COUNT = 8;
 
-    /** Below {@link Timeouts#STALL_MILLIS} by more than the delay of the first ping. */
-    private static final long SILENCE_MILLIS = 1_000;
-
     private final Queue<Long> roundTripsMillis = new ArrayDeque<>();
     private long lastResultMillis;
     private long lastAnswerMillis;
@@ -42,7 +39,10 @@ final class LinkHistory {
         return idle;
     }
 
-    void recordPing(long roundTripMillis, long nowMillis) {
+    /** Returns how long the peer was silent before this answer, or 0 if the ping failed. */
+    long recordPing(long roundTripMillis, long nowMillis) {
+        boolean answered = roundTripMillis < HealthPolicy.PING_TIMEOUT_MILLIS;
+        long delayMillis = lastAnswerMillis == lastResultMillis ? roundTripMillis : nowMillis - lastAnswerMillis;
         pingInFlight = false;
         roundTripsMillis.add(roundTripMillis);
         if (roundTripsMillis.size() > MAX_SAMPLE_COUNT) {
@@ -59,11 +59,16 @@ final class LinkHistory {
         }
         wasLastPingSlow = isSlow;
         lastResultMillis = nowMillis;
-        lastAnswerMillis = roundTripMillis < HealthPolicy.PING_TIMEOUT_MILLIS ? nowMillis : lastAnswerMillis;
+        lastAnswerMillis = answered ? nowMillis : lastAnswerMillis;
+        return answered ? delayMillis : 0;
     }
 
-    boolean isSilent(long nowMillis) {
-        return nowMillis - lastAnswerMillis >= SILENCE_MILLIS;
+    long getSilenceMillis(long nowMillis) {
+        return nowMillis - lastAnswerMillis;
+    }
+
+    long getSlowMillis() {
+        return slowMillis;
     }
 
     /** Returns whether the mean round trip is known well enough to be compared. */

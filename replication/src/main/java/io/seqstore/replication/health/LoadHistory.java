@@ -1,6 +1,7 @@
 package io.seqstore.replication.health;
 
 import io.seqstore.replication.copy.Timeouts;
+import java.util.stream.LongStream;
 
 /** The recent {@link NodeLoad} of one node. */
 final class LoadHistory {
@@ -16,6 +17,15 @@ final class LoadHistory {
     /** A thread with idle time has no queue. With the delay of its report, this stays below {@link Timeouts#STALL_MILLIS}. */
     private static final long CPU_HOLD_MILLIS = 1_000;
 
+    /** Delays from load outlast a dip of that load, but a new JVM is often short of processor time for less than this. */
+    private static final long SATURATION_ONSET_MILLIS = 2_000;
+
+    private static final long MAX_SATURATION_HOLD_MILLIS = 10_000;
+
+    /** Moves ahead of the clock while the node is short of processor time in more than half of the samples. */
+    private long shortageEndMillis = Long.MIN_VALUE;
+
+    private boolean shortageSustained;
     private long backlogStartMillis;
     private long backlogEndMillis = Long.MIN_VALUE;
     private long congestionEndMillis = Long.MIN_VALUE;
@@ -23,7 +33,15 @@ final class LoadHistory {
     private long pauseEndMillis = Long.MIN_VALUE;
     private boolean backlogSustained;
 
-    void recordLoad(NodeLoad load, long nowMillis) {
+    /** {@code load} has held for the last {@code stepMillis}. */
+    void recordLoad(NodeLoad load, long stepMillis, long nowMillis) {
+        if (load.cpuBound()) {
+            shortageSustained &= nowMillis < shortageEndMillis;
+            shortageEndMillis = Math.min(
+                    Math.max(shortageEndMillis, nowMillis - stepMillis) + 2 * stepMillis,
+                    nowMillis + MAX_SATURATION_HOLD_MILLIS);
+            shortageSustained |= shortageEndMillis - nowMillis >= SATURATION_ONSET_MILLIS;
+        }
         congestionEndMillis = load.congested() ? nowMillis + QUEUE_HOLD_MILLIS : congestionEndMillis;
         cpuBoundEndMillis = load.cpuBound() ? nowMillis + CPU_HOLD_MILLIS : cpuBoundEndMillis;
         pauseEndMillis = load.paused() ? nowMillis + QUEUE_HOLD_MILLIS : pauseEndMillis;
@@ -38,7 +56,7 @@ final class LoadHistory {
         return nowMillis < congestionEndMillis;
     }
 
-    boolean isBacklogged(long nowMillis) {
+    private boolean isBacklogged(long nowMillis) {
         return backlogSustained && nowMillis < backlogEndMillis;
     }
 
@@ -46,9 +64,14 @@ final class LoadHistory {
         return nowMillis < cpuBoundEndMillis || isBacklogged(nowMillis);
     }
 
+    /** Returns whether the node has had no spare capacity for seconds. */
+    boolean isSaturated(long nowMillis) {
+        return (shortageSustained && nowMillis < shortageEndMillis) || isBacklogged(nowMillis);
+    }
+
     /** Returns whether the node's process may have delayed recent pings. */
     boolean mayDelayPings(long nowMillis) {
-        return isPaused(nowMillis) || isLoaded(nowMillis);
+        return isPaused(nowMillis) || isLoaded(nowMillis) || isSaturated(nowMillis);
     }
 
     boolean isPaused(long nowMillis) {
@@ -56,8 +79,8 @@ final class LoadHistory {
     }
 
     boolean isExpired(long nowMillis) {
-        return nowMillis
-                >= Math.max(
-                        Math.max(cpuBoundEndMillis, pauseEndMillis), Math.max(backlogEndMillis, congestionEndMillis));
+        return LongStream.of(
+                        cpuBoundEndMillis, shortageEndMillis, pauseEndMillis, backlogEndMillis, congestionEndMillis)
+                .allMatch(endMillis -> nowMillis >= endMillis);
     }
 }

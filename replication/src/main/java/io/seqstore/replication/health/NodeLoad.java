@@ -5,7 +5,7 @@ package io.seqstore.replication.health;
  *
  * @param backlogPercent the indexing backlog as a percentage of its bound
  * @param congested the node sends more than its links to several peers carry
- * @param cpuBound a shard thread of the node is short of processor time
+ * @param cpuBound the node, or one of its shard threads, is short of processor time
  * @param paused the whole process has just been stopped for longer than a copy may lag, or is stopped for much of its time
  */
 public record NodeLoad(int backlogPercent, boolean congested, boolean cpuBound, boolean paused) {

@@ -11,6 +11,7 @@ import java.util.Map;
  *
  * @param loops one element per shard thread, in the same order in every sample
  * @param collectionPauseMillis the sum of all garbage collection pauses of the process
+ * @param waitingThreadsPerProcessor the recent mean number of the process's threads that waited for a processor, per processor
  * @param backlogPercent the indexing backlog as a percentage of its bound
  * @param congestedLinkCount the peers whose DATA connection makes progress, but has had a backlog for a while
  * @param durablePosition the fsynced position of the WAL
@@ -21,6 +22,7 @@ public record NodeSample(
         long nowMillis,
         List<Loop> loops,
         long collectionPauseMillis,
+        double waitingThreadsPerProcessor,
         int backlogPercent,
         long congestedLinkCount,
         long durablePosition,
@@ -34,7 +36,7 @@ public record NodeSample(
      *
      * @param runMillis its total time on a processor
      * @param runQueueMillis its total time waiting for a processor
-     * @param lastTickMillis the time of its last tick
+     * @param lastPassMillis when it last finished a pass, which it does at least once per tick
      */
-    public record Loop(long runMillis, long runQueueMillis, long lastTickMillis) {}
+    public record Loop(long runMillis, long runQueueMillis, long lastPassMillis) {}
 }

@@ -102,6 +102,11 @@ public final class PeerHealth {
         return checkpointProgress.isOverdue() || confirmationProgress.isOverdue();
     }
 
+    /** Returns whether the copy has made no progress for {@code timeoutMillis}, nor within what load explains. */
+    public boolean isStalled(long timeoutMillis) {
+        return checkpointProgress.isStalled(timeoutMillis) || confirmationProgress.isStalled(timeoutMillis);
+    }
+
     public long getStallMillis() {
         return Math.max(checkpointProgress.getStallMillis(), confirmationProgress.getStallMillis());
     }

@@ -58,6 +58,11 @@ public final class ProgressMonitor {
         return sampleMillis - progressMillis;
     }
 
+    /** Returns whether the value has not changed for {@code timeoutMillis}, nor within what load explains. */
+    boolean isStalled(long timeoutMillis) {
+        return getStallMillis() >= Math.max(timeoutMillis, disk.toleranceMillis());
+    }
+
     /** Returns whether the value stalled, or kept lagging, past its deadline. */
     public boolean isOverdue() {
         return hasUsedDeadlineShare(1);

@@ -15,9 +15,6 @@ public final class SyncHistory {
 
     private static final int MAX_SLOW_SYNC_MILLIS = 2 * Timeouts.SLOW_DISK_MILLIS;
 
-    /** Under overload, a disk is slow only after this much time in slow fsyncs, without a fast one between them. */
-    private static final int OVERLOADED_SLOW_SYNC_MILLIS = 20_000;
-
     /** Each millisecond without a slow fsync cancels this many milliseconds of them. */
     private static final int DECAY_FACTOR = 2;
 
@@ -28,7 +25,7 @@ public final class SyncHistory {
      * One node's disk, judged by that of a reference node.
      *
      * @param slowMillis for how long the disk has been slow, or 0 if its fsyncs are within the tolerance
-     * @param toleranceMillis the longest delay that the load on the reference disk would explain
+     * @param toleranceMillis the longest delay that load, or that on the reference disk, would explain
      */
     public record Comparison(long slowMillis, long toleranceMillis) {
         public static final Comparison NONE = new Comparison(0, 0);
@@ -59,7 +56,7 @@ public final class SyncHistory {
         int previousMillis = getSyncTimes(localNodeName).slowMillis();
         int slowMillis = durationMillis > Timeouts.LAG_MILLIS
                 ? Math.clamp(
-                        previousMillis + Math.min(durationMillis, MAX_MILLIS_PER_SYNC), 0, OVERLOADED_SLOW_SYNC_MILLIS)
+                        previousMillis + Math.min(durationMillis, MAX_MILLIS_PER_SYNC), 0, Timeouts.LOADED_SLOW_MILLIS)
                 : Math.clamp(previousMillis - DECAY_FACTOR * elapsedMillis, 0, MAX_SLOW_SYNC_MILLIS);
         setSyncTimes(localNodeName, new SyncTimes(slowMillis, (int) meanMillis));
     }
@@ -72,10 +69,19 @@ public final class SyncHistory {
         timesByNode.put(nodeName, times);
     }
 
-    /** Judges the disk of a replica by that of this node. */
-    public Comparison comparePeerDisk(String nodeName, HealthVerdict verdict) {
+    /**
+     * Judges the disk of a replica by that of this node. Under load, a copy is only waiting its turn while its node syncs others.
+     *
+     * @param nodeStallMillis the time since the checkpoint of any copy on that node advanced
+     */
+    public Comparison comparePeerDisk(String nodeName, long nodeStallMillis, HealthVerdict verdict) {
         Comparison disk = compareDisks(nodeName, localNodeName, verdict.isPeerLoaded(nodeName));
-        return verdict.explainsLag(nodeName) ? new Comparison(disk.slowMillis(), Timeouts.MAX_STALL_MILLIS) : disk;
+        if (!verdict.explainsLag(nodeName)) {
+            return disk;
+        }
+        boolean progressing = nodeStallMillis < Timeouts.MAX_STALL_MILLIS
+                && getSyncTimes(nodeName).meanMillis() < Timeouts.STALL_MILLIS;
+        return new Comparison(disk.slowMillis(), progressing ? Timeouts.MAX_QUEUE_MILLIS : Timeouts.MAX_STALL_MILLIS);
     }
 
     public Comparison compareLocalDisk(String referenceNodeName, HealthVerdict verdict) {
@@ -84,7 +90,7 @@ public final class SyncHistory {
 
     private Comparison compareDisks(String nodeName, String referenceNodeName, boolean loaded) {
         SyncTimes times = getSyncTimes(nodeName);
-        if (loaded && times.slowMillis() < OVERLOADED_SLOW_SYNC_MILLIS) {
+        if (loaded && times.slowMillis() < Timeouts.LOADED_SLOW_MILLIS) {
             return new Comparison(0, Timeouts.MAX_STALL_MILLIS);
         }
         long toleranceMillis = Math.min(

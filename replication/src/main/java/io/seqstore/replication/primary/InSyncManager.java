@@ -299,7 +299,7 @@ final class InSyncManager {
             if (peer.isInSync()) {
                 PeerHealth health = peer.session == null ? null : peer.session.getHealth();
                 if (health == null
-                        || !health.isOverdue()
+                        || !health.isStalled(Timeouts.STALL_MILLIS)
                         || health.getSilenceMillis(copy.getNowMillis()) < Timeouts.STALL_MILLIS / 2) {
                     return false;
                 }

@@ -9,6 +9,7 @@ import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.HostContext;
 import io.seqstore.replication.copy.ResendTimer;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.NodeProgress;
 import io.seqstore.replication.health.PeerHealth;
 import io.seqstore.replication.health.SyncHistory.Comparison;
 import io.seqstore.replication.log.CopyLog;
@@ -37,6 +38,7 @@ final class PeerSession implements HistoryStream.Target {
     private final LongSupplier idAllocator;
     private final String reason;
     private final PeerHealth health;
+    private final NodeProgress nodeProgress;
     private final RangeSet durableSlots = new RangeSet();
     private final LiveBacklog liveBacklog = new LiveBacklog();
     private final ResendTimer resendTimer = new ResendTimer();
@@ -83,6 +85,7 @@ final class PeerSession implements HistoryStream.Target {
         id = idAllocator.getAsLong();
         this.reason = reason;
         health = new PeerHealth(copy.getNowMillis());
+        nodeProgress = copy.getHost().getNodeProgress(peer.identity.nodeName());
     }
 
     long getId() {
@@ -262,7 +265,9 @@ final class PeerSession implements HistoryStream.Target {
         // The target is what the primary's own disk has finished, so load that slows all copies counts against none.
         long checkpoint = stream == null ? -2 : getLocalCheckpoint();
         HostContext host = copy.getHost();
-        Comparison disk = host.getSyncHistory().comparePeerDisk(peer.identity.nodeName(), host.getHealthVerdict());
+        Comparison disk = host.getSyncHistory()
+                .comparePeerDisk(
+                        peer.identity.nodeName(), nodeProgress.getStallMillis(nowMillis), host.getHealthVerdict());
         health.setDiskComparison(disk, nowMillis);
         health.setConfirmationTolerance(
                 host.getHealthVerdict().explainsLag(peer.identity.nodeName()) ? disk.toleranceMillis() : 0);
@@ -444,6 +449,7 @@ final class PeerSession implements HistoryStream.Target {
         copy.getHost().getSyncHistory().setSyncTimes(peer.identity.nodeName(), acknowledgment.syncTimes());
         if (durableSlots.getCheckpoint() > previousCheckpoint) {
             quietSinceMillis = copy.getNowMillis();
+            nodeProgress.recordProgress(quietSinceMillis);
         }
         recordCatchUp();
     }

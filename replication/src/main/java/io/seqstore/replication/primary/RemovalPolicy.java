@@ -34,7 +34,7 @@ final class RemovalPolicy {
             return new Cause(health.getFailure(), true);
         } else if (assigned.failed()) {
             return new Cause("the copy reported itself unusable", true);
-        } else if (health.getStallMillis() >= Timeouts.WRITE_MILLIS) {
+        } else if (health.isStalled(Timeouts.WRITE_MILLIS)) {
             // Writes time out with this copy, and only its removal lets health and allocation see that.
             return new Cause("no progress for stallMillis=" + health.getStallMillis(), true);
         } else if (health.isOverdue()

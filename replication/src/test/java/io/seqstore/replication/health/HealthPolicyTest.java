@@ -32,6 +32,7 @@ class HealthPolicyTest {
     private long runMillis = 7_000;
     private long runQueueMillis = 9_000;
     private long collectionPauseMillis = 3_000;
+    private double waitingThreadsPerProcessor;
     private int backlogPercent;
     private int congestedLinkCount;
     private long durablePosition = 10;
@@ -391,6 +392,7 @@ class HealthPolicyTest {
                         new NodeSample.Loop(0, 0, nowMillis),
                         new NodeSample.Loop(runMillis, runQueueMillis, lastTickMillis)),
                 collectionPauseMillis,
+                waitingThreadsPerProcessor,
                 backlogPercent,
                 congestedLinkCount,
                 durablePosition,

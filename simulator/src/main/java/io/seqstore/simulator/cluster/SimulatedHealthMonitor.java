@@ -29,6 +29,7 @@ public final class SimulatedHealthMonitor {
     private double runQueueMillis;
     private double runShare;
     private double runQueueShare;
+    private double waitingThreadsPerProcessor;
     private long lastAccountingMillis;
     private int backlogPercent;
     private int congestedLinkCount;
@@ -44,7 +45,7 @@ public final class SimulatedHealthMonitor {
         ControllerClient client = process.getControlClient().getClient();
         client.setImpairedPeers(
                 () -> getVerdict().impairedPeers(), () -> getVerdict().findOutlierPeers());
-        client.setShardThreadStalled(() -> getVerdict().isLoopStalled(scheduler.getNowMillis() - lastTickMillis));
+        client.setShardThreadStalled(() -> decision.isLoopStalled(scheduler.getNowMillis() - lastTickMillis));
         scheduleSample();
     }
 
@@ -53,6 +54,10 @@ public final class SimulatedHealthMonitor {
         accountCpuTime();
         runShare = newRunShare;
         runQueueShare = newRunQueueShare;
+    }
+
+    public void setWaitingThreadsPerProcessor(double threadCount) {
+        waitingThreadsPerProcessor = threadCount;
     }
 
     public void setBacklogPercent(int percent) {
@@ -108,6 +113,7 @@ public final class SimulatedHealthMonitor {
                 scheduler.getNowMillis(),
                 List.of(new NodeSample.Loop((long) runMillis, (long) runQueueMillis, lastTickMillis)),
                 0,
+                waitingThreadsPerProcessor,
                 backlogPercent,
                 congestedLinkCount,
                 process.getDurablePosition(),
@@ -117,7 +123,7 @@ public final class SimulatedHealthMonitor {
                 cluster.getShardIds().stream()
                         .filter(shardId -> process.findStore(shardId) != null)
                         .toList()));
-        if (getVerdict().loaded()) {
+        if (decision.shortOfCapacity()) {
             process.getControlClient().getClient().recordLoad();
         }
         overloadSampleCount += getVerdict().overloaded() ? 1 : 0;

@@ -7,6 +7,7 @@ import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.LocalCopies;
 import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
+import io.seqstore.node.shard.health.RunQueueProbe.ThreadTimes;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.health.HealthPolicy;
 import io.seqstore.replication.health.HealthPolicy.Decision;
@@ -19,10 +20,10 @@ import io.seqstore.transport.MessageTypes;
 import java.io.IOException;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
@@ -37,6 +38,7 @@ import org.slf4j.LoggerFactory;
 public final class HealthMonitor implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
     private static final List<GarbageCollectorMXBean> COLLECTORS = ManagementFactory.getGarbageCollectorMXBeans();
+    private static final long MIN_LOGGED_PAUSE_MILLIS = 1_000;
 
     private final Peers peers;
     private final PressureMonitor pressure;
@@ -50,7 +52,9 @@ public final class HealthMonitor implements AutoCloseable {
     private final ScheduledExecutorService thread =
             Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("health", true));
 
+    private final RunQueueProbe runQueue = new RunQueueProbe();
     private final AtomicLong maxSyncMillis = new AtomicLong();
+    private @Nullable NodeSample previousSample;
     private volatile Decision decision = Decision.INITIAL;
 
     public HealthMonitor(
@@ -87,15 +91,14 @@ public final class HealthMonitor implements AutoCloseable {
 
     /** Exchanges lagging nodes and verdicts with {@code host} on every tick. Call it for each loop before {@link #start}. */
     public void attachHost(ShardLoop loop, ShardHost host) {
-        LoopProbe probe = new LoopProbe();
+        LoopProbe probe = new LoopProbe(loop);
         probes.add(probe);
         loop.execute(probe::locateThread);
         loop.addPoller(() -> {
-            probe.lastTickMillis = ShardLoop.getMonotonicMillis();
             Set<String> laggingNodes = host.drainLaggingNodes();
             if (!laggingNodes.isEmpty()) {
                 synchronized (policy) {
-                    policy.watchNodes(laggingNodes, probe.lastTickMillis);
+                    policy.watchNodes(laggingNodes, ShardLoop.getMonotonicMillis());
                 }
             }
             host.setHealthVerdict(decision.verdict());
@@ -109,7 +112,7 @@ public final class HealthMonitor implements AutoCloseable {
                 () -> decision.verdict().findOutlierPeers());
         controller.setShardThreadStalled(() -> probes.stream()
                 .anyMatch(probe ->
-                        decision.verdict().isLoopStalled(ShardLoop.getMonotonicMillis() - probe.lastTickMillis)));
+                        decision.isLoopStalled(ShardLoop.getMonotonicMillis() - probe.loop.getLastPassMillis())));
         PeriodicTasks.scheduleTask(
                 thread,
                 Duration.ZERO,
@@ -134,7 +137,7 @@ public final class HealthMonitor implements AutoCloseable {
             decision = policy.evaluateSample(sample);
         }
         pressure.setLocalLoad(decision.load());
-        if (decision.verdict().loaded()) {
+        if (decision.shortOfCapacity()) {
             controller.recordLoad();
         }
         decision.pingTargets().forEach(this::sendPing);
@@ -149,14 +152,17 @@ public final class HealthMonitor implements AutoCloseable {
             loops.notifyHosts(host -> host.onPeerSilent(nodeName));
         }
         logChanges(previousVerdict, decision.verdict());
+        logPause(Objects.requireNonNullElse(previousSample, sample), sample);
+        previousSample = sample;
         // The simulator's load traces are made from this line.
         LOG.debug(
-                "nowMillis={} loops={} backlogPercent={} maxSyncMillis={} collectionPauseMillis={}",
+                "nowMillis={} loops={} backlogPercent={} maxSyncMillis={} collectionPauseMillis={} waitingThreadsPerProcessor={}",
                 sample.nowMillis(),
                 sample.loops(),
                 sample.backlogPercent(),
                 maxSyncMillis.getAndSet(0),
-                sample.collectionPauseMillis());
+                sample.collectionPauseMillis(),
+                sample.waitingThreadsPerProcessor());
     }
 
     private NodeSample takeSample() {
@@ -166,6 +172,7 @@ public final class HealthMonitor implements AutoCloseable {
                 ShardLoop.getMonotonicMillis(),
                 loopSamples,
                 readCollectionPauseMillis(),
+                runQueue.sampleWaitingThreadsPerProcessor(),
                 pressure.getLocalPressure().backlogPercent(),
                 peers.getTransport().countCongestedLinks(Lane.DATA),
                 storage.getDurablePosition(),
@@ -194,34 +201,46 @@ public final class HealthMonitor implements AutoCloseable {
         }
     }
 
+    private static void logPause(NodeSample previous, NodeSample current) {
+        long delayMillis = current.nowMillis() - previous.nowMillis() - HealthPolicy.SAMPLE_INTERVAL_MILLIS;
+        if (delayMillis >= MIN_LOGGED_PAUSE_MILLIS) {
+            LOG.warn(
+                    "this process did not run for delayMillis={}, with collectionMillis={} and waitingThreadsPerProcessor={}",
+                    delayMillis,
+                    current.collectionPauseMillis() - previous.collectionPauseMillis(),
+                    (float) current.waitingThreadsPerProcessor());
+        }
+    }
+
     /** Lets other threads measure one shard thread. Its times are 0 if the kernel does not record them. */
     private static final class LoopProbe {
-        volatile long lastTickMillis = ShardLoop.getMonotonicMillis();
-        private volatile @Nullable Path statisticsFile;
-        private long runMillis;
-        private long runQueueMillis;
+        final ShardLoop loop;
+        private volatile @Nullable Path threadDirectory;
+        private ThreadTimes times = new ThreadTimes(0, 0);
+
+        LoopProbe(ShardLoop loop) {
+            this.loop = loop;
+        }
 
         /** Only on the shard thread. */
         void locateThread() {
             try {
-                statisticsFile = Path.of("/proc/thread-self/schedstat").toRealPath();
+                threadDirectory =
+                        Path.of("/proc/thread-self/schedstat").toRealPath().getParent();
             } catch (IOException e) {
                 LOG.warn("cannot tell a busy shard thread from a blocked one: {}", e.toString());
             }
         }
 
         NodeSample.Loop takeSample() {
-            Path file = statisticsFile;
-            if (file != null) {
-                try {
-                    String[] fields = Files.readString(file).split(" ", -1);
-                    runMillis = TimeUnit.NANOSECONDS.toMillis(Long.parseLong(fields[0]));
-                    runQueueMillis = TimeUnit.NANOSECONDS.toMillis(Long.parseLong(fields[1]));
-                } catch (IOException e) {
-                    LOG.debug("keeping the previous times of a shard thread: {}", e.toString());
-                }
+            Path directory = threadDirectory;
+            if (directory != null) {
+                times = Objects.requireNonNullElse(RunQueueProbe.readThreadTimes(directory), times);
             }
-            return new NodeSample.Loop(runMillis, runQueueMillis, lastTickMillis);
+            return new NodeSample.Loop(
+                    TimeUnit.NANOSECONDS.toMillis(times.runNanos()),
+                    TimeUnit.NANOSECONDS.toMillis(times.runQueueNanos()),
+                    loop.getLastPassMillis());
         }
     }
 }

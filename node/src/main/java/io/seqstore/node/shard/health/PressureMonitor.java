@@ -16,6 +16,7 @@ import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link NodePressure} of this node and of its replication peers. Peers report theirs in every replication frame.
- * Since pressure can stop that traffic, a peer under pressure is also polled. Thread-safe.
+ * Since pressure can stop that traffic, a peer under pressure that sends none is polled. Thread-safe.
  */
 public final class PressureMonitor {
     private static final Duration POLL_TIMEOUT = Duration.ofMillis(HealthPolicy.PING_TIMEOUT_MILLIS);
@@ -36,6 +37,7 @@ public final class PressureMonitor {
 
     private final Map<String, NodePressure> peerPressures = new ConcurrentHashMap<>();
     private final Map<String, CompletableFuture<Long>> lastPollsByNode = new ConcurrentHashMap<>();
+    private final Set<String> recentReporters = ConcurrentHashMap.newKeySet();
     private volatile DoubleSupplier backlogRatio = () -> 0;
     private volatile @Nullable String floodStageReason;
     private volatile NodeLoad localLoad = NodeLoad.NONE;
@@ -105,7 +107,7 @@ public final class PressureMonitor {
         if (reason == null) {
             reason = "the disk of node [" + nodeName + "] is at its flood-stage watermark";
             if (!nodeName.equals(peers.getLocalNodeName())) {
-                recordPeerPressure(nodeName, new NodePressure(0, reason, NodeLoad.NONE));
+                updatePeerPressure(nodeName, new NodePressure(0, reason, NodeLoad.NONE));
             }
         }
         return reason;
@@ -153,7 +155,15 @@ public final class PressureMonitor {
         localLoad = load;
     }
 
+    /** Records the pressure in a replication frame. */
     public void recordPeerPressure(String nodeName, NodePressure pressure) {
+        if (pressure.isElevated()) {
+            recentReporters.add(nodeName);
+        }
+        updatePeerPressure(nodeName, pressure);
+    }
+
+    private void updatePeerPressure(String nodeName, NodePressure pressure) {
         if (pressure.isElevated()) {
             peerPressures.put(nodeName, pressure);
             schedulePoll();
@@ -173,7 +183,10 @@ public final class PressureMonitor {
     private void pollPeers() {
         pollScheduled.set(false);
         schedulePoll();
-        peerPressures.keySet().forEach(this::pollPeer);
+        peerPressures.keySet().stream()
+                .filter(nodeName -> !recentReporters.contains(nodeName))
+                .forEach(this::pollPeer);
+        recentReporters.clear();
     }
 
     /**
@@ -191,7 +204,7 @@ public final class PressureMonitor {
         return peers.sendRequest(nodeName, Lane.CONTROL, MessageTypes.PRESSURE, new WireWriter(0), POLL_TIMEOUT)
                 .thenApply(NodePressure::readFrom)
                 .whenComplete((pressure, failure) ->
-                        recordPeerPressure(nodeName, failure == null ? pressure : NodePressure.NONE))
+                        updatePeerPressure(nodeName, failure == null ? pressure : NodePressure.NONE))
                 .thenApply(_ -> ShardLoop.getMonotonicMillis() - sendMillis);
     }
 

@@ -49,13 +49,16 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
     }
 
     private final AtomicReference<State> state = new AtomicReference<>(State.RUNNING);
+    private final LoopPacer pacer;
     private volatile @Nullable Thread standbyThread;
     private volatile @Nullable Thread blockedThread;
     private volatile boolean standbyParked;
     private volatile long callStartNanos;
 
-    private BlockableEventLoop(IoEventLoopGroup parent, Executor executor, IoHandlerFactory ioHandlerFactory) {
+    private BlockableEventLoop(
+            IoEventLoopGroup parent, Executor executor, IoHandlerFactory ioHandlerFactory, int loopCount) {
         super(parent, executor, ioHandlerFactory);
+        pacer = new LoopPacer(loopCount, System.nanoTime());
         terminationFuture().addListener(_ -> LockSupport.unpark(standbyThread));
     }
 
@@ -66,7 +69,7 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
                 ioHandlerFactory) {
             @Override
             protected IoEventLoop newChild(Executor executor, IoHandlerFactory factory, Object... arguments) {
-                return new BlockableEventLoop(this, executor, factory);
+                return new BlockableEventLoop(this, executor, factory, threadCount);
             }
         };
     }
@@ -79,6 +82,30 @@ public final class BlockableEventLoop extends SingleThreadIoEventLoop {
             case BLOCKED -> false;
             case SUBSTITUTED, RECLAIMING -> thread == standbyThread;
         };
+    }
+
+    /** Only on this loop. */
+    public LoopPacer getPacer() {
+        return pacer;
+    }
+
+    /** As {@link #execute}, for socket writes and commits. While the loop is paced, they follow all tasks of its iteration. */
+    public void executeOutputTask(Runnable task) {
+        if (inEventLoop() && pacer.isPacing()) {
+            executeAfterEventLoopIteration(task);
+        } else {
+            execute(task);
+        }
+    }
+
+    /** Neither a socket nor another thread ends the sleep, so one wake-up serves all that arrives during it. */
+    @Override
+    protected int runIo() {
+        long delayNanos = pacer.finishIteration(System.nanoTime());
+        if (delayNanos > 0 && !isShuttingDown()) {
+            LockSupport.parkNanos(this, delayNanos);
+        }
+        return super.runIo();
     }
 
     /** Returns whether the calling thread may call {@link #runBlocking}. */

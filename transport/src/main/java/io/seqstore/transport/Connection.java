@@ -33,6 +33,7 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
     private final AtomicLong queuedBytes = new AtomicLong();
     private final AtomicBoolean drainScheduled = new AtomicBoolean();
     private final FrameDecoder decoder = new FrameDecoder();
+    private final LoopPacer.ConnectionState pacingState = new LoopPacer.ConnectionState();
     private volatile @Nullable Channel writableChannel;
     private volatile long lastWriteNanos;
 
@@ -85,7 +86,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         Channel channel = writableChannel;
         if (channel != null && drainScheduled.compareAndSet(false, true)) {
             try {
-                channel.eventLoop().execute(() -> drainQueue(channel));
+                if (channel.eventLoop() instanceof BlockableEventLoop loop) {
+                    loop.executeOutputTask(() -> drainQueue(channel));
+                } else {
+                    channel.eventLoop().execute(() -> drainQueue(channel));
+                }
             } catch (RejectedExecutionException e) {
                 LOG.debug("discarding frames: the transport is closed");
             }
@@ -142,6 +147,9 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
             }
             boolean isBacklogged = !channel.isWritable();
             channel.writeAndFlush(buffer, channel.voidPromise());
+            if (channel.eventLoop() instanceof BlockableEventLoop loop) {
+                loop.getPacer().recordSocketWrite(pacingState);
+            }
             onFramesWritten(channel);
             // Only a link that makes progress is saturated. A stalled one closes, and its requests can go to another
             // node.
@@ -191,6 +199,11 @@ abstract class Connection extends ChannelInboundHandlerAdapter {
         try {
             Frame frame;
             while (!isDiscardingInput() && (frame = decoder.decodeFrame(input, getMaxPayloadBytes())) != null) {
+                if (frame.kind() == Frame.Kind.REQUEST
+                        && frame.messageType() == MessageTypes.WRITE
+                        && context.channel().eventLoop() instanceof BlockableEventLoop loop) {
+                    loop.getPacer().recordShardRequest(pacingState);
+                }
                 handleFrame(context, frame);
             }
             onBytesRead();

@@ -38,6 +38,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -143,8 +144,10 @@ public final class Transport implements AutoCloseable {
     }
 
     /** Returns the I/O threads of the DATA lane. */
-    public EventLoopGroup getDataEventLoopGroup() {
-        return dataGroup;
+    public List<BlockableEventLoop> getDataLoops() {
+        return StreamSupport.stream(dataGroup.spliterator(), false)
+                .map(BlockableEventLoop.class::cast)
+                .toList();
     }
 
     /** Returns what makes the threads of the DATA lane poll. */

@@ -15,8 +15,10 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -73,6 +75,35 @@ class BlockableEventLoopTest {
                 Thread.sleep(600); // The second call must wake a standby thread that has stopped checking.
             }
         }
+    }
+
+    @Test
+    void runsOutputTasksLastOnlyWhilePaced() throws Exception {
+        assertThat(recordTaskOrder(() -> {})).containsExactly("output", "other");
+        assertThat(recordTaskOrder(() -> {
+                    LoopPacer pacer = loop.getPacer();
+                    while (!pacer.isPacing()) {
+                        for (int peer = 0; peer < 100; peer++) {
+                            var connection = new LoopPacer.ConnectionState();
+                            pacer.recordSocketWrite(connection);
+                            for (int request = 0; request < LoopPacer.MIN_SCATTERED_REQUEST_COUNT; request++) {
+                                pacer.recordShardRequest(connection);
+                            }
+                        }
+                        var _ = pacer.finishIteration(System.nanoTime());
+                    }
+                }))
+                .containsExactly("other", "output");
+    }
+
+    private List<String> recordTaskOrder(Runnable preparation) throws InterruptedException {
+        BlockingQueue<String> names = new LinkedBlockingQueue<>();
+        loop.execute(() -> {
+            preparation.run();
+            loop.executeOutputTask(() -> names.add("output"));
+            loop.execute(() -> names.add("other"));
+        });
+        return List.of(names.take(), names.take());
     }
 
     @Test

@@ -246,7 +246,8 @@ class TransportTest {
         assertThat(sendEcho(sender, receiver, Lane.DATA)).succeedsWithin(TIMEOUT);
         List<CompletableFuture<WireReader>> responses = new ArrayList<>();
         // The queue cannot drain during a task of its only I/O thread.
-        sender.getDataEventLoopGroup()
+        sender.getDataLoops()
+                .getFirst()
                 .submit(() -> {
                     for (String name : List.of("first", "cancelled", "expired", "last")) {
                         responses.add(sender.requestWithLowPriority(

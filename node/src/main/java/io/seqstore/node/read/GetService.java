@@ -13,6 +13,7 @@ import io.seqstore.node.archive.ArchivedShards;
 import io.seqstore.node.concurrent.BoundedExecutors;
 import io.seqstore.node.peer.Peers;
 import io.seqstore.node.shard.LocalCopies;
+import io.seqstore.node.shard.ShardLoop;
 import io.seqstore.node.shard.ShardLoops;
 import io.seqstore.node.shard.health.StallWatchdog;
 import io.seqstore.replication.port.DocumentVersion;
@@ -115,8 +116,11 @@ public final class GetService implements AutoCloseable {
     }
 
     private CompletableFuture<Optional<Document>> getCopyDocument(ShardId shardId, String id, Executor executor) {
-        return loops.getLoop(shardId)
-                .<Optional<DocumentVersion>>callHost((host, callback) -> host.getVersion(shardId, id, callback))
+        ShardLoop loop = loops.getLoop(shardId);
+        return loop.<Optional<DocumentVersion>>callHost((host, callback) -> {
+                    loop.recordGet();
+                    host.getVersion(shardId, id, callback);
+                })
                 .thenComposeAsync(
                         version -> version.isEmpty()
                                 ? CompletableFuture.completedFuture(Optional.empty())

@@ -1,23 +1,23 @@
 package io.seqstore.node.shard;
 
-import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.storage.StorageThreads;
 import io.seqstore.transport.BlockableEventLoop;
 import io.seqstore.transport.BusyPolling;
 import io.seqstore.transport.Transport;
+import java.util.List;
 
 /**
  * Chooses the thread that writes and syncs each group of log records. At a low rate that is the shard loop that began the group,
  * because the hand-offs to the commit thread and back cost as much as the fsync. Thread-safe.
  */
 final class CommitDispatcher {
-    private final Iterable<EventExecutor> loops;
+    private final List<BlockableEventLoop> loops;
     private final BusyPolling busyPolling;
     private final StorageThreads storage;
     private final BlockingBudget budget = new BlockingBudget(System.nanoTime());
 
     CommitDispatcher(Transport transport, StorageThreads storage) {
-        loops = transport.getDataEventLoopGroup();
+        loops = transport.getDataLoops();
         busyPolling = transport.getBusyPolling();
         this.storage = storage;
     }
@@ -28,13 +28,14 @@ final class CommitDispatcher {
 
     /** Runs when a group gets its first record. On a loop the commit follows the present pass, so that it covers all its records. */
     void scheduleCommit() {
-        for (EventExecutor thread : loops) {
-            if (thread.inEventLoop() && !thread.isShuttingDown()) {
-                if (thread instanceof BlockableEventLoop loop && permitsBlocking()) {
+        for (BlockableEventLoop loop : loops) {
+            if (loop.inEventLoop() && !loop.isShuttingDown()) {
+                // The frames of a paced loop would wait for the fsync.
+                if (!loop.getPacer().isPacing() && permitsBlocking()) {
                     // By then the frames of the pass are sent, so the replicas sync at the same time.
                     loop.executeAfterEventLoopIteration(() -> commitOnLoop(loop));
                 } else {
-                    thread.execute(storage::wakeCommitThread);
+                    loop.executeOutputTask(storage::wakeCommitThread);
                 }
                 return;
             }

@@ -1,6 +1,5 @@
 package io.seqstore.node.shard;
 
-import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.FatalErrors;
 import io.seqstore.common.StoreException;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -8,6 +7,7 @@ import io.seqstore.common.metadata.MetadataDelta;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.port.Callback;
 import io.seqstore.replication.port.Outbox;
+import io.seqstore.transport.BlockableEventLoop;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +32,7 @@ public final class ShardLoop implements Executor {
     private static final Logger LOG = LoggerFactory.getLogger(ShardLoop.class);
     private static final int MAX_TASKS_PER_PASS = 1024;
 
-    private final EventExecutor thread;
+    private final BlockableEventLoop thread;
     private final CoalescingOutbox outbox;
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean passScheduled = new AtomicBoolean();
@@ -50,7 +50,7 @@ public final class ShardLoop implements Executor {
 
     private ClusterMetadata latestMetadata = ClusterMetadata.EMPTY;
 
-    ShardLoop(EventExecutor thread, CoalescingOutbox outbox) {
+    ShardLoop(BlockableEventLoop thread, CoalescingOutbox outbox) {
         this.thread = thread;
         this.outbox = outbox;
         timer = new LoopTimer(thread, () -> execute(this::runTick));
@@ -112,6 +112,11 @@ public final class ShardLoop implements Executor {
     /** Returns when the last pass ended. Unlike a tick, that does not wait for the queued tasks. */
     public long getLastPassMillis() {
         return lastPassMillis;
+    }
+
+    /** Only on this loop. Gets shorten the sleep of a paced loop. */
+    public void recordGet() {
+        thread.getPacer().recordGet();
     }
 
     /** Only on this loop. */

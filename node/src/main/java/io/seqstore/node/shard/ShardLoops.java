@@ -1,6 +1,5 @@
 package io.seqstore.node.shard;
 
-import io.netty.util.concurrent.EventExecutor;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.wire.WireReader;
@@ -11,6 +10,7 @@ import io.seqstore.node.shard.health.PressureMonitor;
 import io.seqstore.replication.ShardHost;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToReplica;
+import io.seqstore.transport.BlockableEventLoop;
 import io.seqstore.transport.Disconnection;
 import io.seqstore.transport.InboundMessage;
 import io.seqstore.transport.Lane;
@@ -33,7 +33,7 @@ public final class ShardLoops {
         this.peers = peers;
         this.pressure = pressure;
         Transport transport = peers.getTransport();
-        for (EventExecutor thread : transport.getDataEventLoopGroup()) {
+        for (BlockableEventLoop thread : transport.getDataLoops()) {
             CoalescingOutbox outbox =
                     new CoalescingOutbox(this::sendFrame, pressure::getLocalPressure, ShardLoop::getMonotonicMillis);
             loops.add(new ShardLoop(thread, outbox));

@@ -198,9 +198,9 @@
         <version>2.2.10</version>
       </dependency>
       <dependency>
-        <groupId>io.krakens</groupId>
-        <artifactId>java-grok</artifactId>
-        <version>0.1.9</version>
+        <groupId>org.opensearch</groupId>
+        <artifactId>opensearch-grok</artifactId>
+        <version>3.5.0</version>
       </dependency>
       <dependency>
         <groupId>org.bouncycastle</groupId>

@@ -52,8 +52,8 @@
     </dependency>
     <dependency>
       <!-- Only its pattern definitions are used. -->
-      <groupId>io.krakens</groupId>
-      <artifactId>java-grok</artifactId>
+      <groupId>org.opensearch</groupId>
+      <artifactId>opensearch-grok</artifactId>
       <scope>runtime</scope>
       <exclusions>
         <exclusion>

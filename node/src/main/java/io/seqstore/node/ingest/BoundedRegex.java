@@ -70,6 +70,21 @@ public final class BoundedRegex {
         groups.sort(Comparator.comparingInt(Group::number));
     }
 
+    /** Returns the step listener that gives the matches of a {@link JavaRegex} on one value the same limit on CPU time. */
+    static Runnable createCpuCheck() {
+        CpuBudget budget = new CpuBudget(CPU_LIMIT);
+        return () -> {
+            if (budget.isExhausted()) {
+                throw createCpuError();
+            }
+        };
+    }
+
+    private static StoreException createCpuError() {
+        return StoreException.ofIllegalArgument(
+                "a pattern was interrupted after " + CPU_LIMIT.toMillis() + " ms of CPU time");
+    }
+
     List<String> listGroupNames() {
         return groups.stream().map(Group::name).toList();
     }
@@ -107,30 +122,6 @@ public final class BoundedRegex {
             }
         }
         return captures;
-    }
-
-    /** Splits {@code text} at its non-empty matches into at most {@code maxPartCount} parts. */
-    List<String> splitText(String text, int maxPartCount, LongConsumer scratchReserver) {
-        byte[] bytes = text.getBytes(UTF_8);
-        return runAttempts(text, scratchReserver, attempt -> {
-            List<String> parts = new ArrayList<>();
-            int partStart = 0;
-            for (int start = 0; start < bytes.length && parts.size() < maxPartCount - 1; ) {
-                Matcher matcher = regex.matcherNoRegion(bytes);
-                if (!attempt.findMatch(matcher, start, bytes.length) || matcher.getBegin() == bytes.length) {
-                    break;
-                }
-                start = matcher.getEnd();
-                if (start > matcher.getBegin()) {
-                    parts.add(new String(bytes, partStart, matcher.getBegin() - partStart, UTF_8));
-                    partStart = start;
-                } else {
-                    start += UTF8Encoding.INSTANCE.length(bytes, start, bytes.length);
-                }
-            }
-            parts.add(new String(bytes, partStart, bytes.length - partStart, UTF_8));
-            return parts;
-        });
     }
 
     /** {@code replacement} must bound the length of the output. */
@@ -191,10 +182,7 @@ public final class BoundedRegex {
             try {
                 return matching.apply(attempt);
             } catch (AttemptTimeoutException timeout) {
-                throw CpuBudget.readCpuNanos() - startCpuNanos < CPU_LIMIT.toNanos()
-                        ? timeout
-                        : StoreException.ofIllegalArgument(
-                                "a pattern was interrupted after " + CPU_LIMIT.toMillis() + " ms of CPU time");
+                throw CpuBudget.readCpuNanos() - startCpuNanos < CPU_LIMIT.toNanos() ? timeout : createCpuError();
             }
         });
     }

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -27,6 +28,9 @@ public final class Dissect {
     private final List<Key> keys = new ArrayList<>();
     private final List<Integer> outputOrder;
 
+    /** A plain key is appended too if another key of its name is. */
+    private final Set<String> appendedNames;
+
     public Dissect(String pattern, String appendSeparator) {
         this.pattern = pattern;
         this.appendSeparator = appendSeparator;
@@ -40,6 +44,7 @@ public final class Dissect {
             throw StoreException.ofIllegalArgument(
                     "dissect pattern [" + pattern + "] has no key, or a reference key without its [*] or [&] partner");
         }
+        appendedNames = Set.copyOf(listNames("+"));
         outputOrder = IntStream.range(0, keys.size())
                 .boxed()
                 .sorted(Comparator.comparingInt(index -> keys.get(index).order))
@@ -88,11 +93,13 @@ public final class Dissect {
                 case "?" -> {}
                 case "*" -> referencedNames.put(key.name, value);
                 case "&" -> referencedValues.put(key.name, value);
-                case "+" ->
-                    partsByName
-                            .computeIfAbsent(key.name, _ -> new ArrayList<>())
-                            .add(value);
-                default -> partsByName.put(key.name, new ArrayList<>(List.of(value)));
+                default -> {
+                    List<String> parts = partsByName.computeIfAbsent(key.name, _ -> new ArrayList<>(1));
+                    if (!appendedNames.contains(key.name)) {
+                        parts.clear();
+                    }
+                    parts.add(value);
+                }
             }
         }
         long separatorCount = 0;

@@ -3,6 +3,7 @@ package io.seqstore.node.ingest;
 import io.seqstore.common.StoreException;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A dotted path of object members and array indices, in the source or in the metadata of a document. */
 record FieldPath(String text, boolean isMetadata, List<String> names) {
@@ -16,12 +17,21 @@ record FieldPath(String text, boolean isMetadata, List<String> names) {
     private static final int MAX_DEPTH = 100;
 
     static FieldPath parse(String text) {
+        FieldPath path = tryParse(text);
+        if (path == null) {
+            throw StoreException.ofIllegalArgument(
+                    "path [" + text + "] has an empty component, or more than " + MAX_DEPTH);
+        }
+        return path;
+    }
+
+    /** Returns null if {@code text} has an empty component, or too many. */
+    static @Nullable FieldPath tryParse(String text) {
         boolean namesSource = text.startsWith(SOURCE_PREFIX);
         List<String> names =
                 List.of(text.substring(namesSource ? SOURCE_PREFIX.length() : 0).split("\\.", MAX_DEPTH + 1));
         if (names.size() > MAX_DEPTH || names.contains("")) {
-            throw StoreException.ofIllegalArgument(
-                    "path [" + text + "] has an empty component, or more than " + MAX_DEPTH);
+            return null;
         }
         if (UNSUPPORTED_NAMES.contains(text)) {
             throw StoreException.ofIllegalArgument("metadata field [" + text + "] is not supported in a pipeline");

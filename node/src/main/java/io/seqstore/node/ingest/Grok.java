@@ -3,6 +3,7 @@ package io.seqstore.node.ingest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
@@ -21,13 +22,22 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Grok patterns, with the definitions of the java-grok library. That library matches with {@link Pattern}, which has no
- * timeout and overflows the stack on long lines, so the expanded expression runs on {@link BoundedRegex}. Thread-safe.
+ * Grok patterns, with the definitions of the opensearch-grok library. Its matcher limits neither CPU time nor memory, so the expanded
+ * expression runs on {@link BoundedRegex}. Thread-safe.
  */
 public final class Grok {
     private static final Pattern REFERENCE = Pattern.compile("%\\{(\\w+)(?::([^:{}]+)(?::(\\w+))?)?}");
     private static final Set<String> TYPES = Set.of("int", "long", "float", "double", "boolean", "string");
-    private static final Map<String, String> STANDARD_DEFINITIONS = readDefinitions();
+    private static final List<String> DEFINITION_RESOURCES = List.of(
+            "/patterns/grok-patterns",
+            "/patterns/haproxy",
+            "/patterns/java",
+            "/patterns/linux-syslog",
+            "/patterns/mongodb",
+            "/patterns/postgresql",
+            "/patterns/redis",
+            "grok-patterns.txt");
+    static final Map<String, String> STANDARD_DEFINITIONS = Map.copyOf(readDefinitions());
     private static final int MAX_EXPANDED_LENGTH = 200_000;
     private static final int MAX_DEPTH = 50;
 
@@ -65,7 +75,7 @@ public final class Grok {
         }
     }
 
-    /** Sets a field for each capture. Of several for one field, the first counts. */
+    /** Sets a field for each capture. Several for one field become an array. */
     void extractFields(String text, IngestDocument document) {
         List<BoundedRegex.Capture> captures = regex.findCaptures(text, document::reserveScratchMemory);
         if (captures == null) {
@@ -74,8 +84,11 @@ public final class Grok {
         Set<String> assignedPaths = new HashSet<>();
         for (BoundedRegex.Capture capture : captures) {
             Target target = getTarget(capture.name());
+            JsonNode value = Conversions.convertValue(TextNode.valueOf(capture.text()), target.type);
             if (assignedPaths.add(target.path.text())) {
-                document.setValue(target.path, Conversions.convertValue(TextNode.valueOf(capture.text()), target.type));
+                document.setValue(target.path, value);
+            } else {
+                Processors.appendValue(document, target.path, value, true);
             }
         }
     }
@@ -114,18 +127,12 @@ public final class Grok {
         output.append(pattern, literalStart, pattern.length());
     }
 
-    /** The last resource has the names that Logstash added later. */
+    /** A later definition replaces an earlier one. */
     private static Map<String, String> readDefinitions() {
         Map<String, String> result = new HashMap<>();
-        for (String resource : List.of(
-                "/patterns/patterns",
-                "/patterns/java",
-                "/patterns/linux-syslog",
-                "/patterns/haproxy",
-                "grok-patterns.txt")) {
+        for (String resource : DEFINITION_RESOURCES) {
             try (InputStream input = requireNonNull(Grok.class.getResourceAsStream(resource), resource)) {
                 new String(input.readAllBytes(), UTF_8)
-                        .replace(":UNWANTED}", "}")
                         .lines()
                         .filter(line -> line.matches("\\w+ .+"))
                         .map(line -> line.split(" +", 2))

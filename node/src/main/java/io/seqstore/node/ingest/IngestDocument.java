@@ -2,7 +2,9 @@ package io.seqstore.node.ingest;
 
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.POJONode;
@@ -11,8 +13,12 @@ import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.LongConsumer;
@@ -27,12 +33,24 @@ public final class IngestDocument {
 
     private static final int MAX_PIPELINE_CALL_COUNT = 100;
 
+    private static final ObjectWriter WRITER =
+            Json.MAPPER.writer().with(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8);
+
     private final ObjectNode source;
     private final ObjectNode metadata = Json.MAPPER.createObjectNode();
     private final Instant ingestTime;
     private final long maxAddedBytes;
     private final LongConsumer scratchReserver;
+    private final long initialBytes;
+
+    /** An upper bound of the growth: it counts each new value, and only {@link #measureAddedBytes} deducts the replaced ones. */
     private long addedBytes;
+
+    private long measuredAddedBytes;
+
+    /** The results of the running {@code foreach} processors, which are not yet in the document. */
+    private final Deque<JsonNode> detachedValues = new ArrayDeque<>(0);
+
     private boolean isDropped;
     private Environment environment = Environment.EMPTY;
     private final Set<String> calledPipelines = new HashSet<>();
@@ -59,6 +77,7 @@ public final class IngestDocument {
             metadata.put("_routing", routing);
         }
         metadata.putObject("_ingest").put("timestamp", ingestTime.toString());
+        initialBytes = measureBytes(source, 0, Long.MAX_VALUE) + measureBytes(metadata, 0, Long.MAX_VALUE);
     }
 
     /** Parses one JSON value. A duplicate key is an error unless allowed, because a tree would silently lose one value. */
@@ -83,6 +102,11 @@ public final class IngestDocument {
         }
     }
 
+    /** Keeps a supplementary character as four bytes, where Jackson's default is two escapes of six. */
+    public static byte[] encodeJson(JsonNode value) throws JsonProcessingException {
+        return WRITER.writeValueAsBytes(value);
+    }
+
     /** Returns the text of a scalar, or the JSON of a container. */
     public static String toText(JsonNode value) {
         return value instanceof POJONode pojo && pojo.getPojo() instanceof RawValue number
@@ -92,6 +116,30 @@ public final class IngestDocument {
 
     public static boolean isNumber(JsonNode value) {
         return value.isNumber() || value.isPojo();
+    }
+
+    /** Unlike {@link JsonNode#equals}, it ignores how a number is held. As in Java, an integer equals no decimal. */
+    public static boolean isEqual(JsonNode left, JsonNode right) {
+        return left.equals(
+                (first, second) -> ((isNumber(first) && isNumber(second))
+                                ? toNumber(first).equals(toNumber(second))
+                                : first.equals(second))
+                        ? 0
+                        : 1,
+                right);
+    }
+
+    /** Returns a {@code Long}, a {@code Double}, or a {@code BigDecimal} for an integer beyond 64 bits. */
+    public static Number toNumber(JsonNode number) {
+        if (number.isInt() || number.isLong()) {
+            return number.longValue();
+        }
+        String text = toText(number);
+        if (!text.chars().allMatch(character -> character == '-' || Character.isDigit(character))) {
+            return Double.parseDouble(text);
+        }
+        BigDecimal integer = new BigDecimal(text);
+        return integer.unscaledValue().bitLength() < Long.SIZE ? (Number) integer.longValue() : integer;
     }
 
     public ObjectNode getSource() {
@@ -130,7 +178,7 @@ public final class IngestDocument {
                     + MAX_PIPELINE_CALL_COUNT + " other calls of pipelines");
         }
         try {
-            pipeline.processDocument(this);
+            pipeline.runCalled(name, this);
         } finally {
             calledPipelines.remove(name);
         }
@@ -228,19 +276,64 @@ public final class IngestDocument {
         }
     }
 
-    public void addValueBytes(JsonNode value) {
-        addValueBytes(value, 0);
+    void addValueBytes(JsonNode value) {
+        addBytes(measureBytes(value, 0, maxAddedBytes - addedBytes));
     }
 
-    private void addValueBytes(JsonNode value, int depth) {
+    /** Counts bytes that are already in the document, where they may have replaced others. Throws if it has grown too much. */
+    public void addAttachedBytes(long byteCount) {
+        addedBytes += byteCount;
+        if (addedBytes > maxAddedBytes) {
+            measureAddedBytes();
+        }
+    }
+
+    /** Called between processors. A measurement follows the addition of a part of the limit, so its cost is amortized. */
+    void deductReplacedBytes() {
+        if (addedBytes - measuredAddedBytes > maxAddedBytes / 16) {
+            measureAddedBytes();
+        }
+    }
+
+    /** Throws if the document contains itself or has grown too much. A shared part counts at each of its positions. */
+    public void measureAddedBytes() {
+        long maxBytes = initialBytes + maxAddedBytes;
+        long totalBytes = measureBytes(source, 0, maxBytes) + measureBytes(metadata, 0, maxBytes);
+        for (JsonNode value : detachedValues) {
+            totalBytes += measureBytes(value, 0, maxBytes);
+        }
+        addedBytes = Math.max(0, totalBytes - initialBytes);
+        checkAddedBytes(0);
+        measuredAddedBytes = addedBytes;
+    }
+
+    /** Counts {@code value} as a part of the document while {@code action} runs. */
+    void runWithDetachedValue(JsonNode value, Runnable action) {
+        detachedValues.push(value);
+        try {
+            action.run();
+        } finally {
+            detachedValues.pop();
+        }
+    }
+
+    /** Stops once the result exceeds {@code maxBytes}. */
+    private static long measureBytes(JsonNode value, int depth, long maxBytes) {
+        if (!value.isContainerNode()) {
+            return (long) BYTES_PER_NODE + (value.isInt() ? 0 : toText(value).length());
+        }
         if (depth > MAX_VALUE_DEPTH) {
-            throw StoreException.ofIllegalArgument("a value is nested more than " + MAX_VALUE_DEPTH + " levels deep");
+            throw StoreException.ofIllegalArgument(
+                    "a value contains itself, or is nested more than " + MAX_VALUE_DEPTH + " levels deep");
         }
-        addBytes(BYTES_PER_NODE + (value.isContainerNode() ? 0 : toText(value).length()));
+        long byteCount = BYTES_PER_NODE;
         for (Map.Entry<String, JsonNode> member : value.properties()) {
-            addBytes(member.getKey().length());
+            byteCount += member.getKey().length();
         }
-        value.forEach(child -> addValueBytes(child, depth + 1));
+        for (Iterator<JsonNode> children = value.elements(); byteCount <= maxBytes && children.hasNext(); ) {
+            byteCount += measureBytes(children.next(), depth + 1, maxBytes - byteCount);
+        }
+        return byteCount;
     }
 
     private JsonNode findParent(FieldPath path) {

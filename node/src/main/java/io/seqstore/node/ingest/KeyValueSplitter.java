@@ -3,58 +3,76 @@ package io.seqstore.node.ingest;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.StoreException;
 import io.seqstore.search.json.JsonFields;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.regex.PatternSyntaxException;
+import org.jspecify.annotations.Nullable;
 
 /** The {@code kv} processor. A key that already has a value becomes an array. Thread-safe. */
 final class KeyValueSplitter {
-    private final BoundedRegex pairSeparator;
-    private final BoundedRegex valueSeparator;
-    private final String pathPrefix;
-    private final int keyPrefixLength;
-    private final Set<String> includedKeys;
+    private final JavaRegex pairSeparator;
+    private final JavaRegex valueSeparator;
+    private final Function<IngestDocument, String> targetField;
+    private final String keyPrefix;
+    private final @Nullable Set<String> includedKeys;
     private final Set<String> excludedKeys;
-    private final String keyPadding;
-    private final String valuePadding;
+    private final @Nullable JavaRegex keyPadding;
+    private final @Nullable JavaRegex valuePadding;
     private final boolean stripsBrackets;
 
     KeyValueSplitter(JsonFields options) {
-        pairSeparator = new BoundedRegex(options.requireString("field_split"));
-        valueSeparator = new BoundedRegex(options.requireString("value_split"));
-        String targetField = options.getString("target_field");
-        pathPrefix =
-                (targetField == null ? FieldPath.SOURCE_PREFIX : targetField + ".") + options.getString("prefix", "");
-        keyPrefixLength = pathPrefix.length() - pathPrefix.lastIndexOf('.') - 1;
-        includedKeys = Set.copyOf(options.getStrings("include_keys"));
+        pairSeparator = new JavaRegex(options.requireString("field_split"));
+        valueSeparator = new JavaRegex(options.requireString("value_split"));
+        targetField = Template.compilePathText(options.getString("target_field", ""));
+        keyPrefix = options.getString("prefix", "");
+        includedKeys = options.getNode("include_keys") == null ? null : Set.copyOf(options.getStrings("include_keys"));
         excludedKeys = Set.copyOf(options.getStrings("exclude_keys"));
-        keyPadding = options.getString("trim_key", "");
-        valuePadding = options.getString("trim_value", "");
+        keyPadding = compilePadding(options.getString("trim_key", ""));
+        valuePadding = compilePadding(options.getString("trim_value", ""));
         stripsBrackets = options.getBoolean("strip_brackets", false);
     }
 
-    void extractFields(String text, IngestDocument document) {
-        List<String> pairs = pairSeparator.splitText(text, Integer.MAX_VALUE, document::reserveScratchMemory);
-        while (pairs.size() > 1 && pairs.getLast().isEmpty()) {
-            pairs.removeLast();
+    /** {@code characters} is the content of a character class. Release 0.4.0 also stored lists that are not, such as {@code []}. */
+    private static @Nullable JavaRegex compilePadding(String characters) {
+        try {
+            return characters.isEmpty() ? null : new JavaRegex("[" + characters + "]");
+        } catch (PatternSyntaxException _) {
+            return new JavaRegex("[" + Pattern.quote(characters) + "]");
         }
-        for (String pair : pairs) {
-            List<String> parts = valueSeparator.splitText(pair, 2, document::reserveScratchMemory);
+    }
+
+    void extractFields(String text, IngestDocument document) {
+        String target = targetField.apply(document);
+        boolean isRoot = target.isEmpty() || target.equals(FieldPath.SOURCE_PREFIX);
+        String pathPrefix = (isRoot ? FieldPath.SOURCE_PREFIX : target + ".") + keyPrefix;
+        int keyPrefixLength = pathPrefix.length() - pathPrefix.lastIndexOf('.') - 1;
+        document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
+        Runnable stepListener = BoundedRegex.createCpuCheck();
+        pairSeparator.splitText(text, 0, stepListener, pair -> {
+            stepListener.run();
+            List<String> parts = new ArrayList<>(2);
+            valueSeparator.splitText(pair, 2, stepListener, parts::add);
             if (parts.size() != 2) {
                 throw StoreException.ofIllegalArgument("a pair of the field's value does not contain [value_split]");
             }
-            String key = removePadding(parts.getFirst(), keyPadding);
-            if ((includedKeys.isEmpty() || includedKeys.contains(key)) && !excludedKeys.contains(key)) {
+            String key = removePadding(parts.getFirst(), keyPadding, stepListener);
+            if ((includedKeys == null || includedKeys.contains(key)) && !excludedKeys.contains(key)) {
                 // Each new key repeats the prefix.
                 document.addBytes(keyPrefixLength);
                 FieldPath path = FieldPath.parse(pathPrefix + key);
-                TextNode value = TextNode.valueOf(removePadding(removeBrackets(parts.getLast()), valuePadding));
+                TextNode value =
+                        TextNode.valueOf(removePadding(removeBrackets(parts.getLast()), valuePadding, stepListener));
                 if (document.findValue(path).isMissingNode()) {
                     document.setValue(path, value);
                 } else {
                     Processors.appendValue(document, path, value, true);
                 }
             }
-        }
+        });
     }
 
     private String removeBrackets(String text) {
@@ -66,14 +84,21 @@ final class KeyValueSplitter {
         return text.substring(start, Math.max(start, end));
     }
 
-    private static String removePadding(String text, String characters) {
+    /** Tests one character at a time, because a search for {@code [ ]+$} is quadratic. */
+    private static String removePadding(String text, @Nullable JavaRegex padding, Runnable stepListener) {
+        if (padding == null) {
+            return text;
+        }
+        Matcher matcher = padding.createMatcher(text, stepListener, _ -> {});
         int start = 0;
         int end = text.length();
-        while (start < end && characters.indexOf(text.charAt(start)) >= 0) {
-            start++;
+        while (start < end
+                && matcher.region(start, text.offsetByCodePoints(start, 1)).matches()) {
+            start = matcher.regionEnd();
         }
-        while (start < end && characters.indexOf(text.charAt(end - 1)) >= 0) {
-            end--;
+        while (start < end
+                && matcher.region(text.offsetByCodePoints(end, -1), end).matches()) {
+            end = matcher.regionStart();
         }
         return text.substring(start, end);
     }

@@ -45,12 +45,27 @@ public final class Pipeline {
             boolean ignoresFailure,
             List<Step> handlers) {}
 
-    /** @param isUnavailable whether an {@link UnavailablePipelineException} caused it */
-    private record Failure(Step step, String reason, boolean isUnavailable) {
+    private static final String NAME_FIELD = "pipeline";
+
+    /**
+     * @param pipelineName null if a processor has removed {@code _ingest.pipeline}
+     * @param isUnavailable whether an {@link UnavailablePipelineException} caused it
+     */
+    private record Failure(Step step, @Nullable String pipelineName, String reason, boolean isUnavailable) {
         StoreException createError(String description) {
             return isUnavailable
                     ? new UnavailablePipelineException(description)
                     : StoreException.ofIllegalArgument(description);
+        }
+    }
+
+    /** Passes a failure through a {@code pipeline} processor, whose handlers see the processor that failed. */
+    private static final class CalledPipelineException extends RuntimeException {
+        final transient Failure failure;
+
+        CalledPipelineException(Failure failure) {
+            super(null, null, false, false);
+            this.failure = failure;
         }
     }
 
@@ -64,6 +79,22 @@ public final class Pipeline {
         steps = compileSteps(fields.requireNode("processors"));
         handlers = compileSteps(fields.getNode("on_failure"));
         fields.rejectUnreadKeys();
+    }
+
+    /** As the constructor, but also refuses an empty {@code on_failure}, which a pipeline stored by release 0.4.0 can have. */
+    public static Pipeline compileNewDefinition(JsonNode definition) {
+        Pipeline pipeline = new Pipeline(definition);
+        rejectEmptyHandlers(definition);
+        return pipeline;
+    }
+
+    private static void rejectEmptyHandlers(JsonNode options) {
+        if (options.get("on_failure") instanceof ArrayNode handlers && handlers.isEmpty()) {
+            throw JsonFields.createError("[on_failure] must have at least one processor");
+        }
+        for (String key : List.of("processors", "processor", "on_failure")) {
+            JsonFields.toElements(options.get(key)).forEach(step -> step.forEach(Pipeline::rejectEmptyHandlers));
+        }
     }
 
     /** Throws a status 400 error if no pipeline can be stored under {@code name}. */
@@ -120,13 +151,29 @@ public final class Pipeline {
      * Changes or drops {@code document}. Throws a status 400 error for a failure that no handler takes, or a retryable error, which no
      * handler sees. Requires a platform thread; see {@link CpuBudget}.
      */
-    public void processDocument(IngestDocument document) {
-        Failure failure = handleFailure(runSteps(steps, document), handlers, document);
+    public void processDocument(String name, IngestDocument document) {
+        Failure failure = runNamed(name, document);
         if (failure != null) {
             throw failure.createError("processor [" + failure.step.type + "]"
-                    + (failure.step.tag == null ? "" : " with tag [" + failure.step.tag + "]") + " failed: "
-                    + failure.reason);
+                    + (failure.step.tag == null ? "" : " with tag [" + failure.step.tag + "]")
+                    + (name.equals(failure.pipelineName) ? "" : " of pipeline [" + failure.pipelineName + "]")
+                    + " failed: " + failure.reason);
         }
+    }
+
+    /** Runs this pipeline for a {@code pipeline} processor. */
+    void runCalled(String name, IngestDocument document) {
+        Failure failure = runNamed(name, document);
+        if (failure != null) {
+            throw new CalledPipelineException(failure);
+        }
+    }
+
+    private @Nullable Failure runNamed(String name, IngestDocument document) {
+        return runWithIngestFields(
+                Json.MAPPER.createObjectNode().put(NAME_FIELD, name),
+                document,
+                () -> handleFailure(runSteps(steps, document), handlers, document));
     }
 
     /** Returns the failure that ended the steps, if any. */
@@ -134,6 +181,7 @@ public final class Pipeline {
         for (Step step : steps) {
             try {
                 if (!document.isDropped() && step.condition.test(document)) {
+                    document.deductReplacedBytes();
                     step.processor.accept(document);
                 }
             } catch (RuntimeException | StackOverflowError e) {
@@ -141,10 +189,13 @@ public final class Pipeline {
                 if (e instanceof StoreException known && known.isRetryable()) {
                     throw known;
                 }
-                Failure failure = new Failure(
-                        step,
-                        e instanceof StoreException known ? known.getReason() : e.toString(),
-                        e instanceof UnavailablePipelineException);
+                Failure failure = e instanceof CalledPipelineException called
+                        ? called.failure
+                        : new Failure(
+                                step,
+                                getIngestFields(document).path(NAME_FIELD).textValue(),
+                                e instanceof StoreException known ? known.getReason() : e.toString(),
+                                e instanceof UnavailablePipelineException);
                 Failure unhandled = step.ignoresFailure ? null : handleFailure(failure, step.handlers, document);
                 if (unhandled != null) {
                     return unhandled;
@@ -163,7 +214,8 @@ public final class Pipeline {
                 .createObjectNode()
                 .put("on_failure_message", failure.reason)
                 .put("on_failure_processor_type", failure.step.type)
-                .put("on_failure_processor_tag", failure.step.tag);
+                .put("on_failure_processor_tag", failure.step.tag)
+                .put("on_failure_pipeline", failure.pipelineName);
         return runWithIngestFields(description, document, () -> runSteps(handlers, document));
     }
 
@@ -202,25 +254,27 @@ public final class Pipeline {
             List<JsonNode> elements = value.valueStream().toList();
             JsonNode results = value.isArray() ? Json.MAPPER.createArrayNode() : Json.MAPPER.createObjectNode();
             CpuBudget budget = new CpuBudget(FOREACH_CPU_LIMIT);
-            for (int index = 0; index < elements.size(); index++) {
-                if (budget.isExhausted()) {
-                    throw StoreException.ofIllegalArgument(
-                            "[foreach] was interrupted after " + FOREACH_CPU_LIMIT.toMillis() + " ms of CPU time");
+            document.runWithDetachedValue(results, () -> {
+                for (int index = 0; index < elements.size(); index++) {
+                    if (budget.isExhausted()) {
+                        throw StoreException.ofIllegalArgument(
+                                "[foreach] was interrupted after " + FOREACH_CPU_LIMIT.toMillis() + " ms of CPU time");
+                    }
+                    ObjectNode fields = Json.MAPPER.createObjectNode().set("_value", elements.get(index));
+                    if (!keys.isEmpty()) {
+                        fields.put("_key", keys.get(index));
+                    }
+                    Failure failure = runWithIngestFields(fields, document, () -> runSteps(body, document));
+                    if (failure != null) {
+                        throw failure.createError(failure.reason);
+                    }
+                    if (results instanceof ArrayNode array) {
+                        array.add(fields.get("_value"));
+                    } else if (!fields.path("_key").asText("").isEmpty()) {
+                        ((ObjectNode) results).set(fields.get("_key").asText(), fields.get("_value"));
+                    }
                 }
-                ObjectNode fields = Json.MAPPER.createObjectNode().set("_value", elements.get(index));
-                if (!keys.isEmpty()) {
-                    fields.put("_key", keys.get(index));
-                }
-                Failure failure = runWithIngestFields(fields, document, () -> runSteps(body, document));
-                if (failure != null) {
-                    throw failure.createError(failure.reason);
-                }
-                if (results instanceof ArrayNode array) {
-                    array.add(fields.get("_value"));
-                } else if (!fields.path("_key").asText("").isEmpty()) {
-                    ((ObjectNode) results).set(fields.get("_key").asText(), fields.get("_value"));
-                }
-            }
+            });
             document.attachValue(path, results);
         });
     }

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
@@ -45,7 +46,7 @@ final class Processors {
             case "trim" -> compileTextMapping(options, String::trim);
             case "date" -> compileReader(options, new DateParser(options)::convertDate);
             case "json" -> compileJson(options);
-            case "kv" -> compileTextReader(options, new KeyValueSplitter(options)::extractFields);
+            case "kv" -> compileKeyValue(options);
             case "dissect" ->
                 compileTextReader(
                         options,
@@ -95,21 +96,26 @@ final class Processors {
 
     private static Consumer<IngestDocument> compileSplit(JsonFields options) {
         FieldPath target = FieldPath.parse(options.getString("target_field", options.requireString("field")));
-        BoundedRegex separator = new BoundedRegex(options.requireString("separator"));
-        boolean keepsTrailing = options.getBoolean("preserve_trailing", false);
+        JavaRegex separator = new JavaRegex(options.requireString("separator"));
+        int limit = options.getBoolean("preserve_trailing", false) ? -1 : 0;
         return compileTextReader(options, (text, document) -> {
-            document.reserveScratchMemory(2 * BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
-            List<String> parts = separator.splitText(text, Integer.MAX_VALUE, document::reserveScratchMemory);
-            while (!keepsTrailing
-                    && !text.isEmpty()
-                    && !parts.isEmpty()
-                    && parts.getLast().isEmpty()) {
-                parts.removeLast();
-            }
+            document.reserveScratchMemory(BoundedRegex.SCRATCH_BYTES_PER_CHARACTER * text.length());
             ArrayNode array = Json.MAPPER.createArrayNode();
-            parts.forEach(array::add);
-            document.setValue(target, array);
+            separator.splitText(text, limit, BoundedRegex.createCpuCheck(), part -> {
+                document.addValueBytes(TextNode.valueOf(part));
+                array.add(part);
+            });
+            document.attachValue(target, array);
         });
+    }
+
+    private static Consumer<IngestDocument> compileKeyValue(JsonFields options) {
+        KeyValueSplitter splitter = new KeyValueSplitter(options);
+        String field = options.requireString("field");
+        return compileReader(
+                options,
+                Template.compileOptionalPath(field),
+                (value, document) -> splitter.extractFields(requireText(field, value), document));
     }
 
     private static Consumer<IngestDocument> compileJoin(JsonFields options) {
@@ -128,19 +134,22 @@ final class Processors {
         });
     }
 
-    /** Adds {@code value} to the field, which becomes an array. */
+    /** Adds {@code value} to the field, which becomes an array unless it is a scalar to which nothing is added. */
     static void appendValue(IngestDocument document, FieldPath path, JsonNode value, boolean allowsDuplicates) {
         JsonNode current = document.findValue(path);
-        if (!current.isArray()) {
-            ArrayNode array = Json.MAPPER.createArrayNode();
-            document.setValue(path, current.isMissingNode() ? array : array.add(current));
+        ArrayNode array = current instanceof ArrayNode existing ? existing : Json.MAPPER.createArrayNode();
+        boolean isScalar = !current.isArray() && !current.isMissingNode();
+        if (isScalar) {
+            array.add(current);
         }
-        ArrayNode array = (ArrayNode) document.findValue(path);
         for (JsonNode element : JsonFields.toElements(value)) {
-            if (allowsDuplicates || array.valueStream().noneMatch(element::equals)) {
+            if (allowsDuplicates || array.valueStream().noneMatch(other -> IngestDocument.isEqual(other, element))) {
                 document.addValueBytes(element);
                 array.add(element);
             }
+        }
+        if (current.isMissingNode() || (isScalar && (allowsDuplicates || array.size() > 1))) {
+            document.attachValue(path, array);
         }
     }
 
@@ -173,30 +182,48 @@ final class Processors {
     }
 
     private static Consumer<IngestDocument> compileRemove(JsonFields options) {
+        options.rejectKeys(List.of("keep", "exclude_field"));
         options.requireNode("field");
-        var fields =
-                options.getStrings("field").stream().map(Template::compilePath).toList();
         boolean ignoresMissing = options.getBoolean("ignore_missing", false);
+        var fields = options.getStrings("field").stream()
+                .map(field -> compileExistingPath(field, ignoresMissing))
+                .toList();
         return document -> fields.forEach(field -> {
             FieldPath path = field.apply(document);
-            if (!ignoresMissing) {
-                document.requireValue(path);
+            if (path != null) {
+                document.removeValue(path);
             }
-            document.removeValue(path);
         });
     }
 
+    /** If the document lacks the field, the function returns null with {@code ignoresMissing}, and otherwise throws. */
+    private static Function<IngestDocument, @Nullable FieldPath> compileExistingPath(
+            String field, boolean ignoresMissing) {
+        Function<IngestDocument, @Nullable FieldPath> paths = Template.compileOptionalPath(field);
+        return document -> {
+            FieldPath path = paths.apply(document);
+            if (path != null && !document.findValue(path).isMissingNode()) {
+                return path;
+            }
+            if (ignoresMissing) {
+                return null;
+            }
+            throw StoreException.ofIllegalArgument(
+                    "field [" + (path == null ? field : path.text()) + "] is not present");
+        };
+    }
+
     private static Consumer<IngestDocument> compileRename(JsonFields options) {
-        Function<IngestDocument, FieldPath> field = Template.compilePath(options.requireString("field"));
+        Function<IngestDocument, @Nullable FieldPath> field =
+                compileExistingPath(options.requireString("field"), options.getBoolean("ignore_missing", false));
         Function<IngestDocument, FieldPath> targetField = Template.compilePath(options.requireString("target_field"));
-        boolean ignoresMissing = options.getBoolean("ignore_missing", false);
         boolean overrides = options.getBoolean("override", false);
         return document -> {
             FieldPath path = field.apply(document);
-            FieldPath target = targetField.apply(document);
-            if (ignoresMissing && document.findValue(path).isMissingNode()) {
+            if (path == null) {
                 return;
             }
+            FieldPath target = targetField.apply(document);
             if (!overrides && !document.findValue(target).isMissingNode()) {
                 throw StoreException.ofIllegalArgument("field [" + target.text() + "] already exists");
             }
@@ -237,9 +264,17 @@ final class Processors {
         boolean allowsDuplicateKeys = options.getBoolean("allow_duplicate_keys", false);
         String field = options.requireString("field");
         FieldPath target = FieldPath.parse(addsToRoot ? field : options.getString("target_field", field));
-        return compileReader(options, (value, document) -> {
-            byte[] bytes = IngestDocument.toText(value).getBytes(UTF_8);
-            JsonNode parsed = IngestDocument.parseJson(bytes, 0, bytes.length, allowsDuplicateKeys);
+        FieldPath path = FieldPath.parse(field);
+        boolean ignoresMissing = options.getBoolean("ignore_missing", false);
+        return document -> {
+            if (ignoresMissing && isAbsent(document.findValue(path))) {
+                return;
+            }
+            String text = IngestDocument.toText(document.requireValue(path));
+            byte[] bytes = text.getBytes(UTF_8);
+            JsonNode parsed = text.isBlank()
+                    ? NullNode.instance
+                    : IngestDocument.parseJson(bytes, 0, bytes.length, allowsDuplicateKeys);
             if (!addsToRoot) {
                 document.setValue(target, parsed);
             } else if (parsed.isObject()) {
@@ -248,7 +283,7 @@ final class Processors {
             } else {
                 throw StoreException.ofIllegalArgument("[add_to_root] needs a JSON object in field [" + field + "]");
             }
-        });
+        };
     }
 
     private static void addMembers(ObjectNode target, JsonNode object, boolean merges) {
@@ -305,13 +340,22 @@ final class Processors {
     /** Passes the value of {@code field}, which must exist and not be null unless {@code ignore_missing} is set. */
     static Consumer<IngestDocument> compileReader(JsonFields options, BiConsumer<JsonNode, IngestDocument> reader) {
         FieldPath path = FieldPath.parse(options.requireString("field"));
+        return compileReader(options, _ -> path, reader);
+    }
+
+    private static Consumer<IngestDocument> compileReader(
+            JsonFields options,
+            Function<IngestDocument, @Nullable FieldPath> paths,
+            BiConsumer<JsonNode, IngestDocument> reader) {
+        String field = options.requireString("field");
         boolean ignoresMissing = options.getBoolean("ignore_missing", false);
         return document -> {
-            JsonNode value = document.findValue(path);
+            FieldPath path = paths.apply(document);
+            JsonNode value = path == null ? NullNode.instance : document.findValue(path);
             if (!isAbsent(value)) {
                 reader.accept(value, document);
             } else if (!ignoresMissing) {
-                throw StoreException.ofIllegalArgument("field [" + path.text() + "] is null or not present");
+                throw StoreException.ofIllegalArgument("field [" + field + "] is null or not present");
             }
         };
     }

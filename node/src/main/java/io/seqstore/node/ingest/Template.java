@@ -14,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles the variables of Mustache: three braces insert a field's text, and two insert it with JSON escapes. */
 final class Template {
@@ -26,10 +27,25 @@ final class Template {
             FieldPath path = FieldPath.parse(text);
             return _ -> path;
         }
-        // A first component that comes from the document must not name metadata, such as _index.
-        boolean hasLiteralRoot = text.substring(0, text.indexOf("{{")).contains(".");
-        return compileText(hasLiteralRoot ? text : FieldPath.SOURCE_PREFIX + text)
-                .andThen(FieldPath::parse);
+        return compilePathText(text).andThen(FieldPath::parse);
+    }
+
+    /** As {@link #compilePath}, but the function returns null if the document gives no valid path, which no field can have. */
+    static Function<IngestDocument, @Nullable FieldPath> compileOptionalPath(String text) {
+        if (!text.contains("{{")) {
+            FieldPath path = FieldPath.parse(text);
+            return _ -> path;
+        }
+        Function<IngestDocument, String> pathText = compilePathText(text);
+        return document -> FieldPath.tryParse(pathText.apply(document));
+    }
+
+    /** A first component that comes from the document must not name metadata, such as {@code _index}. */
+    static Function<IngestDocument, String> compilePathText(String text) {
+        int variableStart = text.indexOf("{{");
+        boolean hasLiteralRoot =
+                variableStart < 0 || text.substring(0, variableStart).contains(".");
+        return compileText(hasLiteralRoot ? text : FieldPath.SOURCE_PREFIX + text);
     }
 
     /** Returns a function that creates a new tree, in which each string is a template. */
@@ -75,6 +91,9 @@ final class Template {
             literalStart = isEscaped ? variable.start(3) : variable.end();
         }
         String suffix = text.substring(literalStart);
+        if (parts.isEmpty()) {
+            return _ -> suffix;
+        }
         return document -> {
             StringBuilder output = new StringBuilder();
             parts.forEach(part -> part.accept(document, output));
@@ -83,7 +102,9 @@ final class Template {
     }
 
     private static void appendValue(StringBuilder output, IngestDocument document, FieldPath path, boolean isEscaped) {
-        JsonNode value = document.findValue(path);
+        // As in Mustache, a top-level key with the whole name precedes the nested members.
+        JsonNode member = path.isMetadata() ? null : document.getSource().get(path.text());
+        JsonNode value = member != null ? member : document.findValue(path);
         String text = value.isNull() ? "" : IngestDocument.toText(value);
         document.addBytes(text.length());
         if (isEscaped) {

@@ -76,6 +76,7 @@ class CpuBudgetTest {
         source.putArray("a").add("x-y").add("z");
         new Pipeline(Json.MAPPER.readTree(("{'processors':[" + processor + "]}").replace('\'', '"')))
                 .processDocument(
+                        "test",
                         new IngestDocument(source, "logs", null, null, Instant.EPOCH, 1 << 20, scratchReserver));
         return source;
     }

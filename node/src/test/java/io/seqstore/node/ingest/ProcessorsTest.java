@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.seqstore.common.Json;
 import io.seqstore.common.StoreException;
 import java.io.IOException;
@@ -27,7 +28,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 class ProcessorsTest {
     private static final String SCRIPT_INPUT =
-            "{'n':7,'f':1.50,'big':18446744073709551616,'s':'TLSv1.2','l':[1,null,1],'m':{'a':null,'b':{'c':''}}}";
+            "{'n':7,'f':1.50,'big':18446744073709551616,'key':'_index','s':'TLSv1.2','l':[1,null,1],'m':{'a':null,'b':{'c':''}}}";
 
     private final Map<String, Pipeline> pipelines = new HashMap<>();
     private GeoIpDatabases databases = GeoIpDatabases.NONE;
@@ -36,6 +37,28 @@ class ProcessorsTest {
     @CsvSource(delimiterString = " => ", quoteCharacter = '`', textBlock = """
             {'split':{'field':'a','separator':'[ ,]+'}} => {'a':',x, y,'} => {'a':['','x','y']}
             {'split':{'field':'a','separator':',','preserve_trailing':true}} => {'a':'x,,'} => {'a':['x','','']}
+            {'split':{'field':'a','separator':'\\\\h+'}} => {'a':'bad cafe\\t42'} => {'a':['bad','cafe','42']}
+            {'split':{'field':'a','separator':'\\\\Q|\\\\E|(?=[A-Z])'}} => {'a':'a|bC'} => {'a':['a','b','C']}
+            {'kv':{'field':'a','field_split':',','value_split':'=','trim_key':'\\\\s','trim_value':'[]'}} => {'a':' size=[s]'} => {'a':' size=[s]','size':'s'}
+            {'kv':{'field':'{{f}}','field_split':',','value_split':'=','target_field':'{{t}}'}} => {'f':'a','t':'_ingest','a':'p=4'} => {'f':'a','t':'_ingest','a':'p=4','_ingest':{'p':'4'}}
+            {'grok':{'field':'a','patterns':['%{SYSLOGLINE}']}},{'remove':{'field':['a','timestamp']}} => {'a':'Jan  5 10:11:12 web (sd-pam)[3]: closed'} \
+             => {'logsource':'web','program':'(sd-pam)','pid':'3','message':'closed'}
+            {'grok':{'field':'a','patterns':['%{URI:u} %{PATH:p} %{JAVACLASS:a}']}} => {'a':'s3://b/r&d /lib/libstdc++.so com.order_api.Main'} \
+             => {'u':'s3://b/r&d','p':'/lib/libstdc++.so','a':'com.order_api.Main'}
+            {'grok':{'field':'a','patterns':['^%{PATH:p} x','^%{URI:p}','%{EMAILADDRESS:a}']}} => {'a':'/abcdefghijklmnopqrstuvwxyzabcdefghijklmnopqrstuvwxyz 1a@b.c'} => {'a':'1a@b.c'}
+            {'grok':{'field':'a','patterns':['^%{IP:a}, %{IP:a}']}} => {'a':'10.0.0.1, 10.0.0.2'} => {'a':['10.0.0.1','10.0.0.2']}
+            {'dissect':{'field':'a','pattern':'%{+a} %{a}','append_separator':'T'}} => {'a':'2027-01-09 23:41'} => {'a':'2027-01-09T23:41'}
+            {'append':{'field':'a','value':[0.25,731904425816,7.0],'allow_duplicates':false}} => {'a':[0.250,731904425816,7]} => {'a':[0.25,731904425816,7,7.0]}
+            {'append':{'field':'a','value':'x','allow_duplicates':false}} => {'a':'x'} => {'a':'x'}
+            {'set':{'field':'a','value':'{{{s.n}}} {{s.o}} {{_ingest.pipeline}}'}} => {'s.n':'x','s':{'n':'y','o':'z'}} => {'s.n':'x','s':{'n':'y','o':'z'},'a':'x z test'}
+            {'json':{'field':'a'}},{'json':{'field':'b'}},{'json':{'field':'c','ignore_missing':true}} => {'a':null,'b':''} => {'a':null,'b':null}
+            {'json':{'field':'a','add_to_root':true,'add_to_root_conflict_strategy':'merge','allow_duplicate_keys':true}},{'remove':{'field':'a'}} \
+             => {'a':'{\\'b\\':{\\'c\\':1,\\'c\\':2}}','b':{'d':3}} => {'b':{'c':2,'d':3}}
+            {'remove':{'field':'{{c}}','ignore_missing':true}},{'rename':{'field':'{{c}}','target_field':'{{c}}','ignore_missing':true}} => {'a':1} => {'a':1}
+            {'rename':{'field':'a','target_field':'b','override':true}} => {'a':1,'b':2} => {'b':1}
+            {'set':{'if':'def l = new ArrayList(); l.add(1); def m = new HashMap(ctx); m.b = l; return m.b.contains(ctx.a)','field':'a','value':2}} => {'a':1} => {'a':2}
+            {'script':{'source':'ctx.a.remove(ctx.a.indexOf(3))','ignore_failure':true}} => {'a':[1,2]} => {'a':[1,2]}
+            {'script':{'source':'ctx.b = 1; ctx.a.parent = ctx.a','ignore_failure':true}},{'set':{'field':'c','value':1}} => {'a':{'parent':'s1'}} => {'a':{'parent':'s1'},'c':1}
             {'join':{'field':'a','separator':'-'}} => {'a':['x',1]} => {'a':'x-1'}
             {'urldecode':{'field':'a'}} => {'a':'x%2Fy+z'} => {'a':'x/y z'}
             {'uri_parts':{'field':'a','keep_original':false,'remove_if_successful':true}} => {'a':'https://u:p@h.org:8/a%20b/c.gif?k=v+w#f'} \
@@ -61,11 +84,61 @@ class ProcessorsTest {
     }
 
     @Test
-    void compilesEveryAddedGrokPattern() throws IOException {
-        try (var input = Grok.class.getResourceAsStream("grok-patterns.txt")) {
-            var names = new String(input.readAllBytes(), UTF_8).lines().skip(1).map(line -> line.split(" ", 2)[0]);
-            assertThat(names.map(name -> compilePipeline("{'grok':{'field':'a','patterns':['%{" + name + "}']}}")))
-                    .hasSizeGreaterThan(30);
+    void compilesEveryGrokPattern() {
+        assertThat(Grok.STANDARD_DEFINITIONS.keySet().stream()
+                        .map(name -> compilePipeline("{'grok':{'field':'a','patterns':['%{" + name + "}']}}")))
+                .hasSizeGreaterThan(100);
+    }
+
+    @Test
+    void describesTheProcessorThatFailedInACalledPipeline() {
+        pipelines.put("parser", compilePipeline("{'trim':{'field':'absent','tag':'t'}}"));
+        String handler =
+                "{'set':{'field':'a','value':'{{_ingest.on_failure_pipeline}} {{_ingest.on_failure_processor_tag}} {{_ingest.pipeline}}'}}";
+
+        assertThat(runProcessors("{'pipeline':{'name':'parser','on_failure':[" + handler + "]}}", "{}")
+                        .getSource())
+                .isEqualTo(parseJson("{'a':'parser t test'}"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'script':{'source':'for (int i = 0; i < 20; i++) ctx.a[0] = ctx.a[0].trim()'}}",
+                "{'trim':{'field':'a'}}",
+                "{'foreach':{'field':'a','processor':{'trim':{'field':'_ingest._value'}}}}"
+            })
+    void countsNoReplacedValueAsGrowth(String processor) {
+        String input = "{'a':['" + "x".repeat(100_000) + "']}";
+
+        assertThat(runProcessors((processor + ",").repeat(20) + processor, input)
+                        .getSource())
+                .isEqualTo(parseJson(input));
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "{'script':{'source':'for (int i = 0; i < 20; i++) ctx.l.add(ctx.a)'}}",
+                "{'foreach':{'field':'l','processor':{'set':{'field':'_ingest._value','copy_from':'a'}}}}",
+                "{'foreach':{'field':'l','processor':{'append':{'field':'b','value':'{{a}}'}}}}"
+            })
+    void countsEachCopyAsGrowth(String processor) {
+        String input = "{'a':'" + "x".repeat(100_000) + "','l':[" + "0,".repeat(20) + "0]}";
+
+        assertThatThrownBy(() -> runProcessors(processor, input)).hasMessageContaining("adds more than");
+    }
+
+    @Test
+    void encodesSupplementaryCharactersAsFourBytes() throws IOException {
+        for (String prefix : List.of("", "a")) {
+            String text = prefix + Character.toString(0x1F600).repeat(10_000);
+            assertThat(IngestDocument.encodeJson(TextNode.valueOf(text))).isEqualTo(('"' + text + '"').getBytes(UTF_8));
+        }
+        for (String unpaired : List.of("\uD83D", "\uD83Dx", "\uDE00\uD83D", "\uD83D\uD83D\uDE00")) {
+            JsonNode value = Json.MAPPER.createObjectNode().put("a", unpaired);
+            assertThat(Json.MAPPER.readTree(new String(IngestDocument.encodeJson(value), UTF_8)))
+                    .isEqualTo(value);
         }
     }
 
@@ -105,7 +178,7 @@ class ProcessorsTest {
                 });
 
         compilePipeline("{'split':{'field':'a','separator':'-','on_failure':[{'drop':{}}]}}")
-                .processDocument(document);
+                .processDocument("test", document);
 
         assertThat(document.isDropped()).isTrue();
     }
@@ -182,7 +255,12 @@ class ProcessorsTest {
             boolean isEmpty(def o) { if (o instanceof Map) { ((Map) o).values().removeIf(v -> isEmpty(v)); return o.size() == 0 } return o == null || o == '' } ctx.r = [isEmpty(ctx.m), ctx.m] => [true,{}]
             try { Integer.parseInt(ctx.s) } catch (NumberFormatException e) { try { ctx.x.y = 1 } catch (Exception f) { ctx.r = 2 } } => 2
             def block = new CIDR('172.16.0.0/12'); ctx.r = [block.contains('172.31.9.9'), block.contains('172.32.0.0'), block.contains('::1')] => [true,false,false]
-            def key = '_index'; ctx[key] = 'x'; ctx._id = 'i'; ctx.r = [ctx._index, ctx[key], ctx['_id']] => ['index','x','i']
+            ctx[ctx.key] = 'x'; ctx.putAll([ctx.key: 'y']); ctx._id = 'i'; ctx.r = [ctx._index, ctx[ctx.key], ctx['_id']] => ['index','y','i']
+            void route(Map d) { d._index += '-2' } ctx.put('_index', 'x'); route(ctx); def key = '_index'; ctx.r = [ctx.get(key), ctx[ctx.key]] => ['x-2',null]
+            def levels = [7: 'error', '7': 'text']; ctx.r = [levels[ctx.n], levels.keySet(), ctx.l.empty, ctx.m.empty, ctx.m['empty']] => ['error',[7,'7'],false,false,null]
+            ctx.r = [(ctx.n > 0 ? 1 : 0.5) / 2, (ctx.n > 0 ? 1 : ctx.f) / 2, ctx.n > 0 ? 1 : 0.5]; ctx.r[2] += 0.5 => [0.5,0,1]
+            ctx.m.keySet().remove('b'); ctx.m.remove(null); ctx.r = [ctx.l.stream().anyMatch(v -> v > 0), ctx.m.keySet(), [ctx.f] == [1.5]] => [true,['a'],true]
+            def above(def l, int n) { return l.stream().filter(v -> v > n) } ctx.r = [above([1, 5], 2).count(), [1].collect(v -> v * 2)] => [1,[2]]
             """)
     void runsScript(String source, String expectedResult) {
         ObjectNode output = runScript(source).getSource();
@@ -204,6 +282,7 @@ class ProcessorsTest {
             ctx.r = 'aaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaaa' ==~ /(.*a){20}b/ => interrupted
             int f(int n) { return f(n) } f(1) => more than 200 calls
             def s = 'x'; while (true) s += s => allocates more than
+            ctx.r = [1: 2] => not a string
             ctx.r = ctx => nested more than
             def l = []; l.add(l); ctx.r = '' + l => contains itself
             def l = [1]; for (int i = 0; i < 60; i++) l = [l, l]; ctx.r = l => adds more than
@@ -251,7 +330,7 @@ class ProcessorsTest {
         ObjectNode source = (ObjectNode) IngestDocument.parseJson(bytes, 0, bytes.length, false);
         IngestDocument document = new IngestDocument(source, "index", null, null, Instant.EPOCH, 1 << 20, _ -> {});
         document.setEnvironment(new Environment(pipelines::get, pipelines::get, databases));
-        pipeline.processDocument(document);
+        pipeline.processDocument("test", document);
         return document;
     }
 

@@ -20,7 +20,7 @@ class RegexMemoryTest {
     void passesOverloadToTheClientInsteadOfTheFailureHandler() {
         StoreException overload = StoreException.ofOverload("no memory");
 
-        assertThatThrownBy(() -> pipeline.processDocument(createDocument(overload)))
+        assertThatThrownBy(() -> pipeline.processDocument("test", createDocument(overload)))
                 .isSameAs(overload);
     }
 
@@ -28,7 +28,7 @@ class RegexMemoryTest {
     void handlesALineThatNeverFitsAsAFailure() {
         IngestDocument document = createDocument(new StoreException(413, "content_too_long_exception", "too long"));
 
-        pipeline.processDocument(document);
+        pipeline.processDocument("test", document);
 
         assertThat(document.getSource().has("isUnparsed")).isTrue();
     }

@@ -22,7 +22,7 @@ class TemplatePathTest {
                 Json.MAPPER.createObjectNode().put("key", key), "logs", "1", null, Instant.EPOCH, 1 << 20, _ -> {});
 
         new Pipeline(Json.MAPPER.readTree("""
-                {"processors":[{"set":{"field":"%s","value":"other"}}]}""".formatted(field))).processDocument(document);
+                {"processors":[{"set":{"field":"%s","value":"other"}}]}""".formatted(field))).processDocument("test", document);
 
         assertThat(document.findMetadataText("_index")).isEqualTo("logs");
         assertThat(document.findMetadataText("_id")).isEqualTo("1");

@@ -1,6 +1,7 @@
 package io.seqstore.rest.document;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -58,7 +59,7 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
         String name = request.getRequiredParameter("id");
         Pipeline.validateName(name);
         ObjectNode definition = request.parseJsonBody();
-        var _ = new Pipeline(definition);
+        var _ = Pipeline.compileNewDefinition(definition);
         metadataAccess.commitChanges(metadata -> List.of(Pipeline.ENTRIES.createChange(metadata, name, definition)));
         return RestResponse.ofAcknowledged();
     }
@@ -78,7 +79,7 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
         metadataAccess.commitChanges(metadata -> {
             List<String> names =
                     selectNames(Pipeline.ENTRIES.getValues(metadata).keySet(), request);
-            if (names.isEmpty() && !Wildcards.isPattern(expression)) {
+            if (names.isEmpty() && !expression.equals("*")) {
                 throw new StoreException(
                         404, "resource_not_found_exception", "pipeline [" + expression + "] is missing");
             }
@@ -100,7 +101,7 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
         JsonFields fields = new JsonFields("simulate", request.parseJsonBody());
         String name = request.getParameter("id");
         Pipeline pipeline = name == null
-                ? new Pipeline(fields.requireNode("pipeline"))
+                ? Pipeline.compileNewDefinition(fields.requireNode("pipeline"))
                 : Pipeline.findPipeline(fetchConfirmedMetadata(), name);
         if (pipeline == null) {
             throw Pipeline.createMissingError(String.valueOf(name));
@@ -129,7 +130,7 @@ record PipelineEndpoints(MetadataAccess metadataAccess, GeoIpDatabases geoIpData
                     geoIpDatabases));
             try {
                 boolean isDropped = CpuBudget.callOnPlatformThread(() -> {
-                    pipeline.processDocument(document);
+                    pipeline.processDocument(requireNonNullElse(name, "_simulate_pipeline"), document);
                     return document.isDropped();
                 });
                 results.add(

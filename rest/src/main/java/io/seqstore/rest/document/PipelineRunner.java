@@ -83,6 +83,8 @@ final class PipelineRunner {
 
     private long reservedWorkingBytes;
 
+    private long processingNanos;
+
     private @Nullable StoreException earlierSliceRefusal;
 
     private boolean hasDeferral;
@@ -129,6 +131,10 @@ final class PipelineRunner {
             });
         }
         return pass.completion;
+    }
+
+    Duration getProcessingDuration() {
+        return Duration.ofNanos(processingNanos);
     }
 
     /** Called once the items of a slice have their results, which need no source. */
@@ -238,6 +244,7 @@ final class PipelineRunner {
         StoreException metadataFailure;
 
         private final WriteItems items;
+        private final long startNanos = System.nanoTime();
         private final long deadlineNanos;
         private final Instant ingestTime = Instant.ofEpochMilli(FaultPoints.getWallClockMillis());
         private final Map<String, Pipeline> pipelines = new HashMap<>();
@@ -255,7 +262,7 @@ final class PipelineRunner {
 
         Pass(WriteItems items, Duration timeout) {
             this.items = items;
-            deadlineNanos = System.nanoTime() + timeout.toNanos();
+            deadlineNanos = startNanos + timeout.toNanos();
         }
 
         void scheduleTimeSlice() {
@@ -282,6 +289,7 @@ final class PipelineRunner {
                     break;
                 }
             }
+            processingNanos += System.nanoTime() - startNanos;
             completion.complete(chosenTargets);
         }
 
@@ -433,7 +441,7 @@ final class PipelineRunner {
                     throw metadataFailure != null ? metadataFailure : Pipeline.createMissingError(name);
                 }
                 try {
-                    pipeline.processDocument(document);
+                    pipeline.processDocument(name, document);
                 } catch (UnavailablePipelineException failure) {
                     throw RejectionPolicy.deferProcessorFailure(failure);
                 }
@@ -497,7 +505,7 @@ final class PipelineRunner {
     /** The output must keep the limits of any other stored source. */
     private static byte[] encodeOutput(JsonNode root) {
         try {
-            byte[] output = Json.MAPPER.writeValueAsBytes(root);
+            byte[] output = IngestDocument.encodeJson(root);
             new JsonValidator(output, output.length, /* isLineDelimited= */ false).validateDocument(0);
             return output;
         } catch (JsonProcessingException e) {

@@ -152,7 +152,8 @@ final class RequestWriter {
                             items,
                             results,
                             request.getParameter("filter_path", ""),
-                            refresh.isEmpty() || refresh.equals("true"));
+                            refresh.isEmpty() || refresh.equals("true"),
+                            pipelineRunner == null ? null : pipelineRunner.getProcessingDuration());
                 });
     }
 

@@ -39,7 +39,7 @@ final class SlicedBulk {
         return writer.writeItems(slice)
                 .thenComposeAsync(
                         response -> {
-                            summary.addResults(response.results());
+                            summary.addResults(response);
                             writtenShardIds.addAll(response.results().getShardIds());
                             JsonOutput output = new JsonOutput(4096);
                             response.appendItems(output, summary);
@@ -56,7 +56,7 @@ final class SlicedBulk {
     private RestResponse renderResponse(String filterPath, long startNanos) {
         JsonOutput opening = new JsonOutput(64);
         summary.appendOpening(opening, filterPath, startNanos);
-        new JsonOutput(2).appendRaw(summary.getClosing()).copyTo(renderedItems);
+        new JsonOutput(2).appendRaw(summary.getClosing(filterPath)).copyTo(renderedItems);
         return opening.toResponse(200, true).withRemainder(renderedItems);
     }
 }

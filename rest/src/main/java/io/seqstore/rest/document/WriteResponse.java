@@ -13,13 +13,23 @@ import io.seqstore.node.write.BulkResults;
 import io.seqstore.node.write.BulkWrite;
 import io.seqstore.rest.http.FilterPath;
 import io.seqstore.rest.http.RestResponse;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Renders the results of one write request, with its {@code filter_path} applied. */
-record WriteResponse(WriteItems items, BulkResults results, String filterPath, boolean isRefreshForced) {
+/**
+ * Renders the results of one write request, with its {@code filter_path} applied.
+ *
+ * @param pipelineDuration of the whole request so far, or null if no item had a pipeline
+ */
+record WriteResponse(
+        WriteItems items,
+        BulkResults results,
+        String filterPath,
+        boolean isRefreshForced,
+        @Nullable Duration pipelineDuration) {
     private static final int EXPECTED_RESULT_BYTES = 190;
     private static final int ACTION_COUNT = WriteAction.values().length;
     private static final int OUTCOME_COUNT = WriteOutcome.values().length;
@@ -45,13 +55,16 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         private boolean hasSuccess;
         private boolean hasRenderedItem;
         private @Nullable StoreException retryableFailure;
+        private @Nullable Duration pipelineDuration;
         private final ClientType clientType;
 
         Summary(ClientType clientType) {
             this.clientType = clientType;
         }
 
-        void addResults(BulkResults results) {
+        void addResults(WriteResponse response) {
+            BulkResults results = response.results;
+            pipelineDuration = response.pipelineDuration;
             hasFailure = hasFailure
                     || (results.hasFailures()
                             && IntStream.range(0, results.getItemCount())
@@ -99,14 +112,26 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
             }
         }
 
-        String getClosing() {
-            return hasRenderedItem ? "]}" : "}";
+        /** {@code ingest_took} comes last, because a later slice can be the first that has a pipeline. */
+        String getClosing(String filterPath) {
+            String closing = hasRenderedItem ? "]" : "";
+            FilterPath filter = FilterPath.parse(filterPath);
+            if (pipelineDuration == null || !filter.enterField("ingest_took").includesValue()) {
+                return closing + "}";
+            }
+            return closing + (hasRenderedItem || hasOpeningField(filter) ? "," : "") + "\"ingest_took\":"
+                    + pipelineDuration.toMillis() + "}";
         }
+    }
+
+    private static boolean hasOpeningField(FilterPath filter) {
+        return filter.enterField("took").includesValue()
+                || filter.enterField("errors").includesValue();
     }
 
     /** Renders a bulk that has only these items. */
     RestResponse renderBulkResults(Summary summary, long startNanos) {
-        summary.addResults(results);
+        summary.addResults(this);
         int itemBytes = filterPath.isEmpty()
                 ? EXPECTED_RESULT_BYTES
                         + items.getHeader(0).target().getIndexName().length()
@@ -114,18 +139,17 @@ record WriteResponse(WriteItems items, BulkResults results, String filterPath, b
         JsonOutput output = new JsonOutput(64 + Math.min(items.getItemCount(), 1 << 16) * Math.min(itemBytes, 256));
         summary.appendOpening(output, filterPath, startNanos);
         appendItems(output, summary);
-        return output.appendRaw(summary.getClosing()).toResponse(200, true);
+        return output.appendRaw(summary.getClosing(filterPath)).toResponse(200, true);
     }
 
     /** Appends the items that the filter keeps. The first of the whole response opens the array. */
     void appendItems(JsonOutput output, Summary summary) {
         FilterPath filter = FilterPath.parse(filterPath);
         FilterPath itemFilter = filter.enterField("items").withCache();
-        boolean followsField = filter.enterField("took").includesValue()
-                || filter.enterField("errors").includesValue();
         byte[] comma = {','};
-        byte[] separator =
-                summary.hasRenderedItem ? comma : ((followsField ? "," : "") + "\"items\":[").getBytes(UTF_8);
+        byte[] separator = summary.hasRenderedItem
+                ? comma
+                : ((hasOpeningField(filter) ? "," : "") + "\"items\":[").getBytes(UTF_8);
         RecentTemplate[] recentTemplates = new RecentTemplate[ACTION_COUNT * OUTCOME_COUNT];
         for (int i = 0; i < items.getItemCount(); i++) {
             WriteHeader header = items.getHeader(i);

@@ -52,6 +52,9 @@ final class WriteTarget {
     private final Set<WriteAction> allowedActions = EnumSet.noneOf(WriteAction.class);
     private boolean hasTimedOut;
 
+    /** The first pipeline of a target that fails {@code require_alias} or {@code require_data_stream}. It can choose one that passes. */
+    private @Nullable String redirectingPipeline;
+
     /** What an item gets that {@link #index} refuses and lacks. Null unless a resend names another index than the write index. */
     private @Nullable StoreException redirect;
 
@@ -197,7 +200,11 @@ final class WriteTarget {
         IndexMetadata writeIndex = Catalog.findWriteIndex(metadata, name.text, isAllowed);
         boolean isGroup = writeIndex != null && !writeIndex.name().equals(name.text);
         isDataStream = isGroup && IndexGroup.isDataStream(metadata, name.text);
-        if (name.requireAlias && (!isGroup || isDataStream)) {
+        boolean lacksAlias = name.requireAlias && (!isGroup || isDataStream);
+        if (lacksAlias || (name.requireDataStream && !isDataStream)) {
+            redirectingPipeline = name.pipeline != null ? name.pipeline : findDefaultPipeline(metadata, writeIndex);
+        }
+        if (lacksAlias) {
             throw new StoreException(
                     404, "index_not_found_exception", "require_alias=true, but [" + name.text + "] is not an alias");
         }
@@ -225,6 +232,15 @@ final class WriteTarget {
                 isFormerIndex ? FIRST_ALIAS_EPOCH : isGroup ? AliasFence.getEpoch(writeIndex) : WriteRequest.NO_ALIAS;
     }
 
+    private String findDefaultPipeline(ClusterMetadata metadata, @Nullable IndexMetadata writeIndex) {
+        IndexSettings settings = writeIndex != null
+                ? writeIndex.settings()
+                : IndexSettings.parse(Templates.matchTemplates(metadata, name.text)
+                        .definition()
+                        .settings());
+        return settings.getDefaultPipeline();
+    }
+
     @Nullable
     StoreException findRedirect() {
         return redirect;
@@ -238,8 +254,11 @@ final class WriteTarget {
         return name;
     }
 
-    /** Returns false for a target that is not resolved to an index. */
+    /** Returns false for a target that is not resolved to an index, unless a pipeline can still redirect its items. */
     boolean hasPipeline() {
+        if (redirectingPipeline != null) {
+            return !redirectingPipeline.equals(IndexSettings.NO_PIPELINE);
+        }
         return index != null
                 && failure == null
                 && !(getFirstPipeline().equals(IndexSettings.NO_PIPELINE)
@@ -247,11 +266,16 @@ final class WriteTarget {
     }
 
     String getFirstPipeline() {
+        if (redirectingPipeline != null) {
+            return redirectingPipeline;
+        }
         return name.pipeline != null ? name.pipeline : getIndex().settings().getDefaultPipeline();
     }
 
     String getFinalPipeline() {
-        return getIndex().settings().getFinalPipeline();
+        return redirectingPipeline != null
+                ? IndexSettings.NO_PIPELINE
+                : getIndex().settings().getFinalPipeline();
     }
 
     boolean isDataStream() {

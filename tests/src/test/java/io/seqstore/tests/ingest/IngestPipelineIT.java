@@ -370,6 +370,47 @@ class IngestPipelineIT {
     }
 
     @Test
+    void appliesRequireAliasToTheFinalTarget() {
+        client.put("/payments-1", convertQuotes("{'aliases':{'payments':{}}}")).requireSuccess();
+        putPipeline("by-team", "{'set':{'if':'ctx.team != null','field':'_index','value':'{{team}}'}}")
+                .requireSuccess();
+        client.put(
+                        "/_index_template/inbox",
+                        convertQuotes(
+                                "{'index_patterns':['inbox-*'],'template':{'settings':{'default_pipeline':'by-team'}}}"))
+                .requireSuccess();
+        client.put("/inbox-present", "{}").requireSuccess();
+
+        for (String target : List.of("inbox/_bulk?pipeline=by-team&", "inbox-absent/_bulk?", "inbox-present/_bulk?")) {
+            JsonNode response = sendBulk("/" + target + "require_alias=true", """
+                    {'index':{}}
+                    {'team':'payments'}
+                    {'index':{}}
+                    {'team':'payments-1'}
+                    {'index':{}}
+                    {}
+                    """);
+            assertThat(response.findValuesAsText("status")).as(target).containsExactly("201", "404", "404");
+        }
+        assertThat(client.get("/inbox-absent").status()).isEqualTo(404);
+    }
+
+    @Test
+    void reportsTheTimeOfPipelinesAndAnUnmatchedDeletion() {
+        putPipeline("timed", "{'set':{'field':'a','value':1}}").requireSuccess();
+        String item = "{'create':{}}\n{'m':'a'}\n";
+
+        assertThat(sendBulk("/timed/_bulk", item).has("ingest_took")).isFalse();
+        assertThat(sendBulk("/timed/_bulk?pipeline=timed", item)
+                        .path("ingest_took")
+                        .isInt())
+                .isTrue();
+        assertThat(sendBulk("/timed/_bulk?pipeline=timed&filter_path=ingest_took", item))
+                .hasSize(1);
+        assertThat(client.delete("/_ingest/pipeline/retired-*").status()).isEqualTo(404);
+    }
+
+    @Test
     void addsOnlyAMissingTimestampWithTheBuiltInSettings() {
         client.put(
                         "/_index_template/stamped",
@@ -530,6 +571,8 @@ class IngestPipelineIT {
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'script':{'source':'System.exit(1)'}} | [System.exit]
             {'enrich':{'field':'a'}} | [enrich]
+            {'remove':{'exclude_field':['a']}} | [exclude_field]
+            {'trim':{'field':'a','on_failure':[]}} | [on_failure]
             {'set':{'field':'a','value':1,'media_type':'text/plain'}} | media_type
             {'set':{'field':'a','value':'{{#b}}c{{/b}}'}} | {{#b}}
             {'drop':{'if':'ctx.a = 1'}} | [=]

@@ -5,19 +5,63 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.search.ComparedServers;
-import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Compares each processor with OpenSearch's. A row has processors, then documents; a backquote stands for a single quote. */
 @Tag("external")
 class PipelineDifferentialIT {
     @RegisterExtension
     static final ComparedServers SERVERS = new ComparedServers();
+
+    private static final int RANDOM_PIPELINES_PER_ROW = 20;
+    private static final int DOCUMENTS_PER_PIPELINE = 25;
+
+    @BeforeAll
+    static void prepareServers() {
+        Map<String, String> settings = Stream.of("ingest", "processor_conditional", "template")
+                .collect(Collectors.toMap(
+                        context -> "script.context." + context + ".max_compilations_rate", _ -> "unlimited"));
+        SERVERS.getOpenSearch()
+                .put("/_cluster/settings", Map.of("transient", settings))
+                .requireSuccess();
+        for (JsonClient client : List.of(SERVERS.getSeqstore(), SERVERS.getOpenSearch())) {
+            client.put(
+                            "/_ingest/pipeline/inner",
+                            toJson(
+                                    "{'processors':[{'set':{'field':'p','value':'{{_ingest.pipeline}}'}},{'trim':{'field':'a','tag':'t'}}]}"))
+                    .requireSuccess();
+        }
+    }
+
+    static List<String> listGeneratedRows() {
+        return PipelineGrammar.ROWS;
+    }
+
+    /** The system property {@code seed} selects other inputs. */
+    @ParameterizedTest
+    @MethodSource("listGeneratedRows")
+    void transformsGeneratedDocumentsAlike(String row) {
+        Random random = new Random(Long.getLong("seed", 1) * 31 + row.hashCode());
+        String[] parts = row.split(" ## ", 2);
+        boolean hasSuccess = false;
+        for (String processors : PipelineGrammar.expandAlternatives(parts[0], RANDOM_PIPELINES_PER_ROW, random)) {
+            List<String> documents = Stream.generate(() -> PipelineGrammar.expandText(parts[1], random))
+                    .limit(DOCUMENTS_PER_PIPELINE)
+                    .toList();
+            hasSuccess |= compareResults(processors, documents).stream().anyMatch(result -> !result.equals("failed"));
+        }
+        assertThat(hasSuccess).as("some document passes").isTrue();
+    }
 
     @ParameterizedTest
     @CsvSource(delimiterString = " ## ", quoteCharacter = '~', textBlock = """
@@ -55,16 +99,25 @@ class PipelineDifferentialIT {
             {'set':{'field':'a','value':1}},{'remove':{'field':'x'}},{'set':{'field':'b','value':1}}],'on_failure':[{'set':{'field':'_index','value':'failed'}} ## {} ; {'x':1}
             """)
     void transformsDocumentsAlike(String processors, String documents) {
-        String body = ("{'pipeline':{'processors':[" + processors + "]},'docs':["
-                        + Arrays.stream(documents.split(" ; "))
-                                .map(source -> "{'_source':" + source + "}")
-                                .collect(Collectors.joining(","))
-                        + "]}")
-                .replace('\'', '"')
-                .replace('`', '\'');
+        compareResults(processors, List.of(documents.split(" ; ")));
+    }
 
-        assertThat(simulatePipeline(SERVERS.getSeqstore(), body))
-                .isEqualTo(simulatePipeline(SERVERS.getOpenSearch(), body));
+    private static List<Object> compareResults(String processors, List<String> documents) {
+        String body = toJson("{'pipeline':{'processors':[" + processors + "]},'docs':["
+                + documents.stream().map(source -> "{'_source':" + source + "}").collect(Collectors.joining(","))
+                + "]}");
+        List<Object> expected = simulatePipeline(SERVERS.getOpenSearch(), body);
+        List<Object> actual = simulatePipeline(SERVERS.getSeqstore(), body);
+        for (int index = 0; index < documents.size(); index++) {
+            assertThat(actual.get(index))
+                    .as("%s ## %s", processors, documents.get(index))
+                    .isEqualTo(expected.get(index));
+        }
+        return expected;
+    }
+
+    private static String toJson(String text) {
+        return text.replace('\'', '"').replace('`', '\'');
     }
 
     private static List<Object> simulatePipeline(JsonClient client, String body) {

@@ -9,7 +9,9 @@ import io.seqstore.node.ingest.CpuBudget;
 import io.seqstore.node.ingest.IngestDocument;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +26,11 @@ final class Execution {
     private static final int BYTES_PER_NODE = 64;
     private static final long MAX_ALLOCATED_BYTES = 64 << 20;
     private static final long RESERVATION_STEP_BYTES = 256 << 10;
+
+    private static final Set<String> METADATA_NAMES = Set.of("_index", "_id", "_routing");
+
+    /** Starts the member name of a map key that is not a string. It is no valid Unicode. */
+    private static final String SCALAR_KEY_PREFIX = "\uDFFF\uD800";
 
     /** A script cannot catch it. */
     static final class LimitException extends StoreException {
@@ -41,7 +48,15 @@ final class Execution {
     @Nullable
     Object returnValue;
 
-    private final Set<JsonNode> constantContainers;
+    /** By identity. */
+    private final Set<Object> constants;
+
+    /** The maps and lists that the script has created or changed. The latter have a shallow copy of their original content. */
+    private final IdentityHashMap<JsonNode, JsonNode> originalContents = new IdentityHashMap<>(4);
+
+    /** By member name, the map keys that are not strings. */
+    private final Map<String, JsonNode> scalarKeys = new HashMap<>();
+
     private final boolean isReadOnly;
     private @Nullable CpuBudget budget;
     private long stepCount;
@@ -50,11 +65,11 @@ final class Execution {
     private long reservedBytes;
     private int callDepth;
     private boolean hasStoredContainer;
-    private @Nullable StoreException copyFailure;
+    private long storedBytes;
 
-    Execution(IngestDocument document, int variableCount, Set<JsonNode> constantContainers, boolean isReadOnly) {
+    Execution(IngestDocument document, int variableCount, Set<Object> constants, boolean isReadOnly) {
         this.document = document;
-        this.constantContainers = constantContainers;
+        this.constants = constants;
         this.isReadOnly = isReadOnly;
         variables = new Object[variableCount];
     }
@@ -117,63 +132,139 @@ final class Execution {
         return length;
     }
 
-    /** Returns {@code container} if the script may change it. */
+    ArrayNode createList() {
+        return registerCreated(Values.NODES.arrayNode());
+    }
+
+    ObjectNode createMap() {
+        return registerCreated(Values.NODES.objectNode());
+    }
+
+    private <T extends JsonNode> T registerCreated(T container) {
+        recordAllocation(0, 1);
+        originalContents.put(container, NullNode.instance);
+        return container;
+    }
+
+    /** Precedes each change of {@code container}, and returns it if the script may change it. */
     <T extends JsonNode> T requireMutable(T container) {
-        if (isReadOnly || constantContainers.contains(container)) {
-            throw StoreException.ofIllegalArgument("a condition must not change a value, nor a script its [params]");
+        if (!originalContents.containsKey(container)) {
+            if (isReadOnly || constants.contains(container)) {
+                throw StoreException.ofIllegalArgument(
+                        "a condition must not change the document, nor a script its [params]");
+            }
+            JsonNode copy = container.isArray() ? Values.NODES.arrayNode() : Values.NODES.objectNode();
+            replaceContent(copy, container);
+            originalContents.put(container, copy);
         }
         return container;
     }
 
-    /** Converts a value that is about to be stored in a map or list. */
-    JsonNode toStoredNode(@Nullable Object value) {
-        JsonNode node = Values.toNode(value);
-        recordAllocation(0, 1);
-        if (!isReadOnly && node.isTextual()) {
-            // Each reference to a string can become a copy in the output.
-            document.addBytes(node.textValue().length());
+    private static void replaceContent(JsonNode container, JsonNode content) {
+        if (container instanceof ArrayNode array) {
+            array.removeAll().addAll((ArrayNode) content);
+        } else {
+            ((ObjectNode) container).removeAll().setAll((ObjectNode) content);
         }
+    }
+
+    /**
+     * Returns the map that holds {@code key} of {@code map}. Only a string of the script or its {@code params} names metadata, so that a
+     * key from a log line cannot change the index or id of its document.
+     */
+    @SuppressWarnings("ReferenceEquality")
+    ObjectNode selectMap(ObjectNode map, @Nullable Object key) {
+        return map == document.getSource()
+                        && key instanceof String name
+                        && METADATA_NAMES.contains(name)
+                        && constants.contains(key)
+                ? document.getMetadata()
+                : map;
+    }
+
+    String toMemberName(@Nullable Object key) {
+        if (key instanceof String name) {
+            return name;
+        }
+        JsonNode scalar = Values.toNode(this, key);
+        if (scalar.isContainerNode()) {
+            throw Values.createTypeError(key, "a string, number or boolean as a key");
+        }
+        String name = SCALAR_KEY_PREFIX + scalar;
+        if (scalarKeys.put(name, scalar) == null) {
+            recordAllocation(name.length(), 2);
+        }
+        return name;
+    }
+
+    @Nullable
+    Object toKey(String memberName) {
+        JsonNode scalar = scalarKeys.get(memberName);
+        return scalar == null ? memberName : Values.fromNode(scalar);
+    }
+
+    /** Converts a value that is about to be stored in a map or list, under a key of {@code keyLength} characters. */
+    JsonNode toStoredNode(@Nullable Object value, int keyLength) {
+        JsonNode node = Values.toNode(this, value);
+        recordAllocation(0, 1);
+        // Each reference to a string can become a copy in the output.
+        storedBytes += BYTES_PER_NODE
+                + keyLength
+                + (node.isTextual() ? node.textValue().length() : 0);
         hasStoredContainer |= node.isContainerNode();
         return node;
     }
 
-    /** Makes the document a tree again. A part that cannot be copied becomes null. */
+    JsonNode toStoredNode(@Nullable Object value) {
+        return toStoredNode(value, 0);
+    }
+
+    /** Makes the document a tree again. If it cannot be stored, this undoes every change of the script and throws. */
     void finishDocument() {
-        if (hasStoredContainer) {
-            Set<JsonNode> visited = Collections.newSetFromMap(new IdentityHashMap<>());
-            visited.add(document.getSource());
-            copySharedChildren(document.getSource(), visited, 0);
-            copySharedChildren(document.getMetadata(), visited, 0);
-        }
-        if (copyFailure != null) {
-            throw copyFailure;
-        }
-    }
-
-    private void copySharedChildren(JsonNode parent, Set<JsonNode> visited, int depth) {
-        if (parent instanceof ObjectNode object) {
-            object.properties().forEach(member -> member.setValue(copyIfShared(member.getValue(), visited, depth)));
-        } else if (parent instanceof ArrayNode array) {
-            for (int index = 0; index < array.size(); index++) {
-                array.set(index, copyIfShared(array.get(index), visited, depth));
-            }
-        }
-    }
-
-    private JsonNode copyIfShared(JsonNode value, Set<JsonNode> visited, int depth) {
-        if (!value.isContainerNode()) {
-            return value;
-        }
-        if (depth < MAX_DEPTH && !constantContainers.contains(value) && visited.add(value)) {
-            copySharedChildren(value, visited, depth + 1);
-            return value;
+        if (isReadOnly) {
+            return;
         }
         try {
-            document.addValueBytes(value);
-            return value.deepCopy();
+            if (hasStoredContainer) {
+                document.measureAddedBytes();
+            } else {
+                document.addAttachedBytes(storedBytes);
+            }
+            if (!scalarKeys.isEmpty()) {
+                rejectScalarKeys(document.getSource());
+            }
         } catch (StoreException failure) {
-            copyFailure = failure;
-            return NullNode.instance;
+            originalContents.forEach((container, content) -> {
+                if (content.isContainerNode()) {
+                    replaceContent(container, content);
+                }
+            });
+            throw failure;
         }
+        if (hasStoredContainer) {
+            Set<JsonNode> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+            copyIfShared(document.getSource(), visited);
+            copyIfShared(document.getMetadata(), visited);
+        }
+    }
+
+    private void rejectScalarKeys(JsonNode value) {
+        if (value.propertyStream().anyMatch(member -> scalarKeys.containsKey(member.getKey()))) {
+            throw StoreException.ofIllegalArgument("a script stores a map with a key that is not a string");
+        }
+        value.forEach(this::rejectScalarKeys);
+    }
+
+    private JsonNode copyIfShared(JsonNode value, Set<JsonNode> visited) {
+        if (value.isContainerNode() && (constants.contains(value) || !visited.add(value))) {
+            return value.deepCopy();
+        }
+        value.properties().forEach(member -> member.setValue(copyIfShared(member.getValue(), visited)));
+        if (value instanceof ArrayNode array) {
+            for (int index = 0; index < array.size(); index++) {
+                array.set(index, copyIfShared(array.get(index), visited));
+            }
+        }
+        return value;
     }
 }

@@ -1,7 +1,7 @@
 package io.seqstore.node.ingest.script;
 
-import static io.seqstore.node.ingest.script.Values.compareNumbers;
 import static io.seqstore.node.ingest.script.Values.requireBoolean;
+import static io.seqstore.node.ingest.script.Values.testOrder;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
@@ -28,11 +28,54 @@ final class ExpressionParser {
 
     private static final Set<String> CAST_TYPES =
             Set.of("int", "long", "float", "double", "boolean", "def", "String", "Map", "List", "Number");
-    private static final Set<String> METADATA_NAMES = Set.of("_index", "_id", "_routing");
 
     interface Expression {
         @Nullable
         Object evaluate(Execution execution);
+
+        default StaticType getStaticType() {
+            return StaticType.DEF;
+        }
+
+        /** Returns the form for a place with a declared type, to which each branch of a conditional is converted by itself. */
+        default Expression withTargetType() {
+            return this;
+        }
+    }
+
+    private record Typed(StaticType type, Expression expression) implements Expression {
+        @Override
+        public @Nullable Object evaluate(Execution execution) {
+            return expression.evaluate(execution);
+        }
+
+        @Override
+        public StaticType getStaticType() {
+            return type;
+        }
+    }
+
+    /** @param condition null for the operator {@code ?:} */
+    private record Conditional(@Nullable Expression condition, Expression first, Expression second, StaticType type)
+            implements Expression {
+        @Override
+        public @Nullable Object evaluate(Execution execution) {
+            Object value = condition == null || requireBoolean(condition.evaluate(execution))
+                    ? first.evaluate(execution)
+                    : second.evaluate(execution);
+            value = condition == null && value == null ? second.evaluate(execution) : value;
+            return type == StaticType.DECIMAL ? Values.convertValue("double", value) : value;
+        }
+
+        @Override
+        public StaticType getStaticType() {
+            return type;
+        }
+
+        @Override
+        public Expression withTargetType() {
+            return new Conditional(condition, first.withTargetType(), second.withTargetType(), StaticType.DEF);
+        }
     }
 
     /** @param type as it was declared */
@@ -40,6 +83,11 @@ final class ExpressionParser {
         @Override
         public @Nullable Object evaluate(Execution execution) {
             return execution.variables[slot];
+        }
+
+        @Override
+        public StaticType getStaticType() {
+            return StaticType.ofDeclaration(type);
         }
 
         @Nullable
@@ -54,30 +102,65 @@ final class ExpressionParser {
         public @Nullable Object evaluate(Execution execution) {
             return value;
         }
+
+        @Override
+        public StaticType getStaticType() {
+            return value instanceof Long
+                    ? StaticType.INTEGER
+                    : value instanceof Double ? StaticType.DECIMAL : StaticType.OTHER;
+        }
     }
 
-    private record Element(Expression container, Expression key, boolean isNullSafe) implements Expression {
+    /** @param isMember whether it follows a dot, where a getter precedes the entry of a map */
+    private record Element(Expression container, Expression key, boolean isMember, boolean isNullSafe)
+            implements Expression {
         @Override
         public @Nullable Object evaluate(Execution execution) {
             Object object = container.evaluate(execution);
             Object name = key.evaluate(execution);
             return switch (object) {
                 case null -> checkNullAccess(isNullSafe, name);
+                case Object _ when !isMember -> Values.getElement(execution, object, resolveIndex(object, name));
+                case Object _ when "empty".equals(name) -> Methods.isEmpty(object);
                 case ArrayNode array when "length".equals(name) -> (long) array.size();
                 case Methods.Entry entry when "key".equals(name) -> entry.key();
                 case Methods.Entry entry when "value".equals(name) -> entry.value();
-                default -> Values.getElement(object, name);
+                case RuntimeException failure when "message".equals(name) -> failure.getMessage();
+                default -> Values.getElement(execution, object, name);
             };
+        }
+
+        @Override
+        public StaticType getStaticType() {
+            return isMember
+                            && key.equals(new Constant("length"))
+                            && container instanceof Variable variable
+                            && variable.type.matches(".*(\\[]|List)")
+                    ? StaticType.INTEGER
+                    : StaticType.DEF;
+        }
+
+        /** Only in brackets does a negative index count from the end. */
+        static @Nullable Object resolveIndex(@Nullable Object container, @Nullable Object key) {
+            return container instanceof ArrayNode array && key instanceof Long index && index < 0
+                    ? (Object) (index + array.size())
+                    : key;
+        }
+
+        boolean isInSource() {
+            return container.equals(SOURCE) || (container instanceof Element parent && parent.isInSource());
         }
     }
 
-    private static final Expression SOURCE = execution -> execution.document.getSource();
+    private static final Expression SOURCE = new Typed(StaticType.OTHER, execution -> execution.document.getSource());
 
     private final Tokens tokens;
     private final StatementParser statements;
     private final JsonNode params;
+    private final Set<Object> constants;
 
-    ExpressionParser(Tokens tokens, StatementParser statements, JsonNode params) {
+    ExpressionParser(Tokens tokens, StatementParser statements, JsonNode params, Set<Object> constants) {
+        this.constants = constants;
         this.tokens = tokens;
         this.statements = statements;
         this.params = params;
@@ -86,23 +169,38 @@ final class ExpressionParser {
     Expression parseExpression() {
         Expression left = parseBinary(0);
         if (tokens.skipToken("?:")) {
-            Expression fallback = parseExpression();
-            return execution -> {
-                Object value = left.evaluate(execution);
-                return value != null ? value : fallback.evaluate(execution);
-            };
+            return createConditional(null, left, parseExpression());
         }
         if (tokens.skipToken("?")) {
             Expression whenTrue = parseExpression();
             tokens.requireToken(":");
-            Expression whenFalse = parseExpression();
-            return execution -> (requireBoolean(left.evaluate(execution)) ? whenTrue : whenFalse).evaluate(execution);
+            return createConditional(left, whenTrue, parseExpression());
         }
         if (tokens.peekToken(0).matches("[-+*/%]?=")) {
             String operator = tokens.takeToken();
-            return createAssignment(left, operator, parseExpression(), /* returnsPrevious= */ false);
+            boolean hasTargetType = operator.equals("=")
+                    && !(left instanceof Element element && element.container.getStaticType() == StaticType.DEF);
+            return createAssignment(
+                    left,
+                    operator,
+                    hasTargetType ? parseAssignedValue() : parseExpression(),
+                    /* returnsPrevious= */ false);
         }
         return left;
+    }
+
+    /** Parses an expression whose value goes to a place with a declared type, even if that is {@code def}. */
+    Expression parseAssignedValue() {
+        return parseExpression().withTargetType();
+    }
+
+    private static Expression createConditional(@Nullable Expression condition, Expression first, Expression second) {
+        boolean hasDef = first.getStaticType() == StaticType.DEF || second.getStaticType() == StaticType.DEF;
+        return new Conditional(
+                condition,
+                first,
+                second,
+                hasDef ? StaticType.DEF : first.getStaticType().promoteWith(second.getStaticType()));
     }
 
     /** @param operator its first character is {@code =} or an arithmetic operator */
@@ -110,23 +208,24 @@ final class ExpressionParser {
             Expression target, String operator, Expression operand, boolean returnsPrevious) {
         char symbol = operator.charAt(0);
         if (target instanceof Variable variable) {
-            return execution -> {
+            return new Typed(variable.getStaticType(), execution -> {
                 Object previous = variable.evaluate(execution);
                 Object value = operand.evaluate(execution);
                 value = variable.assignValue(
-                        execution, symbol == '=' ? value : Values.calculate(execution, symbol, previous, value));
+                        execution,
+                        symbol == '=' ? value : Values.calculateCompound(execution, symbol, previous, value));
                 return returnsPrevious ? previous : value;
-            };
+            });
         }
-        if (!(target instanceof Element element) || statements.isReadOnly) {
+        if (!(target instanceof Element element) || (statements.isReadOnly && element.isInSource())) {
             throw tokens.createSyntaxError(operator);
         }
         return execution -> {
             Object container = element.container.evaluate(execution);
-            Object key = element.key.evaluate(execution);
-            Object previous = symbol == '=' ? null : Values.getElement(container, key);
+            Object key = Element.resolveIndex(container, element.key.evaluate(execution));
+            Object previous = symbol == '=' ? null : Values.getElement(execution, container, key);
             Object value = operand.evaluate(execution);
-            value = symbol == '=' ? value : Values.calculate(execution, symbol, previous, value);
+            value = symbol == '=' ? value : Values.calculateCompound(execution, symbol, previous, value);
             Values.setElement(execution, container, key, value);
             return returnsPrevious ? previous : value;
         };
@@ -161,12 +260,18 @@ final class ExpressionParser {
                 execution -> requireBoolean(left.evaluate(execution)) || requireBoolean(right.evaluate(execution));
             case "&&" ->
                 execution -> requireBoolean(left.evaluate(execution)) && requireBoolean(right.evaluate(execution));
-            case "==" -> execution -> Values.isEqual(execution, left.evaluate(execution), right.evaluate(execution));
-            case "!=" -> execution -> !Values.isEqual(execution, left.evaluate(execution), right.evaluate(execution));
-            case "<" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) < 0;
-            case "<=" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) <= 0;
-            case ">" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) > 0;
-            case ">=" -> execution -> compareNumbers(left.evaluate(execution), right.evaluate(execution)) >= 0;
+            case "==" ->
+                execution ->
+                        Values.isEqualAfterPromotion(execution, left.evaluate(execution), right.evaluate(execution));
+            case "!=" ->
+                execution ->
+                        !Values.isEqualAfterPromotion(execution, left.evaluate(execution), right.evaluate(execution));
+            case "<" -> execution -> testOrder(left.evaluate(execution), right.evaluate(execution), order -> order < 0);
+            case "<=" ->
+                execution -> testOrder(left.evaluate(execution), right.evaluate(execution), order -> order <= 0);
+            case ">" -> execution -> testOrder(left.evaluate(execution), right.evaluate(execution), order -> order > 0);
+            case ">=" ->
+                execution -> testOrder(left.evaluate(execution), right.evaluate(execution), order -> order >= 0);
             case "=~", "==~" ->
                 execution -> {
                     String text = Values.requireText(left.evaluate(execution));
@@ -175,8 +280,10 @@ final class ExpressionParser {
                     return operator.equals("=~") ? matcher.find() : matcher.matches();
                 };
             default ->
-                execution -> Values.calculate(
-                        execution, operator.charAt(0), left.evaluate(execution), right.evaluate(execution));
+                new Typed(
+                        left.getStaticType().promoteWith(right.getStaticType()),
+                        execution -> Values.calculate(
+                                execution, operator.charAt(0), left.evaluate(execution), right.evaluate(execution)));
         };
     }
 
@@ -198,8 +305,10 @@ final class ExpressionParser {
             tokens.requireToken("(");
             String type = tokens.takeToken();
             tokens.requireToken(")");
-            Expression operand = parseUnary();
-            return execution -> Values.convertValue(type, operand.evaluate(execution));
+            Expression operand = parseUnary().withTargetType();
+            return new Typed(
+                    StaticType.ofDeclaration(type),
+                    execution -> Values.convertValue(type, operand.evaluate(execution)));
         }
         Expression result = parsePrimary();
         while (tokens.isNext(".") || tokens.isNext("?.") || tokens.isNext("[")) {
@@ -222,12 +331,14 @@ final class ExpressionParser {
             if (tokens.isNext("(")) {
                 return parseMethodCall(target, name, isNullSafe);
             }
-            key = new Constant(name);
+            key = createText(name);
         }
-        // Only a literal names metadata, so that a key from a log line cannot change the index or id of its document.
-        boolean isMetadata =
-                target.equals(SOURCE) && key instanceof Constant(String name) && METADATA_NAMES.contains(name);
-        return new Element(isMetadata ? execution -> execution.document.getMetadata() : target, key, isNullSafe);
+        return new Element(target, key, !operator.equals("["), isNullSafe);
+    }
+
+    private Expression createText(String text) {
+        constants.add(text);
+        return new Constant(text);
     }
 
     private static @Nullable Object checkNullAccess(boolean isNullSafe, @Nullable Object name) {
@@ -239,9 +350,10 @@ final class ExpressionParser {
     }
 
     private Expression parseMethodCall(Expression receiver, String name, boolean isNullSafe) {
-        List<Expression> arguments = parseArguments();
+        boolean isTyped = receiver.getStaticType() != StaticType.DEF;
+        List<Expression> arguments = parseArguments(isTyped);
         Methods.Method method = requireMethod(name, arguments.size());
-        return execution -> {
+        return new Typed(isTyped && !isNullSafe ? StaticType.ofMethod(name) : StaticType.DEF, execution -> {
             Object object = receiver.evaluate(execution);
             if (object == null) {
                 return checkNullAccess(isNullSafe, name);
@@ -249,18 +361,20 @@ final class ExpressionParser {
             @Nullable Object[] values = evaluateArguments(execution, arguments, 1);
             values[0] = object;
             return method.invoke(execution, values);
-        };
+        });
     }
 
     private Expression parseStaticCall(String name) {
         if (!tokens.isNext("(")) {
             throw tokens.createSyntaxError(name);
         }
-        List<Expression> arguments = parseArguments();
+        List<Expression> arguments = parseArguments(/* hasTargetTypes= */ true);
         Methods.Method method = Tokens.isName(name)
                 ? statements.referToFunction(name, arguments.size())
                 : requireMethod(name, arguments.size());
-        return execution -> method.invoke(execution, evaluateArguments(execution, arguments, 0));
+        return new Typed(
+                Tokens.isName(name) ? statements.findReturnType(name) : StaticType.ofMethod(name),
+                execution -> method.invoke(execution, evaluateArguments(execution, arguments, 0)));
     }
 
     private Methods.Method requireMethod(String name, int argumentCount) {
@@ -280,14 +394,17 @@ final class ExpressionParser {
         return values;
     }
 
-    private List<Expression> parseArguments() {
+    private List<Expression> parseArguments(boolean hasTargetTypes) {
         List<Expression> arguments = new ArrayList<>();
         tokens.requireToken("(");
         while (!tokens.skipToken(")")) {
             if (!arguments.isEmpty()) {
                 tokens.requireToken(",");
             }
-            arguments.add(isLambdaNext() ? new Constant(statements.parseLambda()) : parseExpression());
+            arguments.add(
+                    isLambdaNext()
+                            ? statements.parseLambda()
+                            : hasTargetTypes ? parseAssignedValue() : parseExpression());
         }
         return arguments;
     }
@@ -314,13 +431,13 @@ final class ExpressionParser {
             case "null" -> new Constant(null);
             case "true", "false" -> new Constant(token.equals("true"));
             case "new" -> parseStaticCall("new " + tokens.takeName());
-            case "[" -> parseCollection();
+            case "[" -> new Typed(StaticType.OTHER, parseCollection());
             case "(" -> {
                 Expression inner = parseExpression();
                 tokens.requireToken(")");
                 yield inner;
             }
-            case String _ when Tokens.isString(token) -> new Constant(Tokens.removeQuotes(token));
+            case String _ when Tokens.isString(token) -> createText(Tokens.removeQuotes(token));
             case String _
             when token.matches("(0|[1-9]\\d*)[lL]?") -> new Constant(Long.parseLong(token.replaceAll("[lL]", "")));
             case String _
@@ -343,25 +460,28 @@ final class ExpressionParser {
             if (!elements.isEmpty()) {
                 tokens.requireToken(",");
             }
-            elements.add(parseExpression());
+            elements.add(parseAssignedValue());
             isMap |= elements.size() == 1 && tokens.isNext(":");
             if (isMap) {
                 tokens.requireToken(":");
-                elements.add(parseExpression());
+                elements.add(parseAssignedValue());
             }
         }
         if (!isMap) {
             return execution -> {
-                ArrayNode list = Values.NODES.arrayNode(elements.size());
+                ArrayNode list = execution.createList();
                 elements.forEach(element -> list.add(execution.toStoredNode(element.evaluate(execution))));
                 return list;
             };
         }
         return execution -> {
-            ObjectNode map = Values.NODES.objectNode();
+            ObjectNode map = execution.createMap();
             for (int index = 0; index < elements.size(); index += 2) {
-                String key = Values.requireText(elements.get(index).evaluate(execution));
-                map.set(key, execution.toStoredNode(elements.get(index + 1).evaluate(execution)));
+                Values.setElement(
+                        execution,
+                        map,
+                        elements.get(index).evaluate(execution),
+                        elements.get(index + 1).evaluate(execution));
             }
             return map;
         };

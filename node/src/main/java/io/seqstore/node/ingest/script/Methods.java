@@ -1,6 +1,5 @@
 package io.seqstore.node.ingest.script;
 
-import static io.seqstore.node.ingest.script.Values.NODES;
 import static io.seqstore.node.ingest.script.Values.createList;
 import static io.seqstore.node.ingest.script.Values.fromNode;
 import static io.seqstore.node.ingest.script.Values.isEqual;
@@ -18,6 +17,7 @@ import static io.seqstore.node.ingest.script.Values.toText;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.seqstore.common.Wildcards;
 import io.seqstore.search.mapping.IpAddresses;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,8 +28,10 @@ import java.util.Map;
 import java.util.StringTokenizer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
-import java.util.regex.Pattern;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.apache.lucene.util.BytesRef;
 import org.jspecify.annotations.Nullable;
 
@@ -43,14 +45,15 @@ final class Methods {
 
     record Lambda(Method body) {}
 
-    record Entry(String key, @Nullable Object value) {}
+    record Entry(@Nullable Object key, @Nullable Object value) {}
 
     /** The keys, values or entries of a map. Removing one removes its entry. */
     record MapView(ObjectNode map, Function<Entry, @Nullable Object> projection) {
         List<@Nullable Object> listElements(Execution execution) {
             execution.recordAllocation(0, map.size());
             List<@Nullable Object> elements = new ArrayList<>();
-            map.forEachEntry((key, value) -> elements.add(projection.apply(new Entry(key, fromNode(value)))));
+            map.forEachEntry(
+                    (key, value) -> elements.add(projection.apply(new Entry(execution.toKey(key), fromNode(value)))));
             return elements;
         }
     }
@@ -82,6 +85,7 @@ final class Methods {
     static {
         addTextMethods();
         addCollectionMethods();
+        addStreamMethods();
         addMapMethods();
         addOtherMethods();
     }
@@ -137,15 +141,26 @@ final class Methods {
             return text.replace(target, replacement);
         });
         addMethod("splitOnToken/1,splitOnToken/2", (execution, arguments) -> {
-            Regex separator = new Regex(Pattern.compile(requireText(arguments[1]), Pattern.LITERAL));
-            return splitText(execution, separator, arguments[0], arguments.length > 2 ? requireInt(arguments[2]) : -1);
+            String text = requireText(arguments[0]);
+            String token = requireText(arguments[1]);
+            int maxPartCount = token.isEmpty() ? 1 : arguments.length > 2 ? requireInt(arguments[2]) : -1;
+            execution.recordAllocation(text.length(), 0);
+            ArrayNode parts = execution.createList();
+            int start = 0;
+            for (int end;
+                    parts.size() + 1 != maxPartCount && (end = Wildcards.findPart(text, token, start)) >= 0;
+                    start = end + token.length()) {
+                parts.add(execution.toStoredNode(text.substring(start, end)));
+            }
+            return parts.add(execution.toStoredNode(text.substring(start)));
         });
         addMethod("split/1", (execution, arguments) -> {
-            ArrayNode parts = splitText(
-                    execution, requireType(Regex.class, arguments[0], "a regular expression"), arguments[1], -1);
-            while (parts.size() > 1 && parts.get(parts.size() - 1).textValue().isEmpty()) {
-                parts.remove(parts.size() - 1);
-            }
+            String text = requireText(arguments[1]);
+            execution.recordAllocation(text.length(), 0);
+            ArrayNode parts = execution.createList();
+            requireType(Regex.class, arguments[0], "a regular expression")
+                    .pattern()
+                    .splitText(text, 0, () -> execution.countSteps(1), part -> parts.add(execution.toStoredNode(part)));
             return parts;
         });
         addMethod(
@@ -186,35 +201,13 @@ final class Methods {
         return requireType(Matcher.class, value, "a matcher");
     }
 
-    /** @param maxPartCount unlimited unless it is positive */
-    private static ArrayNode splitText(Execution execution, Regex separator, @Nullable Object value, int maxPartCount) {
-        String text = requireText(value);
-        execution.recordAllocation(text.length(), 0);
-        ArrayNode parts = NODES.arrayNode();
-        int start = 0;
-        for (Matcher matcher = separator.createMatcher(execution, text);
-                parts.size() + 1 != maxPartCount && matcher.find(); ) {
-            if (matcher.end() > 0) {
-                parts.add(execution.toStoredNode(text.substring(start, matcher.start())));
-                start = matcher.end();
-            }
-        }
-        return parts.add(execution.toStoredNode(text.substring(start)));
-    }
-
     private static void addCollectionMethods() {
-        addMethod("new ArrayList/0", (_, _) -> NODES.arrayNode());
-        // A stream is an eager list.
+        addMethod("new ArrayList/0", (execution, _) -> execution.createList());
         addMethod(
                 "new ArrayList/1,Arrays.asList/1,asList/0,toArray/0",
                 (execution, arguments) -> createList(execution, listElements(execution, arguments[0])));
-        addMethod("stream/0", (_, arguments) -> arguments[0]);
-        addMethod("Collectors.toList/0", (_, _) -> "toList");
-        addMethod("collect/1", (execution, arguments) -> createList(execution, listElements(execution, arguments[0])));
-        addMethod("size/0,count/0", (_, arguments) -> getSize(arguments[0]));
-        addMethod(
-                "isEmpty/0",
-                (_, arguments) -> arguments[0] instanceof String text ? text.isEmpty() : getSize(arguments[0]) == 0);
+        addMethod("size/0", (_, arguments) -> getSize(arguments[0]));
+        addMethod("isEmpty/0", (_, arguments) -> isEmpty(arguments[0]));
         addMethod("indexOf/1", (execution, arguments) -> findIndex(execution, arguments[0], arguments[1]));
         addMethod(
                 "contains/1",
@@ -230,35 +223,10 @@ final class Methods {
             execution.requireMutable(requireList(arguments[0])).addAll(added);
             return !added.isEmpty();
         });
-        addMethod("removeIf/1", Methods::removeElements);
         addMethod(
-                "anyMatch/1",
-                (execution, arguments) -> testElements(execution, arguments).contains(true));
-        addMethod(
-                "allMatch/1",
-                (execution, arguments) -> !testElements(execution, arguments).contains(false));
-        addMethod(
-                "noneMatch/1",
-                (execution, arguments) -> !testElements(execution, arguments).contains(true));
-        addMethod("filter/1", (execution, arguments) -> {
-            List<@Nullable Object> elements = listElements(execution, arguments[0]);
-            elements.removeIf(element -> !requireBoolean(callLambda(execution, arguments[1], element)));
-            return createList(execution, elements);
-        });
-        addMethod("map/1", (execution, arguments) -> {
-            List<@Nullable Object> elements = listElements(execution, arguments[0]);
-            elements.replaceAll(element -> callLambda(execution, arguments[1], element));
-            return createList(execution, elements);
-        });
-        addMethod("distinct/0", (execution, arguments) -> {
-            ArrayNode result = NODES.arrayNode();
-            for (Object element : listElements(execution, arguments[0])) {
-                if (findIndex(execution, result, element) < 0) {
-                    result.add(execution.toStoredNode(element));
-                }
-            }
-            return result;
-        });
+                "removeIf/1",
+                (execution, arguments) ->
+                        removeElements(execution, arguments[0], toPredicate(execution, arguments[1])));
         addMethod("forEach/1", (execution, arguments) -> {
             if (arguments[0] instanceof ObjectNode map) {
                 new MapView(map, entry -> entry)
@@ -272,6 +240,62 @@ final class Methods {
         });
     }
 
+    private static void addStreamMethods() {
+        addMethod("stream/0", (execution, arguments) -> toStream(execution, arguments[0]));
+        addMethod(
+                "count/0",
+                (execution, arguments) -> toStream(execution, arguments[0]).count());
+        addMethod(
+                "anyMatch/1",
+                (execution, arguments) ->
+                        toStream(execution, arguments[0]).anyMatch(toPredicate(execution, arguments[1])));
+        addMethod(
+                "allMatch/1",
+                (execution, arguments) ->
+                        toStream(execution, arguments[0]).allMatch(toPredicate(execution, arguments[1])));
+        addMethod(
+                "noneMatch/1",
+                (execution, arguments) ->
+                        toStream(execution, arguments[0]).noneMatch(toPredicate(execution, arguments[1])));
+        addMethod(
+                "filter/1",
+                (execution, arguments) ->
+                        toStream(execution, arguments[0]).filter(toPredicate(execution, arguments[1])));
+        addMethod("map/1", Methods::mapElements);
+        addMethod("distinct/0", (execution, arguments) -> {
+            List<@Nullable Object> seen = new ArrayList<>();
+            return toStream(execution, arguments[0])
+                    .filter(element ->
+                            seen.stream().noneMatch(other -> isEqual(execution, other, element)) && seen.add(element));
+        });
+        addMethod("Collectors.toList/0", (_, _) -> "toList");
+        // That of a collection takes a lambda.
+        addMethod(
+                "collect/1",
+                (execution, arguments) -> createList(
+                        execution,
+                        listElements(
+                                execution,
+                                arguments[1] instanceof Lambda ? mapElements(execution, arguments) : arguments[0])));
+    }
+
+    private static Stream<?> toStream(Execution execution, @Nullable Object value) {
+        execution.recordAllocation(0, 2);
+        return value instanceof Stream<?> stream ? stream : listElements(execution, value).stream();
+    }
+
+    private static Stream<?> mapElements(Execution execution, @Nullable Object[] arguments) {
+        return toStream(execution, arguments[0]).map(element -> callLambda(execution, arguments[1], element));
+    }
+
+    private static Predicate<@Nullable Object> toPredicate(Execution execution, @Nullable Object lambda) {
+        return element -> requireBoolean(callLambda(execution, lambda, element));
+    }
+
+    static boolean isEmpty(@Nullable Object value) {
+        return value instanceof String text ? text.isEmpty() : getSize(value) == 0;
+    }
+
     private static long getSize(@Nullable Object value) {
         return (value instanceof MapView view ? view.map : requireType(JsonNode.class, value, "a map or list")).size();
     }
@@ -281,11 +305,14 @@ final class Methods {
             execution.countSteps(text.length() / 64);
             return text.indexOf(requireText(value));
         }
-        JsonNode list = container instanceof MapView
-                ? createList(execution, listElements(execution, container))
-                : requireList(container);
-        for (int index = 0; index < list.size(); index++) {
-            if (isEqual(execution, fromNode(list.get(index)), value)) {
+        List<@Nullable Object> viewed = container instanceof MapView view ? view.listElements(execution) : null;
+        for (int index = 0; index < getSize(container); index++) {
+            if (isEqual(
+                    execution,
+                    viewed != null
+                            ? viewed.get(index)
+                            : fromNode(requireList(container).get(index)),
+                    value)) {
                 return index;
             }
         }
@@ -297,16 +324,14 @@ final class Methods {
         return requireType(Lambda.class, lambda, "a lambda").body.invoke(execution, arguments);
     }
 
-    private static List<Boolean> testElements(Execution execution, @Nullable Object[] arguments) {
-        return listElements(execution, arguments[0]).stream()
-                .map(element -> requireBoolean(callLambda(execution, arguments[1], element)))
-                .toList();
-    }
-
-    private static boolean removeElements(Execution execution, @Nullable Object[] arguments) {
+    private static boolean removeElements(
+            Execution execution, @Nullable Object collection, Predicate<@Nullable Object> test) {
         JsonNode container =
-                execution.requireMutable(arguments[0] instanceof MapView view ? view.map : requireList(arguments[0]));
-        var results = testElements(execution, arguments).iterator();
+                execution.requireMutable(collection instanceof MapView view ? view.map : requireList(collection));
+        var results = listElements(execution, collection).stream()
+                .map(test::test)
+                .toList()
+                .iterator();
         int initialSize = container.size();
         if (container instanceof ObjectNode map) {
             map.properties().removeIf(_ -> results.next());
@@ -319,34 +344,37 @@ final class Methods {
     }
 
     private static void addMapMethods() {
-        addMethod("new HashMap/0,new LinkedHashMap/0", (_, _) -> NODES.objectNode());
-        addMethod("new HashMap/1", (execution, arguments) -> putEntries(execution, NODES.objectNode(), arguments[0]));
+        addMethod("new HashMap/0,new LinkedHashMap/0", (execution, _) -> execution.createMap());
+        addMethod(
+                "new HashMap/1", (execution, arguments) -> putEntries(execution, execution.createMap(), arguments[0]));
         addMethod("putAll/1", (execution, arguments) -> putEntries(execution, requireMap(arguments[0]), arguments[1]));
-        addMethod("get/1", (_, arguments) -> Values.getElement(arguments[0], arguments[1]));
-        addMethod("containsKey/1", (_, arguments) -> hasKey(arguments));
+        addMethod("get/1", (execution, arguments) -> Values.getElement(execution, arguments[0], arguments[1]));
+        addMethod("containsKey/1", (execution, arguments) -> hasKey(execution, arguments));
         addMethod(
                 "getOrDefault/2",
-                (_, arguments) -> hasKey(arguments) ? Values.getElement(arguments[0], arguments[1]) : arguments[2]);
+                (execution, arguments) -> hasKey(execution, arguments)
+                        ? Values.getElement(execution, arguments[0], arguments[1])
+                        : arguments[2]);
         addMethod("put/2,set/2", (execution, arguments) -> {
-            Object previous = Values.getElement(arguments[0], arguments[1]);
+            Object previous = Values.getElement(execution, arguments[0], arguments[1]);
             Values.setElement(execution, arguments[0], arguments[1], arguments[2]);
             return previous;
         });
         addMethod("putIfAbsent/2", (execution, arguments) -> {
-            Object previous = Values.getElement(arguments[0], arguments[1]);
+            Object previous = Values.getElement(execution, arguments[0], arguments[1]);
             if (previous == null) {
                 Values.setElement(execution, arguments[0], arguments[1], arguments[2]);
             }
             return previous;
         });
-        addMethod(
-                "remove/1",
-                (execution, arguments) -> fromNode(
-                        arguments[0] instanceof ArrayNode list
-                                ? execution.requireMutable(list).remove(Values.toListIndex(list, arguments[1]))
-                                : execution
-                                        .requireMutable(requireMap(arguments[0]))
-                                        .remove(requireText(arguments[1]))));
+        addMethod("remove/1", (execution, arguments) -> {
+            if (!(arguments[0] instanceof MapView view)) {
+                return Values.removeElement(execution, arguments[0], arguments[1]);
+            }
+            long removedIndex = findIndex(execution, view, arguments[1]);
+            var indices = LongStream.iterate(0, index -> index + 1).iterator();
+            return removeElements(execution, view, _ -> indices.nextLong() == removedIndex);
+        });
         addMethod("keySet/0", (_, arguments) -> new MapView(requireMap(arguments[0]), Entry::key));
         addMethod("values/0", (_, arguments) -> new MapView(requireMap(arguments[0]), Entry::value));
         addMethod("entrySet/0", (_, arguments) -> new MapView(requireMap(arguments[0]), entry -> entry));
@@ -354,9 +382,8 @@ final class Methods {
         addMethod("getValue/0", (_, arguments) -> requireEntry(arguments[0]).value);
     }
 
-    private static boolean hasKey(@Nullable Object[] arguments) {
-        ObjectNode map = requireMap(arguments[0]);
-        return arguments[1] instanceof String key && map.has(key);
+    private static boolean hasKey(Execution execution, @Nullable Object[] arguments) {
+        return Values.findElement(execution, requireMap(arguments[0]), arguments[1]) != null;
     }
 
     private static Entry requireEntry(@Nullable Object value) {
@@ -364,7 +391,8 @@ final class Methods {
     }
 
     private static ObjectNode putEntries(Execution execution, ObjectNode target, @Nullable Object source) {
-        requireMap(source).forEachEntry((key, value) -> Values.setElement(execution, target, key, value));
+        requireMap(source)
+                .forEachEntry((key, value) -> Values.setElement(execution, target, execution.toKey(key), value));
         return target;
     }
 
@@ -385,7 +413,9 @@ final class Methods {
         addMethod(
                 "Double.parseDouble/1,Float.parseFloat/1",
                 (_, arguments) -> Double.parseDouble(requireText(arguments[0])));
-        addMethod("Boolean.parseBoolean/1", (_, arguments) -> Boolean.parseBoolean(requireText(arguments[0])));
+        addMethod(
+                "Boolean.parseBoolean/1",
+                (_, arguments) -> arguments[0] != null && Boolean.parseBoolean(requireText(arguments[0])));
         addMethod("Math.round/1", (_, arguments) -> Math.round(requireDouble(arguments[0])));
         addMethod("Math.floor/1", (_, arguments) -> Math.floor(requireDouble(arguments[0])));
         addMethod("Math.ceil/1", (_, arguments) -> Math.ceil(requireDouble(arguments[0])));

@@ -10,16 +10,18 @@ import java.util.function.Predicate;
 
 /** A compiled script. Compiling and running it report failures as status 400 errors. Thread-safe. */
 public final class Script {
-    private final Set<JsonNode> constantContainers = Collections.newSetFromMap(new IdentityHashMap<>());
+    /** The maps, lists and strings of {@code params}, and the string literals. */
+    private final Set<Object> constants = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final StatementParser.Statement body;
     private final int variableCount;
     private final boolean isReadOnly;
 
     private Script(String source, JsonNode params, boolean isReadOnly) {
         this.isReadOnly = isReadOnly;
-        addConstantContainers(params);
+        addConstants(params);
         try {
-            StatementParser parser = new StatementParser(source, params, isReadOnly);
+            StatementParser parser = new StatementParser(source, params, constants, isReadOnly);
             body = parser.parseScript();
             variableCount = parser.getVariableCount();
         } catch (StackOverflowError _) {
@@ -31,7 +33,7 @@ public final class Script {
         return new Script(source, params, /* isReadOnly= */ false);
     }
 
-    /** A condition changes no map or list. */
+    /** A condition changes only the maps and lists that it creates. */
     public static Predicate<IngestDocument> compileCondition(String source, JsonNode params) {
         Script script = new Script(source, params, /* isReadOnly= */ true);
         return document -> Values.requireBoolean(script.runBody(document).returnValue);
@@ -42,7 +44,7 @@ public final class Script {
     }
 
     private Execution runBody(IngestDocument document) {
-        Execution execution = new Execution(document, variableCount, constantContainers, isReadOnly);
+        Execution execution = new Execution(document, variableCount, constants, isReadOnly);
         try {
             body.execute(execution);
             return execution;
@@ -57,10 +59,12 @@ public final class Script {
         }
     }
 
-    private void addConstantContainers(JsonNode value) {
+    private void addConstants(JsonNode value) {
         if (value.isContainerNode()) {
-            constantContainers.add(value);
-            value.forEach(this::addConstantContainers);
+            constants.add(value);
+            value.forEach(this::addConstants);
+        } else if (value.isTextual()) {
+            constants.add(value.textValue());
         }
     }
 }

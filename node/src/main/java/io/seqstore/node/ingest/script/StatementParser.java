@@ -47,10 +47,10 @@ final class StatementParser {
     private final List<Variable> visibleVariables = new ArrayList<>();
     private int variableCount;
 
-    StatementParser(String source, JsonNode params, boolean isReadOnly) {
+    StatementParser(String source, JsonNode params, Set<Object> constants, boolean isReadOnly) {
         this.isReadOnly = isReadOnly;
         tokens = new Tokens(source);
-        expressions = new ExpressionParser(tokens, this, params);
+        expressions = new ExpressionParser(tokens, this, params, constants);
     }
 
     Statement parseScript() {
@@ -84,6 +84,10 @@ final class StatementParser {
         calledFunctions.add(signature);
         return (execution, arguments) ->
                 requireNonNull(functions.get(signature)).invoke(execution, arguments);
+    }
+
+    StaticType findReturnType(String functionName) {
+        return StaticType.ofDeclaration(tokens.findTokenBeforeCall(functionName, StatementParser::isIdentifier, "def"));
     }
 
     /** Returns the number of tokens of the type that is next, if a name follows it, and otherwise 0. */
@@ -138,35 +142,40 @@ final class StatementParser {
         List<Variable> parameters = parseParameters();
         Statement body = parseBlock();
         int frameSize = variableCount;
-        functions.put(name + "/" + parameters.size(), (execution, arguments) -> {
-            @Nullable Object[] callerVariables = execution.variables;
-            execution.variables = new Object[frameSize];
-            try {
-                return Values.convertValue(type, runCall(execution, parameters, arguments, body));
-            } finally {
-                execution.variables = callerVariables;
-            }
-        });
+        functions.put(
+                name + "/" + parameters.size(),
+                (execution, arguments) -> Values.convertValue(
+                        type, runCall(execution, new Object[frameSize], parameters, arguments, body)));
         visibleVariables.clear();
         variableCount = 0;
     }
 
-    /** A lambda can only be the argument of a method, which calls it in the frame that created it. */
-    Methods.Lambda parseLambda() {
+    /** A lambda can only be the argument of a method. It runs in the frame that created it, which a stream can outlive. */
+    Expression parseLambda() {
         return parseInScope(() -> {
             List<Variable> parameters = tokens.isNext("(") ? parseParameters() : List.of(parseVariable("def"));
             tokens.requireToken("->");
-            Statement body = tokens.isNext("{") ? parseBlock() : createStatement(expressions.parseExpression());
-            return new Methods.Lambda((execution, arguments) -> runCall(execution, parameters, arguments, body));
+            Statement body = tokens.isNext("{") ? parseBlock() : createStatement(expressions.parseAssignedValue());
+            return creator -> {
+                @Nullable Object[] frame = creator.variables;
+                return new Methods.Lambda(
+                        (execution, arguments) -> runCall(execution, frame, parameters, arguments, body));
+            };
         });
     }
 
     private static @Nullable Object runCall(
-            Execution execution, List<Variable> parameters, @Nullable Object[] arguments, Statement body) {
+            Execution execution,
+            @Nullable Object[] frame,
+            List<Variable> parameters,
+            @Nullable Object[] arguments,
+            Statement body) {
         if (parameters.size() != arguments.length) {
             throw StoreException.ofIllegalArgument("a lambda must have " + arguments.length + " parameters");
         }
         execution.enterCall();
+        @Nullable Object[] callerFrame = execution.variables;
+        execution.variables = frame;
         try {
             for (int index = 0; index < arguments.length; index++) {
                 parameters.get(index).assignValue(execution, arguments[index]);
@@ -175,6 +184,7 @@ final class StatementParser {
             body.execute(execution);
             return execution.returnValue;
         } finally {
+            execution.variables = callerFrame;
             execution.leaveCall();
         }
     }
@@ -248,7 +258,7 @@ final class StatementParser {
             return _ -> Completion.CONTINUE;
         } else if (tokens.skipToken("return")) {
             boolean hasValue = !Set.of(";", "}", Tokens.END).contains(tokens.peekToken(0));
-            Statement result = createStatement(hasValue ? expressions.parseExpression() : _ -> null);
+            Statement result = createStatement(hasValue ? expressions.parseAssignedValue() : _ -> null);
             return execution -> {
                 result.execute(execution);
                 return Completion.RETURN;
@@ -259,7 +269,7 @@ final class StatementParser {
                 throw Values.requireType(RuntimeException.class, exception.evaluate(execution), "an exception");
             };
         }
-        return measureType() > 0 ? parseDeclarations() : createStatement(expressions.parseExpression());
+        return measureType() > 0 ? parseDeclarations() : createStatement(expressions.parseAssignedValue());
     }
 
     /** The value of the last expression is that of its script or function. */
@@ -280,7 +290,7 @@ final class StatementParser {
         List<Statement> assignments = new ArrayList<>();
         do {
             Variable variable = parseVariable(type);
-            Expression value = tokens.skipToken("=") ? expressions.parseExpression() : _ -> defaultValue;
+            Expression value = tokens.skipToken("=") ? expressions.parseAssignedValue() : _ -> defaultValue;
             assignments.add(createStatement(execution -> variable.assignValue(execution, value.evaluate(execution))));
         } while (tokens.skipToken(","));
         return createSequence(assignments);

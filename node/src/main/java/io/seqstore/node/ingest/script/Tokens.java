@@ -3,6 +3,7 @@ package io.seqstore.node.ingest.script;
 import io.seqstore.common.StoreException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -54,6 +55,18 @@ final class Tokens {
     /** Painless has only the escapes of a backslash and of the enclosing quote. */
     static String removeQuotes(String token) {
         return token.substring(1, token.length() - 1).replaceAll("\\\\([\\\\'\"])", "$1");
+    }
+
+    /** Returns the token before the first {@code name(}, among those that {@code filter} accepts. */
+    String findTokenBeforeCall(String name, Predicate<String> filter, String defaultToken) {
+        for (int index = 1; index + 1 < tokens.size(); index++) {
+            if (tokens.get(index).equals(name)
+                    && tokens.get(index + 1).equals("(")
+                    && filter.test(tokens.get(index - 1))) {
+                return tokens.get(index - 1);
+            }
+        }
+        return defaultToken;
     }
 
     String peekToken(int distance) {

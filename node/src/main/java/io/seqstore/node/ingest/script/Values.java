@@ -11,13 +11,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The operators of a script. A value is null, a {@code String}, {@code Boolean}, {@code Long} or {@code Double}, a {@code BigDecimal} for an
- * integer beyond 64 bits, an {@code ObjectNode} for a map, an {@code ArrayNode} for a list, set, array or stream, or a helper object.
+ * integer beyond 64 bits, an {@code ObjectNode} for a map, an {@code ArrayNode} for a list or array, or a helper object.
  */
 final class Values {
     static final JsonNodeFactory NODES = JsonNodeFactory.instance;
@@ -30,7 +32,7 @@ final class Values {
             Map.entry("HashMap", ObjectNode.class::isInstance),
             Map.entry("List", ArrayNode.class::isInstance),
             Map.entry("ArrayList", ArrayNode.class::isInstance),
-            Map.entry("Collection", ArrayNode.class::isInstance),
+            Map.entry("Collection", value -> value instanceof ArrayNode || value instanceof Methods.MapView),
             Map.entry("Number", Number.class::isInstance),
             Map.entry("Integer", value -> value instanceof Long number && number == number.intValue()),
             Map.entry("Long", value -> value instanceof Long number && number != number.intValue()),
@@ -43,23 +45,16 @@ final class Values {
             return node;
         }
         if (IngestDocument.isNumber(node)) {
-            return node.isInt() || node.isLong() ? (Object) node.longValue() : parseNumber(IngestDocument.toText(node));
+            return IngestDocument.toNumber(node);
         }
         return node.isBoolean() ? (Object) node.booleanValue() : node.textValue();
     }
 
-    private static Object parseNumber(String text) {
-        if (!text.chars().allMatch(character -> character == '-' || Character.isDigit(character))) {
-            return Double.parseDouble(text);
-        }
-        BigDecimal integer = new BigDecimal(text);
-        return integer.unscaledValue().bitLength() < Long.SIZE ? (Object) integer.longValue() : integer;
-    }
-
-    static JsonNode toNode(@Nullable Object value) {
+    static JsonNode toNode(Execution execution, @Nullable Object value) {
         return switch (value) {
             case null -> NODES.nullNode();
             case JsonNode node -> node;
+            case Methods.MapView view -> createList(execution, view.listElements(execution));
             case String text -> NODES.textNode(text);
             case Boolean flag -> NODES.booleanNode(flag);
             case Long number ->
@@ -71,30 +66,40 @@ final class Values {
     }
 
     static String toText(Execution execution, @Nullable Object value) {
-        if (value instanceof JsonNode container) {
+        JsonNode container = switch (value) {
+            case Methods.MapView view -> view.map();
+            case Methods.Entry entry -> toNode(execution, entry.value());
+            case JsonNode node -> node;
+            case null, default -> null;
+        };
+        if (container != null) {
             execution.recordAllocation(2 * execution.measureValue(container), 0);
         }
-        return formatValue(value);
+        return formatValue(execution, value);
     }
 
-    private static String formatValue(@Nullable Object value) {
+    private static String formatValue(Execution execution, @Nullable Object value) {
         return switch (value) {
-            case ObjectNode object ->
-                object.propertyStream()
-                        .map(member -> member.getKey() + "=" + formatValue(fromNode(member.getValue())))
-                        .collect(Collectors.joining(", ", "{", "}"));
-            case ArrayNode array ->
-                array.valueStream()
-                        .map(element -> formatValue(fromNode(element)))
-                        .collect(Collectors.joining(", ", "[", "]"));
+            case Methods.Entry entry -> entry.key() + "=" + formatValue(execution, entry.value());
+            case ObjectNode map -> "{" + formatElements(execution, new Methods.MapView(map, entry -> entry)) + "}";
+            case ArrayNode _, Methods.MapView _ -> "[" + formatElements(execution, value) + "]";
             case null, default -> String.valueOf(value);
         };
+    }
+
+    private static String formatElements(Execution execution, @Nullable Object collection) {
+        return listElements(execution, collection).stream()
+                .map(element -> formatValue(execution, element))
+                .collect(Collectors.joining(", "));
     }
 
     /** Returns a copy, so that the script can change the list meanwhile. */
     static List<@Nullable Object> listElements(Execution execution, @Nullable Object value) {
         if (value instanceof Methods.MapView view) {
             return view.listElements(execution);
+        }
+        if (value instanceof Stream<?> stream) {
+            return new ArrayList<>(stream.toList());
         }
         ArrayNode array = requireList(value);
         execution.recordAllocation(2L * array.size(), 0);
@@ -104,18 +109,20 @@ final class Values {
     }
 
     static ArrayNode createList(Execution execution, Iterable<? extends @Nullable Object> elements) {
-        ArrayNode array = NODES.arrayNode();
+        ArrayNode array = execution.createList();
         elements.forEach(element -> array.add(execution.toStoredNode(element)));
         return array;
     }
 
-    static @Nullable Object getElement(@Nullable Object container, @Nullable Object key) {
+    /** Returns null if {@code container} is a map without {@code key}. */
+    static @Nullable JsonNode findElement(Execution execution, @Nullable Object container, @Nullable Object key) {
         return container instanceof ArrayNode array
-                ? fromNode(array.get(toListIndex(array, key)))
-                : fromNode(
-                        key instanceof String name
-                                ? requireMap(container).get(name)
-                                : requireMap(container).path(0));
+                ? array.get(toListIndex(array, key))
+                : execution.selectMap(requireMap(container), key).get(execution.toMemberName(key));
+    }
+
+    static @Nullable Object getElement(Execution execution, @Nullable Object container, @Nullable Object key) {
+        return fromNode(findElement(execution, container, key));
     }
 
     static void setElement(
@@ -123,28 +130,51 @@ final class Values {
         if (container instanceof ArrayNode array) {
             execution.requireMutable(array).set(toListIndex(array, key), execution.toStoredNode(value));
         } else {
-            execution.document.addBytes(requireText(key).length());
-            execution.requireMutable(requireMap(container)).set(requireText(key), execution.toStoredNode(value));
+            String name = execution.toMemberName(key);
+            execution
+                    .requireMutable(execution.selectMap(requireMap(container), key))
+                    .set(name, execution.toStoredNode(value, name.length()));
         }
     }
 
-    /** A negative index counts from the end. */
-    static int toListIndex(ArrayNode array, @Nullable Object key) {
-        int index = requireInt(key);
-        return Objects.checkIndex(index < 0 ? index + array.size() : index, array.size());
+    static @Nullable Object removeElement(Execution execution, @Nullable Object container, @Nullable Object key) {
+        return fromNode(
+                container instanceof ArrayNode array
+                        ? execution.requireMutable(array).remove(toListIndex(array, key))
+                        : execution
+                                .requireMutable(execution.selectMap(requireMap(container), key))
+                                .remove(execution.toMemberName(key)));
     }
 
+    private static int toListIndex(ArrayNode array, @Nullable Object key) {
+        return Objects.checkIndex(requireInt(key), array.size());
+    }
+
+    /** The operator {@code ==}. */
+    static boolean isEqualAfterPromotion(Execution execution, @Nullable Object left, @Nullable Object right) {
+        return (left instanceof Number && right instanceof Number)
+                ? testOrder(left, right, order -> order == 0)
+                : isEqual(execution, left, right);
+    }
+
+    /** The method {@code equals}, for which an integer equals no decimal. */
     static boolean isEqual(Execution execution, @Nullable Object left, @Nullable Object right) {
         execution.countSteps(left instanceof String text ? 1L + (text.length() / 64) : 1);
-        if (left instanceof JsonNode container && right instanceof JsonNode) {
-            execution.measureValue(container);
+        if (left instanceof JsonNode first && right instanceof JsonNode second) {
+            execution.measureValue(first);
+            return IngestDocument.isEqual(first, second);
         }
-        return (left instanceof Number && right instanceof Number)
-                ? compareNumbers(left, right) == 0
-                : Objects.equals(left, right);
+        return Objects.equals(left, right);
     }
 
-    static int compareNumbers(@Nullable Object left, @Nullable Object right) {
+    /** Returns false if a number is NaN. */
+    static boolean testOrder(@Nullable Object left, @Nullable Object right, IntPredicate test) {
+        return !Double.isNaN(requireDouble(left))
+                && !Double.isNaN(requireDouble(right))
+                && test.test(compareNumbers(left, right));
+    }
+
+    private static int compareNumbers(@Nullable Object left, @Nullable Object right) {
         if (left instanceof Long first && right instanceof Long second) {
             return Long.compare(first, second);
         }
@@ -181,6 +211,13 @@ final class Values {
             case '/' -> first / second;
             default -> first % second;
         };
+    }
+
+    /** A compound assignment such as {@code +=} keeps the numeric type of its target. */
+    static Object calculateCompound(
+            Execution execution, char operator, @Nullable Object target, @Nullable Object right) {
+        Object result = calculate(execution, operator, target, right);
+        return target instanceof Long && result instanceof Double decimal ? (Object) decimal.longValue() : result;
     }
 
     /** Applies a cast, or the type of a variable. Only those of numbers change a value. */

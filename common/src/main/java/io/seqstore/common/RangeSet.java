@@ -12,8 +12,14 @@ import org.jspecify.annotations.Nullable;
  * the number of gaps, not of operations, and a void of any length is one entry. Not thread-safe.
  */
 public final class RangeSet {
-    /** Range {@code i} is {@code bounds[2 * i]..bounds[2 * i + 1]}. */
-    private long[] bounds = new long[2];
+    private static final long[] NO_BOUNDS = new long[0];
+
+    // Nearly every set has at most one range, which then needs no array and no second cache line.
+    private long firstFrom;
+    private long firstTo;
+
+    /** Range {@code i + 1} is {@code laterBounds[2 * i]..laterBounds[2 * i + 1]}. */
+    private long[] laterBounds = NO_BOUNDS;
 
     private int rangeCount;
 
@@ -48,8 +54,9 @@ public final class RangeSet {
 
     public void writeTo(WireWriter writer) {
         writer.writeVarInt(rangeCount);
-        for (int index = 0; index < 2 * rangeCount; index++) {
-            writer.writeVarLong(bounds[index] - (index == 0 ? 0 : bounds[index - 1]));
+        for (int index = 0; index < rangeCount; index++) {
+            writer.writeVarLong(getFrom(index) - (index == 0 ? 0 : getTo(index - 1)))
+                    .writeVarLong(getTo(index) - getFrom(index));
         }
     }
 
@@ -101,7 +108,9 @@ public final class RangeSet {
     /** Returns the numbers of an inclusive range that are not members. */
     public RangeSet findGaps(long from, long to) {
         RangeSet gaps = of(from, to);
-        findOverlap(from, to).forEachRange(gaps::removeRange);
+        for (int index = findCeilingIndex(from); index < rangeCount && getFrom(index) <= to; index++) {
+            gaps.removeRange(getFrom(index), getTo(index));
+        }
         return gaps;
     }
 
@@ -112,7 +121,7 @@ public final class RangeSet {
 
     /** Returns the highest {@code n} for which {@code 0..n} are all members, or -1. */
     public long getCheckpoint() {
-        return rangeCount > 0 && bounds[0] == 0 ? bounds[1] : -1;
+        return rangeCount > 0 && firstFrom == 0 ? firstTo : -1;
     }
 
     /** Visits the ranges in order. The consumer must not modify this set. */
@@ -131,11 +140,11 @@ public final class RangeSet {
     }
 
     public long getFrom(int rangeIndex) {
-        return bounds[2 * rangeIndex];
+        return rangeIndex == 0 ? firstFrom : laterBounds[2 * rangeIndex - 2];
     }
 
     public long getTo(int rangeIndex) {
-        return bounds[2 * rangeIndex + 1];
+        return rangeIndex == 0 ? firstTo : laterBounds[2 * rangeIndex - 1];
     }
 
     public long countMembers() {
@@ -169,30 +178,45 @@ public final class RangeSet {
     /** Replaces the ranges from {@code start} up to, but excluding, {@code end} by {@code newCount} unset ones. */
     private void resizeSpan(int start, int end, int newCount) {
         int growth = newCount - (end - start);
-        if (growth == 0) {
-            return;
+        if (2 * (rangeCount + growth - 1) > laterBounds.length) {
+            laterBounds = Arrays.copyOf(laterBounds, 4 * (rangeCount + growth));
         }
-        if (2 * (rangeCount + growth) > bounds.length) {
-            bounds = Arrays.copyOf(bounds, 4 * (rangeCount + growth));
+        if (growth != 0 && end < rangeCount) {
+            // Only the range at end can move from or to the fields.
+            long from = getFrom(end);
+            long to = getTo(end);
+            System.arraycopy(laterBounds, 2 * end, laterBounds, 2 * (end + growth), 2 * (rangeCount - end - 1));
+            setRange(end + growth, from, to);
         }
-        System.arraycopy(bounds, 2 * end, bounds, 2 * (end + growth), 2 * (rangeCount - end));
         rangeCount += growth;
     }
 
     private void setRange(int rangeIndex, long from, long to) {
-        bounds[2 * rangeIndex] = from;
-        bounds[2 * rangeIndex + 1] = to;
+        if (rangeIndex == 0) {
+            firstFrom = from;
+            firstTo = to;
+        } else {
+            laterBounds[2 * rangeIndex - 2] = from;
+            laterBounds[2 * rangeIndex - 1] = to;
+        }
+    }
+
+    private long[] listBounds() {
+        long[] bounds = new long[2 * rangeCount];
+        Arrays.setAll(bounds, index -> index % 2 == 0 ? getFrom(index / 2) : getTo(index / 2));
+        return bounds;
     }
 
     @Override
     public boolean equals(@Nullable Object other) {
         return other instanceof RangeSet set
-                && Arrays.equals(bounds, 0, 2 * rangeCount, set.bounds, 0, 2 * set.rangeCount);
+                && rangeCount == set.rangeCount
+                && (rangeCount == 0 || Arrays.equals(listBounds(), set.listBounds()));
     }
 
     @Override
     public int hashCode() {
-        return Arrays.hashCode(Arrays.copyOf(bounds, 2 * rangeCount));
+        return Arrays.hashCode(listBounds());
     }
 
     @Override

@@ -181,7 +181,7 @@ final class OpenCopy {
             return;
         }
         ShardMetadata shard = context.getShard();
-        boolean namedPrimary = shard.isPrimary(context.getNodeName(), context.getIncarnation());
+        boolean namedPrimary = context.isNamedPrimary();
         if (shard.primaryTerm() <= log.getTerm()) {
             if (!namedPrimary && role instanceof PrimaryRole) {
                 resetRole("the controller revoked the primary role");

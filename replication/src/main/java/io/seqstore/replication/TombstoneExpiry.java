@@ -21,8 +21,7 @@ final class TombstoneExpiry {
             copy.getLog().getStore().expireTombstones(-1);
             expiredCheckpoint = -1;
             sampleCheckpoint();
-        } else if (copy.getNowMillis() - sampleMillis
-                >= copy.getIndex().settings().getGcDeletesMillis()) {
+        } else if (copy.getNowMillis() - sampleMillis >= copy.getGcDeletesMillis()) {
             copy.getLog().getStore().expireTombstones(sampledCheckpoint);
             expiredCheckpoint = sampledCheckpoint;
             sampleCheckpoint();

@@ -90,8 +90,12 @@ final class CopyGuard {
     }
 
     <T extends @Nullable Object> T callGuarded(IoSupplier<T> supplier) {
+        return callGuarded(supplier, /* pinsFiles= */ true);
+    }
+
+    private <T extends @Nullable Object> T callGuarded(IoSupplier<T> supplier, boolean pinsFiles) {
         T result;
-        try (var _ = reclaimer.pinEpoch()) {
+        try (var _ = pinsFiles ? reclaimer.pinEpoch() : null) {
             checkUsable();
             result = supplier.get();
         } catch (UncheckedIOException e) {
@@ -109,11 +113,18 @@ final class CopyGuard {
 
     /** Runs an action that changes the copy. Any exception may leave the change incomplete, and so fails the copy. */
     void runMutation(IoAction action) {
+        runMutation(action, /* pinsFiles= */ true);
+    }
+
+    /** @param pinsFiles false for an action that pins the files itself if it reads one */
+    void runMutation(IoAction action, boolean pinsFiles) {
         try {
-            var _ = callGuarded(() -> {
-                action.run();
-                return true;
-            });
+            var _ = callGuarded(
+                    () -> {
+                        action.run();
+                        return true;
+                    },
+                    pinsFiles);
         } catch (CancellationException e) {
             throw e;
         } catch (RuntimeException e) {

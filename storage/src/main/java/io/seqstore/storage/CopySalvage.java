@@ -195,7 +195,7 @@ public final class CopySalvage {
                     allocatedPosition = endPosition;
                 } else if (BaseRecord.readManifestPosition(record) == allocatedPosition) {
                     // A creation or a file copy has completed, so the earlier records belong to replaced content.
-                    unflushedBatches.removeThrough(Long.MAX_VALUE);
+                    unflushedBatches.removeRange(0, Long.MAX_VALUE);
                     allocatedPosition = -1;
                 }
             }

@@ -11,6 +11,7 @@ import io.seqstore.replication.log.PredecessorRepair;
 import io.seqstore.replication.port.CopyState;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.replication.range.TermRanges;
+import io.seqstore.storage.history.FileReclaimer;
 import io.seqstore.storage.history.StableHistory;
 import io.seqstore.storage.idindex.IdTable;
 import io.seqstore.storage.wal.RecordRange;
@@ -44,11 +45,12 @@ final class LoggedState {
     private final ShardId shardId;
     private final WriteAheadLog wal;
     private final StableHistory history;
+    private final FileReclaimer reclaimer;
     private final long copyId;
     private final long creationIncarnation;
     private BatchTail tail;
     private PredecessorRepair repair;
-    private TermRanges termRanges;
+    private TermRanges.Builder termRanges;
     private long historyId;
     private long term;
     private long reconciledTerm;
@@ -67,7 +69,8 @@ final class LoggedState {
     /** As {@link #pinnedPosition}, for the manifest that is being written. */
     private long nextPinnedPosition = NO_POSITION;
 
-    LoggedState(ShardId shardId, WriteAheadLog wal, StableHistory history, Manifest manifest) {
+    LoggedState(ShardId shardId, WriteAheadLog wal, StableHistory history, FileReclaimer reclaimer, Manifest manifest) {
+        this.reclaimer = reclaimer;
         this.shardId = shardId;
         this.wal = wal;
         this.history = history;
@@ -87,7 +90,7 @@ final class LoggedState {
         maxSeqNo = state.maxSeqNo();
         globalCheckpoint = state.globalCheckpoint();
         retentionFloor = state.retentionFloor();
-        termRanges = state.termRanges();
+        termRanges = new TermRanges.Builder(state.termRanges());
         tail = new BatchTail();
         manifest.tailBatches().forEach(tail::addBatch);
         repair = new PredecessorRepair(globalCheckpoint, this::findVersion);
@@ -114,7 +117,7 @@ final class LoggedState {
                 maxSeqNo,
                 globalCheckpoint,
                 retentionFloor,
-                termRanges);
+                termRanges.build());
     }
 
     synchronized List<Batch> getTailBatches() {
@@ -155,10 +158,10 @@ final class LoggedState {
 
     synchronized void advanceGlobalCheckpoint(long checkpoint) {
         if (checkpoint > globalCheckpoint) {
-            for (Batch batch : tail.removeThrough(checkpoint)) {
+            tail.removeThrough(checkpoint, batch -> {
                 history.addBatch(repair.repairBatch(batch, historyId));
-                termRanges = termRanges.withBatch(batch);
-            }
+                termRanges.addBatch(batch);
+            });
             maxSeqNo = Math.max(maxSeqNo, checkpoint);
             globalCheckpoint = checkpoint;
         }
@@ -259,7 +262,7 @@ final class LoggedState {
     }
 
     private @Nullable DocumentVersion findVersion(String id) {
-        try {
+        try (var _ = reclaimer.pinEpoch()) {
             return history.findVersion(id);
         } catch (IOException e) {
             throw new UncheckedIOException(e);

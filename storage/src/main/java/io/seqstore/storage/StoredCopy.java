@@ -57,7 +57,7 @@ public final class StoredCopy implements CopyStore {
                 manifest.received(),
                 context.heapBytes,
                 context.metadataCache);
-        log = new LoggedState(shardId, context.wal, stableHistory, manifest);
+        log = new LoggedState(shardId, context.wal, stableHistory, guard.getReclaimer(), manifest);
         writer = new CopyWriter(directory, context, guard, log, stableHistory, manifest);
         sealer = new CopySealer(directory, context, guard, log, stableHistory, writer);
         compactor = new CopyCompactor(directory, context, guard, log, stableHistory, writer, sealer);
@@ -185,7 +185,7 @@ public final class StoredCopy implements CopyStore {
 
     @Override
     public void advanceGlobalCheckpoint(long globalCheckpoint) {
-        guard.runMutation(() -> log.advanceGlobalCheckpoint(globalCheckpoint));
+        guard.runMutation(() -> log.advanceGlobalCheckpoint(globalCheckpoint), /* pinsFiles= */ false);
     }
 
     @Override
@@ -214,6 +214,10 @@ public final class StoredCopy implements CopyStore {
 
     @Override
     public long findRequest(RequestId requestId) {
+        if (requestId.getTimestampMillis() > stableHistory.getNewestRequestMillis()) {
+            guard.checkUsable();
+            return Operation.NO_SEQ_NO;
+        }
         return guard.callGuarded(() -> Optional.ofNullable(stableHistory.findValue(IdKey.ofRequest(requestId))))
                 .map(DocumentVersion::seqNo)
                 .orElse(Operation.NO_SEQ_NO);

@@ -40,6 +40,8 @@ public final class Batch {
     /** What the array of a detached batch may hold besides the batch and a quarter of its length. */
     private static final int MAX_UNUSED_BYTES = 384;
 
+    private static final int MAX_UNUSED_ENCODING_BYTES = 64;
+
     private final byte[] buffer;
     private final int offset;
     private final boolean metadataOnly;
@@ -70,12 +72,20 @@ public final class Batch {
         lastSeqNo = firstSeqNo + reader.readVarLong() - 1;
         mappingVersion = reader.readVarLong();
         operationCount = reader.readVarInt();
-        requestIds = List.copyOf(reader.readList(RequestId::readFrom));
+        requestIds = readRequestIds(reader);
         for (int index = 0; index < columns.length; index++) {
             columns[index] = PackedColumn.readFrom(reader, operationCount);
         }
         keysOffset = reader.skipBytes(reader.readVarInt());
         sources = SourceBlocks.readFrom(reader, loader, metadataLength);
+    }
+
+    private static List<RequestId> readRequestIds(WireReader reader) {
+        if (reader.hasRemaining() && reader.getBuffer()[reader.getPosition()] == 1) {
+            reader.skipBytes(1);
+            return List.of(RequestId.readFrom(reader));
+        }
+        return List.copyOf(reader.readList(RequestId::readFrom));
     }
 
     public static Batch wrap(byte[] buffer) {
@@ -114,6 +124,13 @@ public final class Batch {
     public Batch detachBuffer() {
         int length = getEncodedLength();
         return isCompact(getBuffer(), length) ? this : wrap(Arrays.copyOfRange(buffer, offset, offset + length));
+    }
+
+    /** Returns an array that starts with the encoding and holds little else. Callers must not modify it. */
+    public byte[] detachEncoding() {
+        int length = getEncodedLength();
+        boolean isShareable = offset == 0 && getBuffer().length - length <= MAX_UNUSED_ENCODING_BYTES;
+        return isShareable ? buffer : Arrays.copyOfRange(getBuffer(), offset, offset + length);
     }
 
     private static boolean isCompact(byte[] buffer, int length) {

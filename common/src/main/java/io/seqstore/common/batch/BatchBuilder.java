@@ -15,6 +15,10 @@ public final class BatchBuilder {
     private static final byte[] EMPTY_SOURCE = new byte[0];
     private static final long[] NO_VALUES = new long[0];
 
+    // A batch of one operation fits the first buffer, and leaves little of it unused.
+    private static final int METADATA_BYTES_PER_BATCH = 96;
+    private static final int METADATA_BYTES_PER_REQUEST = 16;
+
     private final long term;
     private final long mappingVersion;
     private final SourceBlocks.Builder sources;
@@ -259,7 +263,10 @@ public final class BatchBuilder {
             throw new IllegalArgumentException("invalid range: firstSeqNo=" + firstSeqNo + ", lastSeqNo=" + lastSeqNo);
         }
         SourceBlocks blocks = sources.build();
-        WireWriter writer = new WireWriter(256 + keys.getLength());
+        WireWriter writer = new WireWriter(METADATA_BYTES_PER_BATCH
+                + METADATA_BYTES_PER_REQUEST * requestIds.size()
+                + keys.getLength()
+                + (operationCount == 1 ? blocks.getStoredBytes() : 0));
         writer.reserveBytes(Batch.PREFIX_BYTES);
         boolean hasColumnFormat = sealed || blocks.hasColumnBlock();
         if (hasColumnFormat) {

@@ -87,6 +87,16 @@ record Block(
         return stored;
     }
 
+    boolean isUncompressedRows() {
+        return columns == null && storedLength == rawLength;
+    }
+
+    /** Returns the total length of the sources. Requires {@link #isUncompressedRows}. */
+    int readRowSourceBytes() {
+        WireReader stored = openStoredBytes();
+        return LittleEndian.getInt(stored.getBuffer(), stored.getPosition() + rawLength - Integer.BYTES);
+    }
+
     /** Reads the directory of a column block. See {@link ColumnBlock#ColumnBlock}. */
     ColumnBlock openColumns(boolean isCached) {
         Columns entry = requireNonNull(columns);

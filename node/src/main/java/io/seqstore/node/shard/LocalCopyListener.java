@@ -11,7 +11,7 @@ public interface LocalCopyListener {
     /** The history must no longer be read. Node shutdown does not send this event. */
     default void onCopyClosed(ShardId shardId, CloseReason reason) {}
 
-    /** The copy is about to store a batch, which therefore has not been acknowledged through this copy. */
+    /** A copy that holds only stable operations is about to store a batch, which therefore has not been acknowledged through it. */
     default void onBatchArrived(ShardId shardId) {}
 
     /** The history is readable through {@code globalCheckpoint}. */

@@ -24,6 +24,13 @@ public final class CopyContext {
     private ShardMetadata shard;
     private IndexMetadata index;
 
+    // Derived from the metadata, whose lists and settings would cost every flush several cache misses.
+    private boolean isInSync;
+    private boolean isNamedPrimary;
+    private boolean permitsWrites;
+    private boolean hasEligibleCopies;
+    private long gcDeletesMillis;
+
     public CopyContext(HostContext host, ShardMetadata shard, CopyStore store, CopyExecutor executor) {
         this.host = host;
         this.shard = shard;
@@ -38,6 +45,7 @@ public final class CopyContext {
         reads = new ReadQueue(host, shardId, log);
         recovery = new RecoveryTracker(host, shardId);
         absenceTimer = new AbsenceTimer(host, shard);
+        deriveFields();
     }
 
     public void setShard(ShardMetadata newShard) {
@@ -46,6 +54,15 @@ public final class CopyContext {
         }
         shard = newShard;
         index = host.getMetadata().getIndex(newShard.shardId().indexId());
+        deriveFields();
+    }
+
+    private void deriveFields() {
+        isInSync = shard.isInSync(getNodeName(), getIncarnation());
+        isNamedPrimary = shard.isPrimary(getNodeName(), getIncarnation());
+        permitsWrites = shard.permitsWrites(getMinInSyncCopies());
+        hasEligibleCopies = !shard.eligibleCopies().isEmpty();
+        gcDeletesMillis = index.settings().getGcDeletesMillis();
     }
 
     public void sendMessage(String nodeName, long replicaIncarnation, long sessionId, Payload payload) {
@@ -64,15 +81,24 @@ public final class CopyContext {
 
     /** Returns whether the metadata lists this copy as in sync in its present incarnation. */
     public boolean isInSync() {
-        return shard.isInSync(getNodeName(), getIncarnation());
+        return isInSync;
+    }
+
+    /** Returns whether the metadata names this copy, in its present incarnation, as the primary. */
+    public boolean isNamedPrimary() {
+        return isNamedPrimary;
+    }
+
+    public long getGcDeletesMillis() {
+        return gcDeletesMillis;
     }
 
     public boolean permitsWrites() {
-        return shard.permitsWrites(getMinInSyncCopies());
+        return permitsWrites;
     }
 
     public boolean hasEligibleCopies() {
-        return !shard.eligibleCopies().isEmpty();
+        return hasEligibleCopies;
     }
 
     public int getMinInSyncCopies() {

@@ -39,6 +39,9 @@ public final class ReadQueue {
 
     private boolean checkpointFrozen;
 
+    /** While it is false, the queues are empty, and a flush does not load them. */
+    private boolean mayHaveReads;
+
     /** Ids increase, so a barrier also began after the reads of every barrier with a lower id. */
     private record Barrier(long id, List<Read<?>> reads) {}
 
@@ -103,7 +106,7 @@ public final class ReadQueue {
 
     /** Starts a barrier for the waiting reads unless too many are in flight, and returns whether it did. */
     public boolean startBarrier(Role role) {
-        if (awaitingNextBarrier.isEmpty() || barriersInFlight.size() >= MAX_BARRIERS_IN_FLIGHT) {
+        if (!mayHaveReads || awaitingNextBarrier.isEmpty() || barriersInFlight.size() >= MAX_BARRIERS_IN_FLIGHT) {
             return false;
         }
         long barrierId = host.allocateId();
@@ -143,9 +146,12 @@ public final class ReadQueue {
             observedCheckpoint = log.getGlobalCheckpoint();
             checkpointWaitStartMillis = host.getNowMillis();
         }
-        while (!awaitingCheckpoint.isEmpty() && awaitingCheckpoint.element().seqNo() <= log.getGlobalCheckpoint()) {
+        while (mayHaveReads
+                && !awaitingCheckpoint.isEmpty()
+                && awaitingCheckpoint.element().seqNo() <= log.getGlobalCheckpoint()) {
             awaitingCheckpoint.remove().completeRead();
         }
+        mayHaveReads = !isEmpty();
     }
 
     /**
@@ -168,6 +174,9 @@ public final class ReadQueue {
     }
 
     public void tick(Role role) {
+        if (!mayHaveReads) {
+            return;
+        }
         failReadsDueBy(host.getNowMillis(), "no confirmation from the primary within " + Timeouts.READ_MILLIS + " ms");
         if (!barriersInFlight.isEmpty() && resendTimer.tryFire(host.getNowMillis())) {
             role.requestBarrier(barriersInFlight.getLast().id());
@@ -183,10 +192,12 @@ public final class ReadQueue {
     }
 
     public boolean isEmpty() {
-        return awaitingNextBarrier.isEmpty() && barriersInFlight.isEmpty() && awaitingCheckpoint.isEmpty();
+        return !mayHaveReads
+                || (awaitingNextBarrier.isEmpty() && barriersInFlight.isEmpty() && awaitingCheckpoint.isEmpty());
     }
 
     private <T> void addRead(Callback<T> callback, Selector<T> selector) {
+        mayHaveReads = true;
         awaitingNextBarrier.add(new Read<>(selector, callback, host.getNowMillis() + Timeouts.READ_MILLIS));
     }
 

@@ -13,6 +13,9 @@ public final class Timeouts {
     /** How long a changed global checkpoint or retention floor waits for the fsync of any copy's batch. */
     public static final long LAZY_PERSIST_MILLIS = 200;
 
+    /** How long small live batches repeat one global checkpoint. It is below the delay after which a state shares any fsync. */
+    public static final long CHECKPOINT_STEP_MILLIS = 80;
+
     /** How long a message without a waiting receiver may wait for another message to the same node. */
     public static final long LAZY_SEND_MILLIS = 200;
 

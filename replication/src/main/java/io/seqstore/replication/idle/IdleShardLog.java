@@ -77,7 +77,7 @@ public final class IdleShardLog {
         }
     }
 
-    /** Call on the shard's thread, before the copy stores a batch and when it closes. */
+    /** Call on the shard's thread, before a copy without unstable operations stores a batch, and when it closes. */
     public void revokeShard(ShardId shardId) {
         if (candidates.containsKey(shardId)) {
             synchronized (this) {

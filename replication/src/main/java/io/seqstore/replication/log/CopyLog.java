@@ -66,7 +66,7 @@ public final class CopyLog {
      * Loads the store's durable state.
      *
      * @param checkpointListener receives each new global checkpoint
-     * @param batchListener runs before each batch is stored
+     * @param batchListener runs before a batch is stored in a copy that holds only stable operations
      */
     public CopyLog(CopyStore store, LongConsumer checkpointListener, Runnable batchListener) {
         this.batchListener = batchListener;
@@ -140,19 +140,23 @@ public final class CopyLog {
 
     /** Stores and confirms operations of the current primary, in empty or void slots. Returns how many were not duplicates. */
     public long applyBatch(Batch batch) {
-        batchListener.run();
+        reportBatch();
         RangeSet missing =
                 heldSlots.findGaps(Math.max(batch.getFirstSeqNo(), globalCheckpoint + 1), batch.getLastSeqNo());
-        missing.forEachRange((from, to) -> {
-            for (Batch slice : BatchSlices.sliceBatch(batch, from, to)) {
+        for (int index = 0; index < missing.getRangeCount(); index++) {
+            for (Batch slice : BatchSlices.sliceBatch(batch, missing.getFrom(index), missing.getTo(index))) {
                 persistState(); // Shares the fsync of the batch.
-                appendedPosition = store.appendBatch(slice);
-                holdBatch(slice);
-                confirmAppended(from, to);
+                appendSlice(slice, missing.getFrom(index), missing.getTo(index));
             }
-        });
+        }
         keepOperations(batch.getFirstSeqNo(), batch.getLastSeqNo());
         return missing.countMembers();
+    }
+
+    /** Stores and confirms a batch that this primary has just stamped. It logs no state. */
+    public void appendStampedBatch(Batch batch) {
+        reportBatch();
+        appendSlice(batch, batch.getFirstSeqNo(), batch.getLastSeqNo());
     }
 
     /**
@@ -212,7 +216,7 @@ public final class CopyLog {
         store.advanceGlobalCheckpoint(checkpoint);
         globalCheckpoint = checkpoint;
         stateChanged = true;
-        tail.removeThrough(checkpoint);
+        tail.removeThrough(checkpoint, _ -> {});
         heldSlots.removeRange(0, checkpoint);
         tailIndex.evictThrough(checkpoint);
         checkpointListener.accept(checkpoint);
@@ -418,6 +422,18 @@ public final class CopyLog {
                 pendingSyncs.add(sync.withRange(Math.max(sync.fromSeqNo(), toSeqNo + 1), sync.toSeqNo()));
             }
         }
+    }
+
+    private void reportBatch() {
+        if (heldSlots.isEmpty()) {
+            batchListener.run();
+        }
+    }
+
+    private void appendSlice(Batch slice, long fromSeqNo, long toSeqNo) {
+        appendedPosition = store.appendBatch(slice);
+        holdBatch(slice);
+        confirmAppended(fromSeqNo, toSeqNo);
     }
 
     private void holdBatch(Batch batch) {

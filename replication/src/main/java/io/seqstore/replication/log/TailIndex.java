@@ -25,6 +25,9 @@ final class TailIndex {
     /** Entries are evicted in insertion order, so some at or below this checkpoint can remain and are ignored. */
     private long evictedCheckpoint = -1;
 
+    /** Whether a map has an entry. Without one, which is usual, neither is loaded. */
+    private boolean hasEntries;
+
     TailIndex(List<Batch> batches) {
         unindexedBatches.addAll(batches);
     }
@@ -35,16 +38,25 @@ final class TailIndex {
 
     void evictThrough(long checkpoint) {
         evictedCheckpoint = checkpoint;
-        evictPrefix(unindexedBatches, Batch::getLastSeqNo);
+        while (!unindexedBatches.isEmpty() && unindexedBatches.getFirst().getLastSeqNo() <= checkpoint) {
+            unindexedBatches.removeFirst();
+        }
+        if (!hasEntries) {
+            return;
+        }
         evictPrefix(versionsByExplicitId.values(), DocumentVersion::seqNo);
         evictPrefix(
                 firstOperationsByRequest.values(),
                 operation -> operation.batch().getLastSeqNo());
+        hasEntries = !versionsByExplicitId.isEmpty() || !firstOperationsByRequest.isEmpty();
     }
 
     @Nullable
     DocumentVersion findVersion(String id) {
         indexPendingBatches();
+        if (!hasEntries) {
+            return null;
+        }
         DocumentVersion version = versionsByExplicitId.get(id);
         if (version == null && !firstOperationsByRequest.isEmpty()) {
             version = findGeneratedVersion(id);
@@ -55,7 +67,7 @@ final class TailIndex {
     /** Returns the first sequence number of a request, or -1. */
     long findRequest(RequestId requestId) {
         indexPendingBatches();
-        StoredOperation first = firstOperationsByRequest.get(requestId);
+        StoredOperation first = hasEntries ? firstOperationsByRequest.get(requestId) : null;
         return first == null ? -1 : first.getVersion().seqNo();
     }
 
@@ -80,6 +92,7 @@ final class TailIndex {
     private void indexPendingBatches() {
         while (!unindexedBatches.isEmpty()) {
             Batch batch = unindexedBatches.remove();
+            hasEntries = true;
             int indexedCount =
                     batch.hasOnlyGeneratedIds() && batch.getRequestIds().size() == 1 ? 1 : batch.getOperationCount();
             for (int index = 0; index < indexedCount; index++) {

@@ -10,7 +10,7 @@ public interface CopyListener {
     /** The history of an opened copy must no longer be read, and data derived from it is obsolete unless it failed. */
     default void onCopyClosed(ShardId shardId, CloseReason reason) {}
 
-    /** The copy is about to store a batch, which therefore has not been acknowledged through this copy. */
+    /** A copy that holds only stable operations is about to store a batch, which therefore has not been acknowledged through it. */
     default void onBatchArrived(ShardId shardId) {}
 
     /** Stable history is readable through {@code globalCheckpoint}. */

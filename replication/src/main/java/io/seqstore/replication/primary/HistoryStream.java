@@ -67,6 +67,10 @@ final class HistoryStream {
         return unsentSlots.findGaps(0, log.getMaxSeqNo());
     }
 
+    boolean isIdle() {
+        return !reading && unsentSlots.isEmpty() && unacknowledgedRanges.isEmpty();
+    }
+
     boolean hasUnacknowledgedRanges() {
         return !unacknowledgedRanges.isEmpty();
     }

@@ -28,6 +28,10 @@ final class LiveBacklog {
         }
     }
 
+    boolean isEmpty() {
+        return unstableBatches.isEmpty() && stableBatches.isEmpty();
+    }
+
     long getStableBytes() {
         return stableBytes;
     }

@@ -59,6 +59,10 @@ final class PeerSession implements HistoryStream.Target {
     private long compactableSeqNo;
 
     private boolean catchUpInTransit;
+
+    /** The copy is required and live, and neither the stream nor the backlog has anything, so a flush does not load them. */
+    private boolean isLiveOnly;
+
     private long announcedGlobalCheckpoint = -1;
 
     /** The highest slot that a read on the copy may wait for. Checkpoints are announced at once until they cover it. */
@@ -192,6 +196,7 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     void replicateBatch(ToReplica.Replicate replicate) {
+        isLiveOnly &= peer.isRequired();
         batchIntervalMillis = copy.getNowMillis() - lastBatchMillis;
         lastBatchMillis = copy.getNowMillis();
         if (durableSlots.getCheckpoint() + 1 == replicate.fromSeqNo()) {
@@ -201,7 +206,7 @@ final class PeerSession implements HistoryStream.Target {
             liveAfterSeqNo = Long.MAX_VALUE;
         }
         if (isLive()) {
-            announcedGlobalCheckpoint = replicate.globalCheckpoint();
+            announcedGlobalCheckpoint = Math.max(announcedGlobalCheckpoint, replicate.globalCheckpoint());
             if (!peer.isRequired()) {
                 liveBacklog.addBatch(replicate.toSeqNo(), HistoryStream.countBytes(replicate.batches()));
             }
@@ -214,6 +219,10 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     void flush() {
+        if (isLiveOnly) {
+            announceCheckpoint();
+            return;
+        }
         if (stream == null) {
             if (fileCopySender != null) {
                 fileCopySender.sendOfferIfDue();
@@ -239,7 +248,17 @@ final class PeerSession implements HistoryStream.Target {
             liveAfterSeqNo = log.getMaxSeqNo();
             FaultPoints.hit(peer.isRequired() ? "reconciliation.report_received" : "catch_up.joined_live_stream");
         }
+        isLiveOnly = peer.isRequired() && stream.isIdle() && liveBacklog.isEmpty();
         announceCheckpoint();
+    }
+
+    /** Returns whether the copy only follows the live stream, and gives no reason for a removal. */
+    boolean isSteady() {
+        return isLiveOnly && health.getFailure() == null && !health.isDisconnected() && !health.isLagging();
+    }
+
+    boolean hasRunningTimeout() {
+        return probedSlots != null || isConfirmingTerm() || health.isBehind();
     }
 
     /** While batches follow each other closely, the next one carries the checkpoint, or else the probe does. */
@@ -475,5 +494,6 @@ final class PeerSession implements HistoryStream.Target {
         report.confirmedRanges().forEachRange(lostSlots::removeRange);
         durableSlots.forEachRange(lostSlots::removeRange);
         lostSlots.forEachRange(stream::resendRange);
+        isLiveOnly &= lostSlots.isEmpty();
     }
 }

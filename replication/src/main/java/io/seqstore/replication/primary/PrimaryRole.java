@@ -10,6 +10,7 @@ import io.seqstore.replication.copy.CopyContext;
 import io.seqstore.replication.copy.ReadQueue;
 import io.seqstore.replication.copy.Role;
 import io.seqstore.replication.copy.Timeouts;
+import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.message.ShardMessage;
 import io.seqstore.replication.message.ToPrimary;
@@ -26,6 +27,9 @@ import org.slf4j.LoggerFactory;
 /** The primary of one term. Creating it is the promotion. */
 public final class PrimaryRole implements Role {
     private static final Logger LOG = LoggerFactory.getLogger(PrimaryRole.class);
+
+    /** While writes flow steadily, membership is reviewed this often, and after any other event. */
+    private static final long STEADY_REVIEW_MILLIS = 100;
 
     private final CopyContext copy;
     private final CopyLog log;
@@ -44,6 +48,14 @@ public final class PrimaryRole implements Role {
 
     private Stage stage = Stage.PERSISTING_TERM;
     private @Nullable String conflictNode;
+
+    /** The last review found every copy steady, and since then only writes, acknowledgments and reads have arrived. */
+    private boolean isSteady;
+
+    private long reviewMillis;
+    private @Nullable HealthVerdict reviewedVerdict;
+    private long sampleMillis;
+    private long checkpointAtLastTick = -1;
 
     private enum Stage {
         PERSISTING_TERM,
@@ -105,6 +117,7 @@ public final class PrimaryRole implements Role {
         Peer peer = group.findPeer(nodeName);
         if (peer != null && peer.session != null) {
             peer.session.getHealth().markDisconnected();
+            isSteady = false;
         }
     }
 
@@ -113,6 +126,9 @@ public final class PrimaryRole implements Role {
         if (!(message.payload() instanceof ToPrimary payload)) {
             return;
         }
+        isSteady &= payload instanceof ToPrimary.Acknowledgment
+                || payload instanceof ToPrimary.BarrierRequest
+                || payload instanceof ToPrimary.TermConfirmed;
         Peer peer = findPeerInSession(senderNode, message.replicaIncarnation(), message.sessionId());
         if (peer != null) {
             PeerSession session = requireNonNull(peer.session);
@@ -130,6 +146,7 @@ public final class PrimaryRole implements Role {
 
     @Override
     public void onMetadataChanged() {
+        isSteady = false;
         inSyncManager.applyMetadata();
     }
 
@@ -140,6 +157,7 @@ public final class PrimaryRole implements Role {
 
     @Override
     public void requestCheckpoint() {
+        isSteady = false;
         inSyncManager.releaseEligibleCopies();
     }
 
@@ -153,12 +171,13 @@ public final class PrimaryRole implements Role {
                 log.advanceGlobalCheckpoint(group.computeGlobalCheckpoint());
             }
             // An earlier primary has already made these slots stable.
-            long frozenCheckpoint = copy.getShard().historySummary().frozenCheckpoint();
+            long frozenCheckpoint =
+                    copy.hasEligibleCopies() ? copy.getShard().historySummary().frozenCheckpoint() : -1;
             if (stage == Stage.ACTIVE && frozenCheckpoint > log.getGlobalCheckpoint()) {
                 log.advanceGlobalCheckpoint(Math.min(frozenCheckpoint, group.computeGlobalCheckpoint()));
             }
             log.setRetentionFloor(group.computeRetentionFloor());
-            if (stage == Stage.ACTIVE && !inSyncManager.isPausingWrites()) {
+            if (stage == Stage.ACTIVE && (isSteady || !inSyncManager.isPausingWrites())) {
                 writes.executeQueuedWrites();
             }
             group.flushSessions();
@@ -166,14 +185,40 @@ public final class PrimaryRole implements Role {
             if (!writes.isIdle()) {
                 writes.completeWrites();
             }
-            barriers.removeIf(this::tryAnswerBarrier);
+            if (!barriers.isEmpty()) {
+                barriers.removeIf(this::tryAnswerBarrier);
+            }
+        }
+        reviewMembershipIfDue();
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Each sample of the node's health is a new verdict.
+    private void reviewMembershipIfDue() {
+        HealthVerdict verdict = copy.getHost().getHealthVerdict();
+        if (isSteady && verdict == reviewedVerdict && copy.getNowMillis() - reviewMillis < STEADY_REVIEW_MILLIS) {
+            return;
         }
         inSyncManager.flush();
+        reviewMillis = copy.getNowMillis();
+        reviewedVerdict = verdict;
+        isSteady = stage == Stage.ACTIVE && copy.permitsWrites() && inSyncManager.isIdle() && group.isSteady();
     }
 
     @Override
     public void tick() {
         long nowMillis = copy.getNowMillis();
+        boolean hasProgressed = log.getGlobalCheckpoint() > checkpointAtLastTick;
+        checkpointAtLastTick = log.getGlobalCheckpoint();
+        // No copy can lag or need a probe then. A stall is sampled from the next tick on.
+        if (isSteady
+                && hasProgressed
+                && nowMillis - sampleMillis < Timeouts.PROBE_INTERVAL_MILLIS
+                && writes.hasOnlyWritesAfter(nowMillis - Timeouts.GAP_PROBE_MILLIS)
+                && !group.hasRunningTimeout()) {
+            return;
+        }
+        isSteady = false;
+        sampleMillis = nowMillis;
         for (Peer peer : group.getPeers()) {
             if (peer.session != null) {
                 peer.session.tick();

@@ -153,6 +153,26 @@ final class ReplicationGroup {
         return floor;
     }
 
+    /** Returns whether each copy is absent, or is in sync and only follows the live stream. */
+    boolean isSteady() {
+        for (Peer peer : peers) {
+            if (peer.session == null ? peer.isRequired() : !peer.isInSync() || !peer.session.isSteady()) {
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** Returns whether a session has an unanswered message, or was behind at its last sample. */
+    boolean hasRunningTimeout() {
+        for (Peer peer : peers) {
+            if (peer.session != null && peer.session.hasRunningTimeout()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     boolean isIdle() {
         for (Peer peer : peers) {
             if (peer.session == null

@@ -18,14 +18,15 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** The writes of a primary: queued until the window admits them, stamped and sent, then answered. */
 final class WritePipeline {
     /** What a queued item is assumed to occupy besides its source. */
     private static final long ITEM_OVERHEAD_BYTES = 16;
+
+    /** A global checkpoint that has advanced by this many slots does not wait for {@link Timeouts#CHECKPOINT_STEP_MILLIS}. */
+    private static final long CHECKPOINT_STEP_SLOT_COUNT = 64;
 
     private final CopyContext copy;
     private final CopyLog log;
@@ -35,13 +36,18 @@ final class WritePipeline {
     private final ArrayDeque<QueuedWrite> queuedWrites = new ArrayDeque<>();
 
     /** Writes whose items all stored an operation, by first sequence number. */
-    private final NavigableMap<Long, PendingWrite> awaitingReplication = new TreeMap<>();
+    private final ArrayDeque<PendingWrite> awaitingReplication = new ArrayDeque<>();
 
     /** Writes with a result that stores nothing. They wait for a barrier and for the global checkpoint. */
     private final List<PendingWrite> awaitingBarrier = new ArrayList<>();
 
     private long queuedBytes;
     private long highestAcknowledgedSeqNo;
+
+    /** The global checkpoint that live batches carry. */
+    private long carriedCheckpoint = -1;
+
+    private long nextCheckpointStepMillis;
 
     /**
      * The last slot of a write that timed out. Its batch stays in the heap although the node no longer counts it as
@@ -56,8 +62,14 @@ final class WritePipeline {
         }
     }
 
+    /** @param firstSeqNo -1 for a write that waits for a barrier */
     private record PendingWrite(
-            WriteResults results, long lastSeqNo, long round, Consumer<AttemptResult> callback, long deadlineMillis) {}
+            WriteResults results,
+            long firstSeqNo,
+            long lastSeqNo,
+            long round,
+            Consumer<AttemptResult> callback,
+            long deadlineMillis) {}
 
     /** Must be created at promotion, after the voids. */
     WritePipeline(CopyContext copy, ReplicationGroup group, TermConfirmation confirmation) {
@@ -129,10 +141,19 @@ final class WritePipeline {
                             + copy.getMinInSyncCopies());
             return;
         }
-        completeReplicatedWrites(0, log.getGlobalCheckpoint());
-        if (!awaitingReplication.isEmpty()) {
-            group.findReplicatedSlots().forEachRange(this::completeReplicatedWrites);
+        while (!awaitingReplication.isEmpty()
+                && awaitingReplication.getFirst().lastSeqNo() <= log.getGlobalCheckpoint()) {
+            acknowledgeReplicatedWrite(awaitingReplication.removeFirst());
         }
+        if (!awaitingReplication.isEmpty()) {
+            completeReplicatedWrites(group.findReplicatedSlots());
+        }
+        if (!awaitingBarrier.isEmpty()) {
+            completeBarrierWrites();
+        }
+    }
+
+    private void completeBarrierWrites() {
         awaitingBarrier.removeIf(write -> {
             boolean passed =
                     confirmation.pollRound(write.round(), null) && write.lastSeqNo() <= log.getGlobalCheckpoint();
@@ -148,8 +169,17 @@ final class WritePipeline {
         while (!queuedWrites.isEmpty() && queuedWrites.getFirst().deadlineMillis() <= millis) {
             dequeueWrite().callback().accept(new AttemptResult.Rejected(createFailure(reason)));
         }
-        abandonWrites(awaitingReplication.values(), millis, reason);
+        abandonWrites(awaitingReplication, millis, reason);
         abandonWrites(awaitingBarrier, millis, reason);
+    }
+
+    /** Returns whether the lowest unstable slot is that of the oldest write, which arrived after {@code millis}. */
+    boolean hasOnlyWritesAfter(long millis) {
+        PendingWrite oldest = awaitingReplication.peekFirst();
+        return oldest != null
+                && oldest.firstSeqNo() == log.getGlobalCheckpoint() + 1
+                && oldest.deadlineMillis() - Timeouts.WRITE_MILLIS > millis
+                && awaitingBarrier.isEmpty();
     }
 
     boolean isIdle() {
@@ -161,20 +191,25 @@ final class WritePipeline {
         if (batch == null || resolution.isRead()) {
             awaitingBarrier.add(new PendingWrite(
                     resolution.results(),
+                    -1,
                     resolution.observedSeqNo(),
                     confirmation.getNextRound(),
                     write.callback(),
                     write.deadlineMillis()));
         } else {
-            awaitingReplication.put(
+            awaitingReplication.add(new PendingWrite(
+                    resolution.results(),
                     batch.getFirstSeqNo(),
-                    new PendingWrite(
-                            resolution.results(), batch.getLastSeqNo(), 0, write.callback(), write.deadlineMillis()));
+                    batch.getLastSeqNo(),
+                    0,
+                    write.callback(),
+                    write.deadlineMillis()));
         }
         if (batch != null) {
+            advanceCarriedCheckpoint();
             ToReplica.Replicate replicate = new ToReplica.Replicate(
                     ToReplica.Delivery.LIVE,
-                    log.getGlobalCheckpoint(),
+                    carriedCheckpoint,
                     log.getRetentionFloor(),
                     batch.getFirstSeqNo(),
                     batch.getLastSeqNo(),
@@ -185,21 +220,36 @@ final class WritePipeline {
                     peer.session.replicateBatch(replicate);
                 }
             }
-            log.applyBatch(batch);
+            log.appendStampedBatch(batch);
         }
     }
 
-    private void completeReplicatedWrites(long fromSeqNo, long toSeqNo) {
-        Iterator<PendingWrite> writes =
-                awaitingReplication.tailMap(fromSeqNo, true).values().iterator();
-        while (writes.hasNext()) {
-            PendingWrite write = writes.next();
-            if (write.lastSeqNo() > toSeqNo) {
-                return;
-            }
-            writes.remove();
-            highestAcknowledgedSeqNo = Math.max(highestAcknowledgedSeqNo, write.lastSeqNo());
-            acknowledgeWrite(write);
+    /** A write does not wait for earlier ones. */
+    private void completeReplicatedWrites(RangeSet replicatedSlots) {
+        if (replicatedSlots.isEmpty()) {
+            return;
+        }
+        List<PendingWrite> completed = new ArrayList<>();
+        awaitingReplication.removeIf(
+                write -> replicatedSlots.containsRange(write.firstSeqNo(), write.lastSeqNo()) && completed.add(write));
+        completed.forEach(this::acknowledgeReplicatedWrite);
+    }
+
+    private void acknowledgeReplicatedWrite(PendingWrite write) {
+        highestAcknowledgedSeqNo = Math.max(highestAcknowledgedSeqNo, write.lastSeqNo());
+        acknowledgeWrite(write);
+    }
+
+    /**
+     * Each new checkpoint costs every copy a log record, and a replica a visit of its stable history. Small batches therefore share
+     * one. A read does not wait for it, because its barrier has the present checkpoint announced.
+     */
+    private void advanceCarriedCheckpoint() {
+        if (copy.getNowMillis() >= nextCheckpointStepMillis
+                || log.getGlobalCheckpoint() - carriedCheckpoint >= CHECKPOINT_STEP_SLOT_COUNT) {
+            carriedCheckpoint = log.getGlobalCheckpoint();
+            nextCheckpointStepMillis = copy.getNowMillis() + Timeouts.CHECKPOINT_STEP_MILLIS;
+            log.persistState(); // Shares the fsync of the batch.
         }
     }
 

@@ -36,12 +36,40 @@ public record TermRanges(List<Range> earlierRanges, Range lastRange) {
         lastRange.writeTo(writer.writeCollection(earlierRanges, Range::writeTo));
     }
 
-    /** Appends a batch that fills its range and lies above all earlier ones. */
-    public TermRanges withBatch(Batch batch) {
-        if (batch.getTerm() == lastRange.term && batch.getFirstSeqNo() == lastRange.toSeqNo + 1) {
-            return new TermRanges(earlierRanges, new Range(lastRange.term, lastRange.fromSeqNo, batch.getLastSeqNo()));
+    /** Extends ranges, without an allocation for a batch that continues the last one. Not thread-safe. */
+    public static final class Builder {
+        private List<Range> earlierRanges;
+        private long term;
+        private long fromSeqNo;
+        private long toSeqNo;
+
+        public Builder(TermRanges base) {
+            earlierRanges = base.earlierRanges;
+            term = base.lastRange.term;
+            fromSeqNo = base.lastRange.fromSeqNo;
+            toSeqNo = base.lastRange.toSeqNo;
         }
-        return new TermRanges(listRanges(), new Range(batch.getTerm(), batch.getFirstSeqNo(), batch.getLastSeqNo()));
+
+        /** Appends a batch that fills its range and lies above all earlier ones. */
+        public void addBatch(Batch batch) {
+            if (batch.getTerm() != term || batch.getFirstSeqNo() != toSeqNo + 1) {
+                earlierRanges = build().listRanges();
+                term = batch.getTerm();
+                fromSeqNo = batch.getFirstSeqNo();
+            }
+            toSeqNo = batch.getLastSeqNo();
+        }
+
+        public TermRanges build() {
+            return new TermRanges(earlierRanges, new Range(term, fromSeqNo, toSeqNo));
+        }
+    }
+
+    /** See {@link Builder#addBatch}. */
+    public TermRanges withBatch(Batch batch) {
+        Builder builder = new Builder(this);
+        builder.addBatch(batch);
+        return builder.build();
     }
 
     /** Returns whether a slot holds an operation in both histories, of different terms. */

@@ -256,6 +256,13 @@ public final class ReplicaRole implements Role {
 
     /** Makes a range equal to the primary's: resend, keep, then roll back the rest. */
     private void applyRange(ToReplica.Replicate replicate) {
+        if (replicate.delivery() == ToReplica.Delivery.LIVE) {
+            for (Batch batch : replicate.batches()) {
+                BatchSlices.sliceBatch(batch, replicate.fromSeqNo(), replicate.toSeqNo())
+                        .forEach(log::applyBatch);
+            }
+            return;
+        }
         RangeSet voids = replicate.keptRanges().findGaps(replicate.fromSeqNo(), replicate.toSeqNo());
         long receivedCount = 0;
         long receivedBytes = 0;
@@ -266,9 +273,6 @@ public final class ReplicaRole implements Role {
                 receivedBytes += storedCount > 0 ? slice.getEncodedLength() : 0;
                 voids.removeRange(slice.getFirstSeqNo(), slice.getLastSeqNo());
             }
-        }
-        if (replicate.delivery() == ToReplica.Delivery.LIVE) {
-            return;
         }
         long keptCount = replicate.keptRanges().sumOverRanges(log::keepOperations);
         long rolledBackCount = voids.sumOverRanges(log::voidSlots);
@@ -297,11 +301,12 @@ public final class ReplicaRole implements Role {
 
     private void acknowledgeDurableSlots(Session current) {
         RangeSet newSlots = new RangeSet();
-        log.getDurableSlots().forEachRange((from, to) -> {
-            if (!current.acknowledgedSlots.containsRange(from, to)) {
-                newSlots.addRange(from, to);
+        RangeSet durableSlots = log.getDurableSlots();
+        for (int index = 0; index < durableSlots.getRangeCount(); index++) {
+            if (!current.acknowledgedSlots.containsRange(durableSlots.getFrom(index), durableSlots.getTo(index))) {
+                newSlots.addRange(durableSlots.getFrom(index), durableSlots.getTo(index));
             }
-        });
+        }
         long persistedCheckpoint = log.getPersistedGlobalCheckpoint();
         boolean admissionDeferred = shouldDeferAdmission(current);
         boolean urgent = !newSlots.isEmpty()

@@ -214,7 +214,7 @@ enum Mutation {
             "if (item.action() == WriteAction.CREATE)",
             "if (false)",
             "RetryScenarioTest#retriedCreateKeepsItsOutcomeAfterTheDeleteBeforeItIsRolledBack"),
-    EXPIRE_TOMBSTONES_AT_ONCE("TombstoneExpiry", "copy.getIndex().settings().getGcDeletesMillis()", "0"),
+    EXPIRE_TOMBSTONES_AT_ONCE("TombstoneExpiry", "copy.getGcDeletesMillis()", "0"),
     ANSWER_ITEM_AFTER_LATER_ITEM("primary/VersionResolver", "if (successor != null)", "if (false)"),
     APPLY_OUTDATED_RETENTION_FLOOR(
             "replica/ReplicaRole",

@@ -3,9 +3,12 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.batch.WriteAction;
+import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.message.ToPrimary;
 import io.seqstore.replication.message.ToReplica;
 import io.seqstore.simulator.cluster.SimulatedNode;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -110,6 +113,29 @@ class LazyCheckpointScenarioTest extends Scenario {
         scheduler.runFor(5);
 
         assertThat(measureMillis(() -> assertThat(readSeqNo(replicaA, "a")).isOne()))
+                .isLessThan(15);
+    }
+
+    @Test
+    void smallBatchesShareCheckpointsThatNoReadWaitsFor() {
+        Set<Long> carriedCheckpoints = new HashSet<>();
+        network.holdMessages(envelope -> {
+            if (envelope.message().payload() instanceof ToReplica.Replicate replicate) {
+                carriedCheckpoints.add(replicate.globalCheckpoint());
+            }
+            return false;
+        });
+        int writeCount = 50;
+        long elapsedMillis = measureMillis(() -> {
+            for (int index = 0; index < writeCount; index++) {
+                indexDocument("a");
+            }
+        });
+
+        assertThat((long) carriedCheckpoints.size())
+                .isBetween(2L, 1 + elapsedMillis / Timeouts.CHECKPOINT_STEP_MILLIS)
+                .isLessThan(writeCount / 4);
+        assertThat(measureMillis(() -> assertThat(readSeqNo(replicaA, "a")).isEqualTo(writeCount - 1)))
                 .isLessThan(15);
     }
 

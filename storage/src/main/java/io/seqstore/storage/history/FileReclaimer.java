@@ -21,7 +21,10 @@ public final class FileReclaimer {
     private record RetiredFile(DataFile file, boolean obsolete) {}
 
     private final CopyDirectory directory;
-    private final Deque<Epoch> epochs = new ArrayDeque<>(List.of(new Epoch()));
+    /** The epochs with retired files, oldest first. */
+    private final Deque<Epoch> endedEpochs = new ArrayDeque<>();
+
+    private Epoch currentEpoch = new Epoch();
     private final Object deletionLock = new Object();
     private boolean deletionStopped;
 
@@ -33,7 +36,7 @@ public final class FileReclaimer {
         @Override
         public void close() {
             synchronized (FileReclaimer.this) {
-                if (--readerCount > 0 || epochs.size() == 1) {
+                if (--readerCount > 0 || equals(currentEpoch)) {
                     return;
                 }
             }
@@ -46,9 +49,8 @@ public final class FileReclaimer {
     }
 
     public synchronized Epoch pinEpoch() {
-        Epoch epoch = epochs.getLast();
-        epoch.readerCount++;
-        return epoch;
+        currentEpoch.readerCount++;
+        return currentEpoch;
     }
 
     /** Schedules {@code files} to be closed, and also deleted if they are {@code obsolete}: in no durable manifest. */
@@ -57,8 +59,9 @@ public final class FileReclaimer {
             return;
         }
         synchronized (this) {
-            files.forEach(file -> epochs.getLast().retiredFiles.add(new RetiredFile(file, obsolete)));
-            epochs.addLast(new Epoch());
+            files.forEach(file -> currentEpoch.retiredFiles.add(new RetiredFile(file, obsolete)));
+            endedEpochs.addLast(currentEpoch);
+            currentEpoch = new Epoch();
         }
         reclaimFiles();
     }
@@ -73,8 +76,8 @@ public final class FileReclaimer {
     private void reclaimFiles() {
         List<RetiredFile> unusedFiles = new ArrayList<>();
         synchronized (this) {
-            while (epochs.size() > 1 && epochs.getFirst().readerCount == 0) {
-                unusedFiles.addAll(epochs.removeFirst().retiredFiles);
+            while (!endedEpochs.isEmpty() && endedEpochs.getFirst().readerCount == 0) {
+                unusedFiles.addAll(endedEpochs.removeFirst().retiredFiles);
             }
         }
         for (RetiredFile retired : unusedFiles) {

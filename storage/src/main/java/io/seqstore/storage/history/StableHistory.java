@@ -4,6 +4,7 @@ import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.GeneratedIds;
 import io.seqstore.common.batch.OperationType;
 import io.seqstore.common.batch.ReceivedCounts;
+import io.seqstore.common.batch.RequestId;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.idindex.IdKey;
 import io.seqstore.storage.idindex.IdRun;
@@ -12,7 +13,6 @@ import io.seqstore.storage.segment.BatchLocation;
 import io.seqstore.storage.segment.HistorySegment;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
@@ -41,6 +41,7 @@ public final class StableHistory {
     private long heapBytes;
     private long addedOperationCount;
     private long addedDeleteCount;
+    private long newestRequestMillis;
 
     /** @param nodeHeapBytes the sum of {@link #getHeapBytes} over the node, which this object keeps current */
     public StableHistory(
@@ -54,6 +55,14 @@ public final class StableHistory {
         this.liveDocumentCount = liveDocumentCount;
         this.received = received;
         this.nodeHeapBytes = nodeHeapBytes;
+        newestRequestMillis = findNewestRequestMillis(files);
+    }
+
+    private static long findNewestRequestMillis(FileSet files) {
+        return files.runs().stream()
+                .mapToLong(run -> run.getInfo().newestRequestMillis())
+                .max()
+                .orElse(-1);
     }
 
     /** Appends the next stable batch.  */
@@ -83,21 +92,14 @@ public final class StableHistory {
     }
 
     private void addOperations(Batch batch) {
-        List<IdKey> keys = new ArrayList<>(batch.getOperationCount());
-        for (int index = 0; index < batch.getOperationCount(); index++) {
-            if (!batch.hasGeneratedId(index)) {
-                keys.add(IdKey.ofOperation(batch, index));
-            }
-        }
-        activeTable.prefetchSlots(keys);
-        Iterator<IdKey> remainingKeys = keys.iterator();
+
         int requestStartIndex = 0;
         boolean hasGeneratedId = false;
         for (int index = 0; index < batch.getOperationCount(); index++) {
             if (batch.hasGeneratedId(index)) {
                 hasGeneratedId = true;
             } else {
-                activeTable.putEntry(remainingKeys.next(), DocumentVersion.of(batch, index));
+                activeTable.putEntry(batch.getExplicitIdBytes(index), DocumentVersion.of(batch, index));
             }
             addedDeleteCount += batch.getType(index) == OperationType.DELETE ? 1 : 0;
             liveDocumentCount += (batch.getType(index) == OperationType.INDEX ? 1 : 0)
@@ -119,9 +121,16 @@ public final class StableHistory {
                 && batch.getVersion(index) == 1) {
             index += batch.getRunLength(index);
         }
+        RequestId requestId = batch.getRequestId(startIndex);
+        newestRequestMillis = Math.max(newestRequestMillis, requestId.getTimestampMillis());
         activeTable.putEntry(
-                IdKey.ofRequest(batch.getRequestId(startIndex)),
+                IdKey.encodeRequest(requestId),
                 new DocumentVersion(batch.getSeqNo(startIndex), batch.getTerm(), index - startIndex, !hasGeneratedId));
+    }
+
+    /** Returns a timestamp that no request of this history exceeds. */
+    public synchronized long getNewestRequestMillis() {
+        return newestRequestMillis;
     }
 
     public @Nullable DocumentVersion findValue(IdKey key) throws IOException {
@@ -129,7 +138,7 @@ public final class StableHistory {
         List<IdRun> runs;
         synchronized (this) {
             value = activeTable.findValue(key);
-            value = value != null ? value : frozenTable.findValue(key);
+            value = value != null || frozenTable.isEmpty() ? value : frozenTable.findValue(key);
             runs = files.runs();
         }
         for (int index = runs.size() - 1; value == null && index >= 0; index--) {
@@ -173,7 +182,7 @@ public final class StableHistory {
         synchronized (this) {
             int segmentIndex = files.findCeilingIndex(seqNo);
             if (segmentIndex == files.segments().size()) {
-                List<Batch> batches = unwrittenBatches.getBatchesFrom(seqNo);
+                List<Batch> batches = unwrittenBatches.findBatches(seqNo, Long.MAX_VALUE, 1);
                 return batches.isEmpty() ? null : batches.getFirst();
             }
             segment = files.segments().get(segmentIndex);
@@ -238,14 +247,9 @@ public final class StableHistory {
         }
     }
 
+    /** See {@link UnwrittenBatches#findBatches}. */
     public synchronized List<Batch> getUnwrittenBatches(long fromSeqNo, long toSeqNo, long maxBytes) {
-        BatchCollector collector = new BatchCollector(maxBytes);
-        for (Batch batch : unwrittenBatches.getBatchesFrom(fromSeqNo)) {
-            if (batch.getFirstSeqNo() > toSeqNo || !collector.addBatch(batch)) {
-                break;
-            }
-        }
-        return collector.batches;
+        return unwrittenBatches.findBatches(fromSeqNo, toSeqNo, maxBytes);
     }
 
     /** Publishes {@code segments}, which now also hold the first {@code batchCount} unwritten batches. */
@@ -271,6 +275,7 @@ public final class StableHistory {
 
     /** Returns the id entries so far, which no longer change. They stay visible until {@link #publishFrozenTable}. */
     public synchronized IdTable freezeTable() {
+        activeTable.indexEntries();
         frozenTable = activeTable;
         activeTable = new IdTable();
         return frozenTable;
@@ -285,6 +290,7 @@ public final class StableHistory {
     /** Publishes the result of a merge or compaction. */
     public synchronized void publishFiles(FileSet newFiles) {
         files = newFiles;
+        newestRequestMillis = Math.max(newestRequestMillis, findNewestRequestMillis(newFiles));
     }
 
     /** Replaces everything. */
@@ -293,6 +299,7 @@ public final class StableHistory {
         files = newFiles;
         liveDocumentCount = newLiveDocumentCount;
         received = newReceived;
+        newestRequestMillis = findNewestRequestMillis(newFiles);
         activeTable = new IdTable();
         frozenTable = new IdTable();
         updateHeapBytes();
@@ -307,7 +314,9 @@ public final class StableHistory {
         synchronized (this) {
             StableHistory duplicate =
                     new StableHistory(mappedFiles, liveDocumentCount, received, new AtomicLong(), metadataCache);
-            unwrittenBatches.getBatchesFrom(0).forEach(duplicate.unwrittenBatches::addLast);
+            getUnwrittenBatches(0, Long.MAX_VALUE, Long.MAX_VALUE).forEach(duplicate.unwrittenBatches::addLast);
+            activeTable.indexEntries();
+            duplicate.newestRequestMillis = newestRequestMillis;
             duplicate.activeTable = activeTable;
             duplicate.frozenTable = frozenTable;
             return duplicate;

@@ -43,8 +43,21 @@ public record IdEntry(byte[] buffer, int offset, int keyOffset, int tagOffset, l
         return new DocumentVersion(reader.readVarLong(), reader.readVarLong(), reader.readVarLong(), deleted);
     }
 
-    static void writeEntry(WireWriter writer, IdKey key, DocumentVersion value) {
-        int tagOffset = writer.writeByteArray(key.bytes()).reserveBytes(1);
+    /** Consumes the key of an entry from each reader. */
+    static boolean hasSameKey(WireReader first, WireReader second) {
+        int length = first.readVarInt();
+        return length == second.readVarInt()
+                && Arrays.equals(
+                        first.getBuffer(),
+                        first.skipBytes(length),
+                        first.getPosition(),
+                        second.getBuffer(),
+                        second.skipBytes(length),
+                        second.getPosition());
+    }
+
+    static void writeEntry(WireWriter writer, byte[] key, DocumentVersion value) {
+        int tagOffset = writer.writeByteArray(key).reserveBytes(1);
         writer.writeVarLong(value.seqNo()).writeVarLong(value.term()).writeVarLong(value.version());
         int valueLength = writer.getLength() - tagOffset - 1;
         writer.getBuffer()[tagOffset] = (byte) ((valueLength << 1) | (value.deleted() ? 1 : 0));

@@ -21,11 +21,15 @@ public record IdKey(byte[] bytes, long hash) {
     }
 
     public static IdKey ofRequest(RequestId requestId) {
+        return ofBytes(encodeRequest(requestId));
+    }
+
+    public static byte[] encodeRequest(RequestId requestId) {
         byte[] bytes = new byte[1 + 2 * Long.BYTES];
         bytes[0] = REQUEST_PREFIX;
         LittleEndian.putLong(bytes, 1, requestId.high());
         LittleEndian.putLong(bytes, 1 + Long.BYTES, requestId.low());
-        return ofBytes(bytes);
+        return bytes;
     }
 
     /** Returns the key of an operation that names its id explicitly. */

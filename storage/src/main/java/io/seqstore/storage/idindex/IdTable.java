@@ -5,12 +5,17 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.replication.port.DocumentVersion;
 import io.seqstore.storage.io.CopyDirectory;
 import java.io.IOException;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The entries that are in no run yet: an open-addressing hash table in two flat arrays. Not thread-safe while it changes. */
+/**
+ * The entries that are in no run yet: an open-addressing hash table in two flat arrays. An entry gets its slot at the next lookup, or
+ * together with many others, so an addition costs no cache miss. Not thread-safe, except for reads after {@link #indexEntries}.
+ */
 public final class IdTable {
     private static final int PREFETCH_COUNT = 64;
+
+    /** Bounds the time of the next lookup. */
+    private static final int MAX_UNINDEXED_COUNT = 2048;
 
     private final WireWriter entries = new WireWriter(0);
 
@@ -19,47 +24,90 @@ public final class IdTable {
 
     private int entryCount;
 
+    /** The last entries, from {@link #indexedLength} on, have no slot yet. */
+    private int unindexedCount;
+
+    private int indexedLength;
+
     /** Receives the values that prefetching loads, so that the compiler keeps the loads. */
     @SuppressWarnings("UnusedVariable")
     private long prefetchSink;
 
-    /** Loads the slots of {@code keys}. The cache misses of this short loop overlap; those of insertions do not. */
-    public void prefetchSlots(List<IdKey> keys) {
+    /** Adds an entry, replacing one with the same key. */
+    public void putEntry(byte[] key, DocumentVersion value) {
+        IdEntry.writeEntry(entries, key, value);
+        if (++unindexedCount == MAX_UNINDEXED_COUNT) {
+            indexEntries();
+        }
+    }
+
+    /** Gives every entry its slot. */
+    public void indexEntries() {
+        if (unindexedCount == 0) {
+            return;
+        }
+        if (2 * (entryCount + unindexedCount) > slots.length) {
+            growSlots(Integer.highestOneBit(4 * (entryCount + unindexedCount) - 1));
+        }
+        WireReader reader = new WireReader(entries.getBuffer(), indexedLength, entries.getLength() - indexedLength);
+        long[] newSlots = new long[Math.min(unindexedCount, PREFETCH_COUNT)];
+        while (unindexedCount > 0) {
+            int count = Math.min(unindexedCount, PREFETCH_COUNT);
+            for (int index = 0; index < count; index++) {
+                IdEntry entry = IdEntry.readFrom(reader);
+                newSlots[index] = ((long) IdKey.getSortKey(entry.hash()) << 32) | (entry.offset() + 1);
+            }
+            prefetchSlots(newSlots, count);
+            for (int index = 0; index < count; index++) {
+                insertSlot(newSlots[index]);
+            }
+            unindexedCount -= count;
+        }
+        indexedLength = entries.getLength();
+    }
+
+    /** The cache misses of this short loop overlap; those of insertions do not. */
+    private void prefetchSlots(long[] newSlots, int count) {
         long sum = 0;
-        for (IdKey key : keys) {
-            sum += slots[getHomeIndex(IdKey.getSortKey(key.hash()), slots.length)];
+        for (int index = 0; index < count; index++) {
+            sum += slots[getHomeIndex((int) (newSlots[index] >>> 32), slots.length)];
         }
         prefetchSink = sum;
     }
 
-    /** Adds an entry, replacing one with the same key. */
-    public void putEntry(IdKey key, DocumentVersion value) {
-        if (2 * entryCount >= slots.length) {
-            growSlots();
+    private void insertSlot(long slot) {
+        int index = getHomeIndex((int) (slot >>> 32), slots.length);
+        while (slots[index] != 0 && !hasSameKey(slots[index], slot)) {
+            index = (index + 1) & (slots.length - 1);
         }
-        int index = findSlot(key);
-        if (slots[index] == 0) {
-            entryCount++;
-        }
-        slots[index] = ((long) IdKey.getSortKey(key.hash()) << 32) | (entries.getLength() + 1);
-        IdEntry.writeEntry(entries, key, value);
+        entryCount += slots[index] == 0 ? 1 : 0;
+        slots[index] = slot;
+    }
+
+    private boolean hasSameKey(long slot, long otherSlot) {
+        return slot >>> 32 == otherSlot >>> 32 && IdEntry.hasSameKey(openEntry(slot), openEntry(otherSlot));
     }
 
     public @Nullable DocumentVersion findValue(IdKey key) {
+        indexEntries();
         long slot = slots[findSlot(key)];
         return slot == 0 ? null : IdEntry.readIfMatching(openEntry(slot), key);
     }
 
     public boolean isEmpty() {
-        return entryCount == 0;
+        return entryCount + unindexedCount == 0;
     }
 
     public long getHeapBytes() {
-        return isEmpty() ? 0 : entries.getBuffer().length + (long) slots.length * Long.BYTES;
+        return isEmpty()
+                ? 0
+                : entries.getBuffer().length
+                        + (long) Long.BYTES * Math.max(slots.length, 2 * (entryCount + unindexedCount));
     }
 
     /** Writes and syncs the entries as a new run. */
     public IdRun writeRun(CopyDirectory directory) throws IOException {
+        indexEntries();
         try (IdRunWriter writer = new IdRunWriter(directory, entryCount)) {
             long[] sortedSlots = sortSlots();
             for (int index = 0; index < entryCount; index++) {
@@ -122,8 +170,8 @@ public final class IdTable {
         return new WireReader(entries.getBuffer(), offset, entries.getLength() - offset);
     }
 
-    private void growSlots() {
-        long[] grown = new long[2 * slots.length];
+    private void growSlots(int slotCount) {
+        long[] grown = new long[slotCount];
         int mask = grown.length - 1;
         for (long slot : slots) {
             if (slot != 0) {

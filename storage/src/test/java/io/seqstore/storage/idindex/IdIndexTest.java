@@ -33,7 +33,7 @@ class IdIndexTest {
                 String id = "id-" + random.nextInt(keyCount);
                 expected.put(
                         id, new DocumentVersion(seqNo++, 1, random.nextLong(Long.MAX_VALUE), random.nextBoolean()));
-                table.putEntry(IdKey.ofDocument(id), expected.get(id));
+                table.putEntry(IdKey.ofDocument(id).bytes(), expected.get(id));
             }
             runs.add(table.writeRun(directory));
         }
@@ -52,7 +52,7 @@ class IdIndexTest {
     void filterRejectsMostAbsentKeys() throws IOException {
         IdTable table = new IdTable();
         for (int key = 0; key < 100_000; key++) {
-            table.putEntry(IdKey.ofDocument("present-" + key), new DocumentVersion(key, 1, 1, false));
+            table.putEntry(IdKey.ofDocument("present-" + key).bytes(), new DocumentVersion(key, 1, 1, false));
         }
         IdRun run = table.writeRun(createDirectory());
         int falsePositiveCount = 0;

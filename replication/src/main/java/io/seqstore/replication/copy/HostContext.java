@@ -23,6 +23,7 @@ public final class HostContext {
 
     private final Set<String> laggingNodes = new HashSet<>();
     private final Map<String, NodeProgress> progressByNode = new HashMap<>();
+    private final Map<String, SharedWindow> windowsByNode = new HashMap<>();
     private final HostConfig config;
     private final HostPorts ports;
     private final SyncHistory syncHistory;
@@ -119,6 +120,10 @@ public final class HostContext {
 
     public ReplayTracker getReplayTracker() {
         return replayTracker;
+    }
+
+    public SharedWindow getSharedWindow(String nodeName) {
+        return windowsByNode.computeIfAbsent(nodeName, _ -> new SharedWindow());
     }
 
     public void setCatchUpDemand(int totalWeight, int newOutOfSyncCopyCount) {

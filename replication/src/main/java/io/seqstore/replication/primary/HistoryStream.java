@@ -5,14 +5,16 @@ import io.seqstore.common.RangeSet;
 import io.seqstore.common.batch.Batch;
 import io.seqstore.common.batch.SourceBlocks;
 import io.seqstore.replication.copy.CopyContext;
+import io.seqstore.replication.copy.SharedWindow;
 import io.seqstore.replication.log.CopyLog;
 import io.seqstore.replication.port.CopyStore;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sends a copy the slots that it lacks and that the live stream does not bring: for reconciliation, catch-up and gap
- * repair alike. Stable history is read in the background, and unacknowledged bytes stay within the copy's window.
+ * repair alike. Stable history is read in the background, and unacknowledged bytes stay within a window.
  */
 final class HistoryStream {
     /** What a message counts against the window besides its batches. */
@@ -24,6 +26,7 @@ final class HistoryStream {
     private final RangeSet unsentSlots;
     private final RangeSet heldSlots;
     private final List<SentRange> unacknowledgedRanges = new ArrayList<>();
+    private SharedWindow.@Nullable Member windowMember;
     private boolean reading;
     private boolean closed;
 
@@ -75,31 +78,71 @@ final class HistoryStream {
         return !unacknowledgedRanges.isEmpty();
     }
 
+    /** Returns whether the stream has nothing in transit, and waits for its turn in the shared window. */
+    boolean isWaitingForTurn() {
+        return windowMember != null && windowMember.isWaiting() && unacknowledgedRanges.isEmpty();
+    }
+
+    /** Sends to a required copy, which writes wait for and which therefore has its own window. */
     void sendWithinWindow(RangeSet acknowledgedSlots, int windowBytes) {
+        leaveSharedWindow();
         while (!reading
                 && releaseAcknowledged(acknowledgedSlots) < Math.max(1, windowBytes)
                 && !unsentSlots.isEmpty()) {
-            long fromSeqNo = unsentSlots.getFrom(0);
-            long toSeqNo = unsentSlots.getTo(0);
-            // Several messages per window keep the read, the network and the copy's fsync busy together.
-            int maxBytes = Math.clamp(windowBytes / 2, 1, copy.getLimits().chunkBytes());
-            if (fromSeqNo > log.getGlobalCheckpoint()) {
-                sendChunk(HistoryChunk.cutBatches(
-                        fromSeqNo, toSeqNo, maxBytes, log.readBatches(fromSeqNo, toSeqNo, maxBytes), heldSlots));
-            } else {
-                readStableBatches(
-                        fromSeqNo,
-                        findReadEnd(fromSeqNo, Math.min(toSeqNo, log.getGlobalCheckpoint())),
-                        maxBytes,
-                        Math.max(
-                                SourceBlocks.TARGET_BLOCK_BYTES,
-                                copy.getLimits().getMaxBatchWindowCount() * windowBytes));
+            sendNextChunk(windowBytes);
+        }
+    }
+
+    /** Sends to a copy that is catching up, in turns with the host's other replays to {@code nodeName}. */
+    void sendWithinSharedWindow(RangeSet acknowledgedSlots, String nodeName, int shareBytes, boolean urgent) {
+        if (releaseAcknowledged(acknowledgedSlots) == 0 && !reading && unsentSlots.isEmpty()) {
+            leaveSharedWindow();
+            return;
+        }
+        if (windowMember == null) {
+            windowMember = copy.getHost()
+                    .getSharedWindow(nodeName)
+                    .addMember(() -> copy.getExecutor().runAndFlush(() -> {}));
+        }
+        while (true) {
+            // A read returns at least one batch, however small its limit, so it counts as a whole chunk.
+            long readingBytes = reading ? copy.getLimits().chunkBytes() : 0;
+            windowMember.setUsage(shareBytes, releaseAcknowledged(acknowledgedSlots) + readingBytes);
+            int windowBytes = reading || unsentSlots.isEmpty() ? 0 : windowMember.tryTakeTurn(urgent);
+            if (windowBytes == 0) {
+                return;
             }
+            sendNextChunk(windowBytes);
         }
     }
 
     void close() {
         closed = true;
+        leaveSharedWindow();
+    }
+
+    private void leaveSharedWindow() {
+        if (windowMember != null) {
+            windowMember.leave();
+            windowMember = null;
+        }
+    }
+
+    private void sendNextChunk(int windowBytes) {
+        long fromSeqNo = unsentSlots.getFrom(0);
+        long toSeqNo = unsentSlots.getTo(0);
+        // Several messages per window keep the read, the network and the copy's fsync busy together.
+        int maxBytes = Math.clamp(windowBytes / 2, 1, copy.getLimits().chunkBytes());
+        if (fromSeqNo > log.getGlobalCheckpoint()) {
+            sendChunk(HistoryChunk.cutBatches(
+                    fromSeqNo, toSeqNo, maxBytes, log.readBatches(fromSeqNo, toSeqNo, maxBytes), heldSlots));
+        } else {
+            readStableBatches(
+                    fromSeqNo,
+                    findReadEnd(fromSeqNo, Math.min(toSeqNo, log.getGlobalCheckpoint())),
+                    maxBytes,
+                    Math.max(SourceBlocks.TARGET_BLOCK_BYTES, copy.getLimits().getMaxBatchWindowCount() * windowBytes));
+        }
     }
 
     /** Returns the bytes that remain unacknowledged. */

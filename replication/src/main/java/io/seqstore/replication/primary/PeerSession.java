@@ -238,8 +238,12 @@ final class PeerSession implements HistoryStream.Target {
             }
             return;
         }
-        if (health.getFailure() == null) {
+        if (health.getFailure() == null && peer.isRequired()) {
             stream.sendWithinWindow(durableSlots, windowBytes);
+        } else if (health.getFailure() == null) {
+            // A copy on the live stream holds its batches in the heap until the rest has arrived.
+            boolean urgent = isLive() || !copy.permitsWrites();
+            stream.sendWithinSharedWindow(durableSlots, peer.identity.nodeName(), windowBytes, urgent);
         }
         catchUpInTransit &= stream.hasUnacknowledgedRanges();
         liveBacklog.applyCheckpoints(log.getGlobalCheckpoint(), durableSlots.getCheckpoint());
@@ -328,6 +332,10 @@ final class PeerSession implements HistoryStream.Target {
     }
 
     private long computeProbeMillis(long checkpoint) {
+        if (stream != null && stream.isWaitingForTurn()) {
+            return quietSinceMillis
+                    + Timeouts.STALL_MILLIS; // Nothing can be lost, but the session must not fall silent.
+        }
         if (checkpoint < log.getMaxSeqNo()) {
             return quietSinceMillis + Timeouts.GAP_PROBE_MILLIS;
         }

@@ -30,7 +30,7 @@ final class CarrierWatchdog {
     private final ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     private final int normalParallelism = scheduler.getParallelism();
 
-    private CarrierWatchdog() {}
+    CarrierWatchdog() {}
 
     /** Starts a daemon thread that runs until it is interrupted. */
     static Thread start() {
@@ -49,7 +49,7 @@ final class CarrierWatchdog {
     }
 
     /** Until a probe has run, this must not log or load a class from the class path, whose locks may be in the deadlock. */
-    private void waitForFreeCarrier() throws InterruptedException {
+    void waitForFreeCarrier() throws InterruptedException {
         if (runProbes(1) || areCarriersRunning()) {
             return;
         }

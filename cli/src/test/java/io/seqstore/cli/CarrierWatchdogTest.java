@@ -6,6 +6,8 @@ import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import jdk.management.VirtualThreadSchedulerMXBean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -21,6 +23,32 @@ class CarrierWatchdogTest {
         }
 
         static void initializeClass() {}
+    }
+
+    @Test
+    @Timeout(120)
+    void addsNoCarrierWhileTheExistingOnesCompute() throws Exception {
+        var scheduler = ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
+        int parallelism = scheduler.getParallelism();
+        CarrierWatchdog watchdog = new CarrierWatchdog();
+        CountDownLatch mounted = new CountDownLatch(1);
+        AtomicBoolean stopped = new AtomicBoolean();
+        AtomicInteger maxParallelism = new AtomicInteger();
+        scheduler.setParallelism(1);
+        try {
+            Thread.startVirtualThread(() -> {
+                mounted.countDown();
+                while (!stopped.get()) {
+                    maxParallelism.accumulateAndGet(scheduler.getParallelism(), Math::max);
+                }
+            });
+            mounted.await();
+            watchdog.waitForFreeCarrier();
+            assertThat(maxParallelism).hasValue(1);
+        } finally {
+            stopped.set(true);
+            scheduler.setParallelism(parallelism);
+        }
     }
 
     @Test

@@ -14,6 +14,8 @@ import io.seqstore.controller.state.Planner;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class FailureDetectorTest {
     private final FailureDetector detector = new FailureDetector(1_500);
@@ -47,6 +49,39 @@ class FailureDetectorTest {
     @Test
     void silenceOfAMajorityIsToleratedLonger() {
         assertThat(advanceTime(6_000, "a")).isEmpty();
+        assertThat(advanceTime(100, "a")).containsExactly("b", "c");
+    }
+
+    @Test
+    void loadedNodeHasTheUsualTimeoutWhileHeartbeatsArePunctual() {
+        loaded = true;
+        advanceTime(1_000, "a", "b", "c");
+        assertThat(advanceTime(1_500, "a", "b")).isEmpty();
+        assertThat(advanceTime(100, "a", "b")).containsExactly("c");
+    }
+
+    /** The heartbeat of {@code lateNode} is 600 ms late. */
+    @ParameterizedTest
+    @CsvSource({"true, c, 0, 3300", "true, b, 0, 3300", "true, c, 30000, 1500", "false, c, 0, 1500"})
+    void lateHeartbeatOfALoadedNodeExtendsTheTimeoutOfLoadedNodesForAWhile(
+            boolean reportsLoad, String lateNode, long punctualMillis, long expectedTimeoutMillis) {
+        loaded = reportsLoad;
+        advanceTime(100, "a", "b", "c");
+        advanceTime(800, "a", lateNode.equals("b") ? "c" : "b");
+        advanceTime(100 + punctualMillis, "a", "b", "c");
+        assertThat(advanceTime(expectedTimeoutMillis, "a", "b")).isEmpty();
+        assertThat(advanceTime(100, "a", "b")).containsExactly("c");
+    }
+
+    @Test
+    void loadedNodeGetsAtMostFourTimeoutsAndNoneAfterAClosedConnection() {
+        loaded = true;
+        advanceTime(100, "a", "b", "c");
+        advanceTime(1_400, "a", "b");
+        advanceTime(100, "a", "b", "c");
+        assertThat(advanceTime(6_000, "a", "b")).isEmpty();
+        assertThat(advanceTime(100, "a", "b")).containsExactly("c");
+        detector.recordDisconnection(state.getMetadata().getNode("b"));
         assertThat(advanceTime(100, "a")).containsExactly("b", "c");
     }
 

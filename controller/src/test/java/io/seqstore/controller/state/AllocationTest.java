@@ -17,6 +17,7 @@ import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.controller.allocation.AllocationExplainer;
 import io.seqstore.controller.allocation.Move;
+import io.seqstore.controller.allocation.MoveBudget;
 import io.seqstore.controller.allocation.PlacementIndex;
 import io.seqstore.controller.allocation.Rebalancer;
 import io.seqstore.controller.allocation.SlowNodes;
@@ -162,6 +163,43 @@ class AllocationTest {
         assertThat(SlowNodes.planHandoffs(metadata, slowNodes, name -> !name.equals("n0")))
                 .as("load does not explain why the node is slow")
                 .hasSize(primaryCount);
+    }
+
+    @Test
+    void overloadedClusterMovesOneNodesShareOfPrimariesAMinute() {
+        ClusterMetadata metadata = createSmallCluster().getMetadata();
+        List<Move> moves = metadata.getShards().stream()
+                .map(shard -> new Move(Move.Kind.PRIMARY, shard.shardId(), "n0", "n1"))
+                .toList();
+        int shareCount = Math.ceilDiv(moves.size(), metadata.getNodes().size());
+        MoveBudget budget = new MoveBudget();
+        budget.beginRound(metadata, _ -> true);
+        assertThat(budget.admitMoves(moves, _ -> false)).hasSize(shareCount);
+
+        int movedCount = 0;
+        for (int round = 0; round < 61; round++) {
+            budget.beginRound(metadata, _ -> true);
+            movedCount += budget.admitMoves(moves, _ -> false).size();
+        }
+        assertThat(movedCount).isEqualTo(shareCount);
+        assertThat(budget.admitMoves(moves, _ -> true)).as("mandatory").isEqualTo(moves);
+        budget.beginRound(metadata, "n0"::equals);
+        assertThat(budget.admitMoves(moves, _ -> false)).as("no overload").isEqualTo(moves);
+    }
+
+    @Test
+    void loadedNodeGetsCopiesFromADrainButNotForBalance() {
+        ModelCluster cluster = createSmallCluster();
+        cluster.applyCommands(List.of(cluster.createRegistration("new", "rack-0", "disk", 0)));
+        RebalanceScheduler scheduler = new RebalanceScheduler(85, 90, Duration.ZERO);
+        NodeUsage loadedUsage = new NodeUsage(0, false, Map.of(), Set.of(), false, Set.of(), true);
+        cluster.getMetadata().getNodes().forEach(node -> scheduler.recordUsage(node.name(), loadedUsage));
+        assertThat(scheduler.planRound(cluster.getMetadata(), 0)).noneMatch(Command.MoveCopy.class::isInstance);
+        assertThat(new RebalanceScheduler(85, 90, Duration.ZERO).planRound(cluster.getMetadata(), 0))
+                .anyMatch(Command.MoveCopy.class::isInstance);
+
+        cluster.applyCommands(List.of(new Command.SetDraining("n0", true)));
+        assertThat(scheduler.planRound(cluster.getMetadata(), 0)).anyMatch(Command.MoveCopy.class::isInstance);
     }
 
     @Test

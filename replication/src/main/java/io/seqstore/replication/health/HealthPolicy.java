@@ -89,11 +89,15 @@ public final class HealthPolicy {
 
     private record PeerReport(Map<String, Long> roundTripsMillis, long receiptMillis) {}
 
+    private record SuspendedLink(long incarnation, LinkHistory history) {}
+
     private final String localNode;
     private final KeepAliveHistory keepAlives;
 
     /** The watched links. All are pinged until all have proven fast, so a slow one is compared with current measurements. */
     private final Map<String, LinkHistory> linksByNode = new TreeMap<>();
+
+    private final Map<String, SuspendedLink> suspendedLinksByNode = new HashMap<>();
 
     /** The watched links that are measured only for comparison, and only while another is slow. */
     private final Set<String> comparedNodes = new HashSet<>();
@@ -109,7 +113,7 @@ public final class HealthPolicy {
     private final AdaptiveTimeout pingDelays = new AdaptiveTimeout();
     private @Nullable NodeSample previousSample;
     private double pausedShare;
-    private Set<String> impairedPeers = Set.of();
+    private Set<String> impairedPeers = new HashSet<>();
     private long lastKeepAliveMillis = Long.MIN_VALUE / 2;
     private long logStallMillis;
 
@@ -284,12 +288,32 @@ public final class HealthPolicy {
                         Timeouts.MAX_STALL_MILLIS);
     }
 
-    /** Returns the nodes to ping. */
-    private List<String> updateLinks(NodeSample sample) {
-        linksByNode.keySet().removeIf(nodeName -> {
-            NodeMetadata node = sample.metadata().findNode(nodeName);
+    /** An absent node is not pinged. If it returns in the same process, as one that keeps being paused does, its link is still impaired. */
+    private void suspendAndResumeLinks(NodeSample sample) {
+        linksByNode.entrySet().removeIf(entry -> {
+            NodeMetadata node = sample.metadata().findNode(entry.getKey());
+            if (node != null && !node.isReachable() && impairedPeers.contains(node.name())) {
+                suspendedLinksByNode.put(node.name(), new SuspendedLink(node.incarnation(), entry.getValue()));
+            }
             return node == null || !node.isReachable();
         });
+        suspendedLinksByNode.entrySet().removeIf(entry -> {
+            NodeMetadata node = sample.metadata().findNode(entry.getKey());
+            if (node == null || node.incarnation() != entry.getValue().incarnation()) {
+                return true;
+            } else if (node.isReachable()) {
+                entry.getValue().history().resumePings(sample.nowMillis());
+                linksByNode.put(node.name(), entry.getValue().history());
+                comparedNodes.remove(node.name());
+                impairedPeers.add(node.name());
+            }
+            return node.isReachable();
+        });
+    }
+
+    /** Returns the nodes to ping. */
+    private List<String> updateLinks(NodeSample sample) {
+        suspendAndResumeLinks(sample);
         newRoundTripsMillis.forEach((nodeName, roundTripMillis) -> {
             LinkHistory link = linksByNode.get(nodeName);
             if (link != null) {
@@ -363,7 +387,7 @@ public final class HealthPolicy {
                 silentPeers,
                 keepAlives.isIsolated(nowMillis),
                 roundTripsMillis,
-                impairedPeers,
+                Set.copyOf(impairedPeers),
                 peerRoundTripsMillis,
                 isNetworkAtFault(nowMillis));
     }

@@ -34,8 +34,8 @@ public record HealthVerdict(
     public static final HealthVerdict NORMAL =
             new HealthVerdict(false, false, Set.of(), Set.of(), false, Map.of(), Set.of(), Map.of(), false);
 
-    /** Jitter can put one of two equal links above {@link Timeouts#LAG_MILLIS}, but not this far above the other. */
-    private static final int MIN_ROUND_TRIP_RATIO = 3;
+    /** Jitter can put one of two equal links above a limit, but not this far above the other. */
+    static final int MIN_DELAY_RATIO = 3;
 
     public HealthVerdict withOverload() {
         return new HealthVerdict(
@@ -128,9 +128,7 @@ public record HealthVerdict(
     private boolean isMuchFaster(@Nullable Long roundTripMillis, String slowNode) {
         return roundTripMillis != null
                 && roundTripMillis
-                        <= Math.min(
-                                Timeouts.LAG_MILLIS,
-                                roundTripsMillis.getOrDefault(slowNode, 0L) / MIN_ROUND_TRIP_RATIO);
+                        <= Math.min(Timeouts.LAG_MILLIS, roundTripsMillis.getOrDefault(slowNode, 0L) / MIN_DELAY_RATIO);
     }
 
     /** Returns whether a shard thread is blocked, so that its primaries cannot resign. The timeouts are those of a replica. */

@@ -32,6 +32,13 @@ final class LinkHistory {
         lastAnswerMillis = startMillis;
     }
 
+    /** The time without pings counts as neither slow nor silent. */
+    void resumePings(long nowMillis) {
+        lastResultMillis = nowMillis;
+        lastAnswerMillis = nowMillis;
+        pingInFlight = false;
+    }
+
     /** Returns false if a ping is in flight. Otherwise the caller sends one. */
     boolean tryStartPing() {
         boolean idle = !pingInFlight;

@@ -102,6 +102,12 @@ public final class PeerHealth {
         return checkpointProgress.isOverdue() || confirmationProgress.isOverdue();
     }
 
+    /** As {@link #isOverdue}, but lag counts only if it is far above that of {@code reference}. */
+    public boolean isOverdueBeside(PeerHealth reference) {
+        return checkpointProgress.isOverdueBeside(reference.checkpointProgress)
+                || confirmationProgress.isOverdueBeside(reference.confirmationProgress);
+    }
+
     /** Returns whether the copy has made no progress for {@code timeoutMillis}, nor within what load explains. */
     public boolean isStalled(long timeoutMillis) {
         return checkpointProgress.isStalled(timeoutMillis) || confirmationProgress.isStalled(timeoutMillis);

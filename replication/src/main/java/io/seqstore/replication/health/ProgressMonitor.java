@@ -19,6 +19,10 @@ public final class ProgressMonitor {
     private long accumulatedLagMillis;
 
     private long previousLagMillis;
+
+    /** The longest recent lag that has ended. Each shorter one reduces it by a quarter. */
+    private long recentLagMillis;
+
     private Comparison disk = Comparison.NONE;
 
     /** Sets how the disk behind the value compares with the disk behind the target. */
@@ -36,6 +40,9 @@ public final class ProgressMonitor {
                 accumulatedLagMillis += previousLagMillis;
             } else if (value != lastValue) {
                 accumulatedLagMillis = accumulatedLagMillis * 3 / 4;
+            }
+            if (value != lastValue) {
+                recentLagMillis = Math.max(previousLagMillis, recentLagMillis * 3 / 4);
             }
             markedTarget = target;
             markMillis = nowMillis;
@@ -72,11 +79,23 @@ public final class ProgressMonitor {
         return hasUsedDeadlineShare(0.5);
     }
 
+    /** As {@link #isOverdue}, but lag counts only if it is far above that of {@code reference}. */
+    boolean isOverdueBeside(ProgressMonitor reference) {
+        return isStalledOrOnSlowDisk(1)
+                || (hasSustainedLag(1) && getLagMillis() >= HealthVerdict.MIN_DELAY_RATIO * reference.recentLagMillis);
+    }
+
     private boolean hasUsedDeadlineShare(double share) {
+        return isStalledOrOnSlowDisk(share) || hasSustainedLag(share);
+    }
+
+    private boolean isStalledOrOnSlowDisk(double share) {
         return getStallMillis() >= share * Math.max(Timeouts.STALL_MILLIS, disk.toleranceMillis())
-                || (isLagging() && disk.slowMillis() >= share * Timeouts.SLOW_DISK_MILLIS)
-                || (getLagMillis() > getLagLimitMillis()
-                        && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS);
+                || (isLagging() && disk.slowMillis() >= share * Timeouts.SLOW_DISK_MILLIS);
+    }
+
+    private boolean hasSustainedLag(double share) {
+        return getLagMillis() > getLagLimitMillis() && accumulatedLagMillis >= share * Timeouts.SUSTAINED_LAG_MILLIS;
     }
 
     private long getLagLimitMillis() {

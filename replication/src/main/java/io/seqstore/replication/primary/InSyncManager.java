@@ -124,7 +124,7 @@ final class InSyncManager {
                 && (peer.removedAsSlow
                         ? health.getMillisWithoutLag(copy.getNowMillis()) < Timeouts.READMISSION_MILLIS
                                 || RemovalPolicy.hasImpairedLink(copy, peer)
-                        : health.shouldDelayAdmission(copy.getNowMillis()));
+                        : health.shouldDelayAdmission(copy.getNowMillis()) || RemovalPolicy.hasOutlierLink(copy, peer));
         if (!group.mayContinueSession(peer, session)
                 || health.getFailure() != null
                 || (session.hasReported() && unresponsive)) {
@@ -230,7 +230,7 @@ final class InSyncManager {
     private boolean canAcknowledge(Peer peer) {
         PeerSession session = peer.session;
         return session != null
-                && (RemovalPolicy.findRemovalCause(copy, peer, session.getHealth()) == null
+                && (RemovalPolicy.findRemovalCause(copy, group, peer, session.getHealth()) == null
                         || (group.isReconciled(peer) && !session.getHealth().isDisconnected()));
     }
 
@@ -239,7 +239,7 @@ final class InSyncManager {
         int responsiveCount = 1;
         for (Peer peer : group.getPeers()) {
             if (peer.isInSync() && peer.session != null) {
-                RemovalPolicy.Cause cause = RemovalPolicy.findRemovalCause(copy, peer, peer.session.getHealth());
+                RemovalPolicy.Cause cause = RemovalPolicy.findRemovalCause(copy, group, peer, peer.session.getHealth());
                 if (cause != null) {
                     removals.put(peer, cause);
                 } else if (peer.session.getHealth().isResponsive(copy.getNowMillis())) {

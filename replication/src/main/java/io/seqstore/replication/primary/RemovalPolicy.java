@@ -8,6 +8,8 @@ import io.seqstore.replication.copy.Timeouts;
 import io.seqstore.replication.health.HealthVerdict;
 import io.seqstore.replication.health.PeerHealth;
 import io.seqstore.replication.message.SyncTimes;
+import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,7 +25,7 @@ final class RemovalPolicy {
      */
     record Cause(String description, boolean permanent) {}
 
-    static @Nullable Cause findRemovalCause(CopyContext copy, Peer peer, PeerHealth health) {
+    static @Nullable Cause findRemovalCause(CopyContext copy, ReplicationGroup group, Peer peer, PeerHealth health) {
         NodeMetadata node = copy.getHost().getMetadata().findNode(peer.identity.nodeName());
         AssignedCopy assigned = copy.getShard().findAssignedCopy(peer.identity.nodeName());
         if (node == null || assigned == null) {
@@ -54,16 +56,34 @@ final class RemovalPolicy {
             return new Cause("its disk is at the flood stage", false);
         } else if (health.isDisconnected()) {
             return new Cause("the connection closed", false);
-        } else if (health.isOverdue()) {
+        } else if (health.isOverdue() && isSlowerThanAnotherReplica(group, peer, health)) {
             SyncTimes syncTimes = copy.getHost().getSyncHistory().getSyncTimes(node.name());
             return new Cause("too slow, with stallMillis=" + health.getStallMillis() + " and " + syncTimes, false);
-        } else if (hasImpairedLink(copy, peer)
-                && copy.getHost()
-                        .getHealthVerdict()
-                        .hasFasterLink(node.name(), streamReplicaNodes(copy).toList())) {
+        } else if (hasOutlierLink(copy, peer)) {
             return new Cause("its link is impaired", false);
         }
         return null;
+    }
+
+    /** Lag that all replicas share is no fault of one, and its removal would make no write faster. A sole replica has no such excuse. */
+    private static boolean isSlowerThanAnotherReplica(ReplicationGroup group, Peer peer, PeerHealth health) {
+        List<PeerHealth> references = group.getPeers().stream()
+                .filter(other -> !other.equals(peer) && other.isInSync())
+                .map(other -> other.session)
+                .filter(Objects::nonNull)
+                .map(PeerSession::getHealth)
+                .toList();
+        return references.isEmpty() || references.stream().anyMatch(health::isOverdueBeside);
+    }
+
+    /** Returns whether the link to {@code peer} is impaired, and that to an in-sync replica is much faster. */
+    static boolean hasOutlierLink(CopyContext copy, Peer peer) {
+        return hasImpairedLink(copy, peer)
+                && copy.getHost()
+                        .getHealthVerdict()
+                        .hasFasterLink(
+                                peer.identity.nodeName(),
+                                streamReplicaNodes(copy).toList());
     }
 
     static boolean hasImpairedLink(CopyContext copy, Peer peer) {

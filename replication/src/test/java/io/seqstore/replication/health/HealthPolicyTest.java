@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Nested;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class HealthPolicyTest {
@@ -159,6 +160,38 @@ class HealthPolicyTest {
         }
 
         @Test
+        void loadDelaysTheImpairmentOfALinkThatAnswers() {
+            peerLoads.put("peer", new NodeLoad(0, false, true, false));
+            answerPings(49, 400);
+            assertThat(getVerdict().impairedPeers()).isEmpty();
+            answerPings(1, 400);
+            assertThat(getVerdict().impairedPeers()).containsExactly("peer");
+        }
+
+        @Test
+        void linkToALoadedPeerIsImpairedOnlyOnceTheOverloadEnds() {
+            peerLoads.put("peer", new NodeLoad(0, false, true, false));
+            waitingThreadsPerProcessor = 2;
+            answerPings(100, 400);
+            assertThat(getVerdict().impairedPeers()).isEmpty();
+            waitingThreadsPerProcessor = 0;
+            answerPings(26, 400);
+            assertThat(getVerdict().impairedPeers()).containsExactly("peer");
+        }
+
+        @ParameterizedTest
+        @CsvSource({"200, 1000", "600, 3000"})
+        void loadedPeerIsSilentAfterAMultipleOfTheRecentRoundTrips(long roundTripMillis, long expectedMillis) {
+            peerLoads.put("peer", new NodeLoad(0, false, true, false));
+            answerPings(2, roundTripMillis);
+            long answerMillis = nowMillis;
+            while (getVerdict().isPeerLoaded("peer")) {
+                evaluateAfter(250);
+            }
+            assertThat(nowMillis - answerMillis).isEqualTo(expectedMillis);
+        }
+
+        @Test
         void oneLongPauseImpairsNoLink() {
             answerPings(1, 10_000);
             assertThat(getVerdict().impairedPeers()).isEmpty();
@@ -214,6 +247,24 @@ class HealthPolicyTest {
             sampleBacklog(80, 2_250);
             assertThat(getVerdict().overloaded()).isTrue();
             assertThat(getVerdict().isPeerLoaded("other")).isTrue();
+        }
+
+        @Test
+        void overloadNeedsTwoSaturatedNodesAndOutlastsADip() {
+            peerLoads.put("peer", new NodeLoad(0, false, true, false));
+            sampleBacklog(0, 5_000);
+            assertThat(getVerdict().overloaded()).isFalse();
+            waitingThreadsPerProcessor = 1;
+            sampleBacklog(0, 1_750);
+            assertThat(getVerdict().overloaded()).isFalse();
+            sampleBacklog(0, 20_000);
+            assertThat(getVerdict().overloaded()).isTrue();
+            waitingThreadsPerProcessor = 0.9;
+            sampleBacklog(0, 9_750);
+            assertThat(getVerdict().overloaded()).isTrue();
+            assertThat(getVerdict().loaded()).isFalse();
+            assertThat(decision.shortOfCapacity()).isTrue();
+            assertThat(sampleBacklog(0, 250)).isFalse();
         }
 
         @Test
@@ -353,6 +404,18 @@ class HealthPolicyTest {
             assertThat(HealthVerdict.NORMAL.isLoopStalled(2_000)).isTrue();
             assertThat(HealthVerdict.NORMAL.withOverload().isLoopStalled(7_000)).isFalse();
             assertThat(HealthVerdict.NORMAL.withOverload().isLoopStalled(9_000)).isTrue();
+        }
+
+        @Test
+        void starvedLoopIsNotStalledAndKeepsItsKeepAlives() {
+            evaluateAfter(0);
+            loopBlocked = true;
+            for (int second = 1; second <= 40; second++) {
+                runQueueMillis += 1_000;
+                evaluateAfter(1_000);
+                assertThat(decision.isLoopStalled(nowMillis - lastTickMillis)).isEqualTo(second > 38);
+                assertThat(decision.keepAliveTargets()).hasSize(second <= 30 ? 2 : 0);
+            }
         }
 
         @Test

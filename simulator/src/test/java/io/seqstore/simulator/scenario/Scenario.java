@@ -217,6 +217,12 @@ abstract class Scenario {
         cluster.getNodes().forEach(node -> network.blockLink(SimulatedClient.ADDRESS, node.getName()));
     }
 
+    long countTermChanges() {
+        return controller.getMetadata().getShards().stream()
+                .mapToLong(shard -> shard.primaryTerm() - 1)
+                .sum();
+    }
+
     long measureMillis(Runnable action) {
         long startMillis = scheduler.getNowMillis();
         action.run();

@@ -3,6 +3,7 @@ package io.seqstore.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.SimulatedNode;
 import java.util.List;
@@ -33,6 +34,38 @@ class SlowLinkScenarioTest extends Scenario {
         cluster.getNodes().forEach(node -> delaySentMessages(node, delayMillis));
         scheduler.runFor(60_000);
         assertThat(listTerms()).containsOnly(1L);
+    }
+
+    /** Each node waits for one write at a time, so a replica is silent for a whole round trip. */
+    @ParameterizedTest
+    @ValueSource(longs = {600, 700})
+    void roundTripsAboveTheLagLimitOnAllLinksRemoveNoCopy(long delayMillis) {
+        cluster.getNodes().forEach(node -> delaySentMessages(node, delayMillis));
+        for (int writeNumber = 0; writeNumber < 30; writeNumber++) {
+            indexDocument("a");
+        }
+        writePeriodically(cluster::getShardIds);
+        scheduler.runFor(30_000);
+        assertThat(listTerms()).containsOnly(1L);
+        assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
+    }
+
+    @Test
+    void longJitterOnAllLinksRemovesNoCopy() {
+        writePeriodically(cluster::getShardIds);
+        scheduler.scheduleRepeatedly(700, () -> {
+            for (SimulatedNode sender : cluster.getNodes()) {
+                cluster.getNodes()
+                        .forEach(receiver -> network.delayLink(
+                                sender.getName(),
+                                receiver.getName(),
+                                scheduler.getRandom().nextLong(400, 700)));
+            }
+            return true;
+        });
+        scheduler.runFor(60_000);
+        assertThat(listTerms()).containsOnly(1L);
+        assertThat(cluster.getCoverage().getEventCount(Coverage.State.REMOVAL)).isZero();
     }
 
     @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ShardMetadata;
+import io.seqstore.simulator.check.Coverage;
 import io.seqstore.simulator.cluster.ClusterSpec;
 import io.seqstore.simulator.cluster.ControllerSpec;
 import io.seqstore.simulator.cluster.SimulatedNode;
@@ -81,6 +82,24 @@ class SlowNodeScenarioTest extends Scenario {
         assertThat(countTermChanges()).isZero();
     }
 
+    /** A pause above the node timeout makes the node absent for a moment. */
+    @Test
+    void mostlyPausedNodeIsNotAdmittedAgainAfterABriefAbsence() {
+        pauseRepeatedly(primary, 0);
+        measureEvacuationMillis();
+        scheduler.runFor(5_000);
+        long admissionCount = cluster.getCoverage().getEventCount(Coverage.State.ADMISSION);
+        for (int round = 0; round < 5; round++) {
+            cutOffFromController(primary);
+            waitUntilAbsent(primary);
+            scheduler.runFor(500);
+            network.unblockAllLinks();
+            scheduler.runFor(8_000);
+        }
+        assertThat(cluster.getCoverage().getEventCount(Coverage.State.ADMISSION))
+                .isEqualTo(admissionCount);
+    }
+
     @Test
     void oneBrokenLinkMovesNoPrimary() {
         network.blockLink(primary.getName(), replicaA.getName());
@@ -110,11 +129,5 @@ class SlowNodeScenarioTest extends Scenario {
                 .filter(shard -> node.getName().equals(shard.primaryNode()))
                 .map(ShardMetadata::shardId)
                 .toList();
-    }
-
-    private long countTermChanges() {
-        return controller.getMetadata().getShards().stream()
-                .mapToLong(shard -> shard.primaryTerm() - 1)
-                .sum();
     }
 }

@@ -172,7 +172,7 @@ public final class HealthMonitor implements AutoCloseable {
                 ShardLoop.getMonotonicMillis(),
                 loopSamples,
                 readCollectionPauseMillis(),
-                runQueue.sampleWaitingThreadsPerProcessor(),
+                runQueue.sampleWaitingThreadsPerProcessor(System.nanoTime()),
                 pressure.getLocalPressure().backlogPercent(),
                 peers.getTransport().countCongestedLinks(Lane.DATA),
                 storage.getDurablePosition(),

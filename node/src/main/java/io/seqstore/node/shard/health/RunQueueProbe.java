@@ -11,6 +11,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  * processes and the host of a virtual machine take. The result is 0 if the kernel does not record it. Not thread-safe.
  */
 final class RunQueueProbe {
-    private static final Path THREADS_DIRECTORY = Path.of("/proc/self/task");
     private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(450);
 
     /** Reading one file per thread would be much of the work of a process that uses less than this share of a processor. */
@@ -27,11 +27,26 @@ final class RunQueueProbe {
     /** The total times of one thread. */
     record ThreadTimes(long runNanos, long runQueueNanos) {}
 
-    private final OperatingSystemMXBean system = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final Path threadsDirectory;
+    private final LongSupplier processCpuClock;
     private Map<Path, Long> runQueueNanosByThread = Map.of();
-    private long intervalStartNanos = System.nanoTime();
-    private long processCpuNanos = system.getProcessCpuTime();
+    private long intervalStartNanos;
+    private long processCpuNanos;
     private double waitingThreadsPerProcessor;
+
+    RunQueueProbe() {
+        this(
+                Path.of("/proc/self/task"),
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class)::getProcessCpuTime,
+                System.nanoTime());
+    }
+
+    RunQueueProbe(Path threadsDirectory, LongSupplier processCpuClock, long nowNanos) {
+        this.threadsDirectory = threadsDirectory;
+        this.processCpuClock = processCpuClock;
+        intervalStartNanos = nowNanos;
+        processCpuNanos = processCpuClock.getAsLong();
+    }
 
     /** Returns null if the thread has ended, or the kernel has no such file. */
     static @Nullable ThreadTimes readThreadTimes(Path threadDirectory) {
@@ -47,11 +62,11 @@ final class RunQueueProbe {
     }
 
     /** Returns the mean of the last complete interval. */
-    double sampleWaitingThreadsPerProcessor() {
-        long elapsedNanos = System.nanoTime() - intervalStartNanos;
+    double sampleWaitingThreadsPerProcessor(long nowNanos) {
+        long elapsedNanos = nowNanos - intervalStartNanos;
         if (elapsedNanos >= INTERVAL_NANOS) {
             long previousCpuNanos = processCpuNanos;
-            processCpuNanos = system.getProcessCpuTime();
+            processCpuNanos = processCpuClock.getAsLong();
             intervalStartNanos += elapsedNanos;
             Map<Path, Long> previous = runQueueNanosByThread;
             boolean idle = (double) (processCpuNanos - previousCpuNanos) < MIN_PROCESSOR_SHARE * (double) elapsedNanos;
@@ -67,9 +82,9 @@ final class RunQueueProbe {
         return waitingThreadsPerProcessor;
     }
 
-    private static Map<Path, Long> readRunQueueNanos() {
+    private Map<Path, Long> readRunQueueNanos() {
         Map<Path, Long> nanosByThread = new HashMap<>();
-        try (var directories = Files.newDirectoryStream(THREADS_DIRECTORY)) {
+        try (var directories = Files.newDirectoryStream(threadsDirectory)) {
             for (Path directory : directories) {
                 ThreadTimes times = readThreadTimes(directory);
                 if (times != null) {

@@ -76,8 +76,8 @@ final class IndexingPipeline implements AutoCloseable {
         pool = new IndexingPool(settings.threadCount());
         exchange = new SegmentExchange(peers, pool, settings.threadCount(), copies);
         slots = new ThreadSlots<>(settings.threadCount());
-        tails = new TailBudget<>(settings.tailBytes(), settings.bufferBytes());
-        buildMemory = new BuildMemory(settings.threadCount() * settings.bufferBytes() + settings.tailBytes());
+        tails = new TailBudget<>(settings.tailBytes(), settings.bufferBytes(), System::nanoTime);
+        buildMemory = new BuildMemory(settings.threadCount() * settings.bufferBytes() + settings.tailBytes() / 2);
         catchUpDetector = new CatchUpDetector(peers.getLocalNodeName());
         thread.setRemoveOnCancelPolicy(true);
         thread.setExecuteExistingDelayedTasksAfterShutdownPolicy(false);
@@ -171,10 +171,8 @@ final class IndexingPipeline implements AutoCloseable {
             event.run();
             planUnblockedCopies();
             copy.runPlan();
-            // The largest tail may have no event of its own.
-            CopyPipeline largest = tails.findCopyToSeal();
-            if (largest != null && !largest.equals(copy)) {
-                largest.runPlan();
+            for (CopyPipeline evicted = tails.evictTail(); evicted != null; evicted = tails.evictTail()) {
+                evicted.runPlan();
             }
             observeMappings();
         } catch (RuntimeException | Error e) {

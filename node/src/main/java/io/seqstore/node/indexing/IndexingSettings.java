@@ -21,7 +21,7 @@ public record IndexingSettings(
         boolean shareSegments) {
     /**
      * The heap that all indexing threads together may use for segments under construction. The open tails may take
-     * another quarter of it.
+     * another half of it.
      */
     public static final Setting<Long> MEMORY_LIMIT =
             Setting.ofByteSize("indexing.memory_limit", Runtime.getRuntime().maxMemory() / 5 + "b");
@@ -57,7 +57,7 @@ public record IndexingSettings(
         return new IndexingSettings(
                 threadCount,
                 Math.clamp(memoryBytes / threadCount, 1 << 20, MAX_BUFFER_BYTES),
-                memoryBytes / 4,
+                memoryBytes / 2,
                 settings.get(MAX_DELAY),
                 settings.get(BACKLOG_LIMIT),
                 settings.get(SHARE_SEGMENTS));

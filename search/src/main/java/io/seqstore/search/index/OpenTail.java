@@ -171,9 +171,7 @@ final class OpenTail implements Closeable {
                     Arrays.copyOfRange(allDeletions, previous.deletedSeqNos.length, allDeletions.length),
                     arrayReferences::decRef);
         }
-        // What searches derive, and the unused part of the heap regions of large arrays, can take as much again.
-        version = new Version(
-                leaf, lastSeqNo, allDeletions, (long) (builder.getMemoryRatio() * (double) resources.bufferBytes()));
+        version = new Version(leaf, lastSeqNo, allDeletions, builder.estimateCapturedBytes());
         IOUtils.close(previous.leaf);
     }
 

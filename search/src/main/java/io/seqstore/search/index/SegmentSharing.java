@@ -198,8 +198,7 @@ public final class SegmentSharing {
     /** Marks the documents outside the narrowed range as deleted, because local segments have them. */
     private SegmentLeaf openSegment(ImportPlan.Step step, SegmentReferences references) throws IOException {
         SegmentInfo narrowed = step.narrowed();
-        SegmentLeaf listed = references.addReference(
-                directory.openSegment(step.entry().file().info(), step.entry().liveDocuments()));
+        SegmentLeaf listed = references.addReference(openStagedFile(step.entry()));
         if (narrowed.equals(listed.getInfo())) {
             return listed;
         }
@@ -209,6 +208,18 @@ public final class SegmentSharing {
         SegmentLeaf reduced = references.addReference(listed.withDeletions(listed.findDocuments(excessSeqNos)));
         return references.addReference(
                 directory.openSegment(narrowed, reduced.hasDeletions() ? reduced.copyLiveDocuments() : null));
+    }
+
+    /** Keeps the mapping of the staged file, because closing one interrupts every thread of the process. */
+    private SegmentLeaf openStagedFile(SegmentListing.Entry entry) throws IOException {
+        SegmentInfo info = entry.file().info();
+        SegmentLeaf staged = stagedFiles.acquireSegment(info.fileName());
+        try (Closeable _ = staged == null ? null : staged::decRef) {
+            // The other copy may have narrowed the range since the file was staged.
+            return staged != null && staged.getInfo().equals(info)
+                    ? staged.withLiveDocuments(entry.liveDocuments())
+                    : directory.openSegment(info, entry.liveDocuments());
+        }
     }
 
     /** Returns the versions that the operations in the inclusive range superseded. It decodes no source. */

@@ -10,9 +10,17 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
-/** Reusable primitive arrays whose lengths are powers of two. Their initial contents are unspecified. */
+/** Reusable primitive arrays whose lengths are powers of two, or just below for long ones. Their initial contents are unspecified. */
 final class ArrayPool<A> {
     private static final int MIN_LENGTH = 32;
+
+    /**
+     * The collector gives a large array whole heap regions, whose size is a power of two. From this exponent on, an array leaves room for
+     * its header, which would otherwise take a further region.
+     */
+    private static final int MIN_SHORTENED_EXPONENT = 17;
+
+    static final int HEADER_LENGTH = 32;
 
     private final IntFunction<A> allocator;
     private final int elementBytes;
@@ -29,10 +37,10 @@ final class ArrayPool<A> {
     }
 
     A acquireArray(int minimumLength) {
-        int exponent = getExponent(Math.max(minimumLength, MIN_LENGTH));
+        int exponent = selectExponent(minimumLength);
         A array = freeArrays.get(exponent).pollLast();
         if (array == null) {
-            array = allocator.apply(1 << exponent);
+            array = allocator.apply((int) getLength(exponent));
         } else {
             freeBytes -= (long) elementBytes << exponent;
         }
@@ -106,7 +114,16 @@ final class ArrayPool<A> {
 
     /** Returns the length of the array that {@link #acquireArray} returns. */
     static long getArrayLength(int minimumLength) {
-        return 1L << getExponent(Math.max(minimumLength, MIN_LENGTH));
+        return getLength(selectExponent(minimumLength));
+    }
+
+    private static int selectExponent(int minimumLength) {
+        int exponent = getExponent(Math.max(minimumLength, MIN_LENGTH));
+        return getLength(exponent) < minimumLength ? exponent + 1 : exponent;
+    }
+
+    private static long getLength(int exponent) {
+        return (1L << exponent) - (exponent < MIN_SHORTENED_EXPONENT ? 0 : HEADER_LENGTH);
     }
 
     private static int getExponent(int length) {

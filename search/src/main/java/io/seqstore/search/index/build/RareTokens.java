@@ -13,6 +13,11 @@ final class RareTokens {
     /** Terms that share a counter only stay in the dictionary. */
     private static final int COUNTERS_PER_TERM = 4;
 
+    private static final int SLOT_BITS = 24;
+
+    /** The pool rounds the counters of this many terms up to one for each value of {@link #SLOT_BITS}. */
+    private static final int MAX_COUNTED_TERM_COUNT = 3 << (SLOT_BITS - 4);
+
     private final CollectedField.Text field;
     private final BuildBuffers buffers;
     private final TokenHashWriter writer;
@@ -90,17 +95,20 @@ final class RareTokens {
     /** A term can have several ids, so their counts are summed by hash. */
     private void excludeFrequentTerms(int[] counts, int maxCount) {
         int idCount = field.terms().idCount();
-        int mask = (int) Math.min(1 << 24, Long.highestOneBit(2L * COUNTERS_PER_TERM * idCount)) - 1;
-        byte[] counters = buffers.bytes.acquireArray(mask + 1);
-        Arrays.fill(counters, 0, mask + 1, (byte) 0);
+        byte[] counters = buffers.bytes.acquireArray(COUNTERS_PER_TERM * Math.min(idCount, MAX_COUNTED_TERM_COUNT));
+        Arrays.fill(counters, (byte) 0);
         for (int id = 0; id < idCount; id++) {
-            int slot = hashes[id] & mask;
+            int slot = getSlot(hashes[id], counters);
             counters[slot] = (byte) Math.min(Byte.MAX_VALUE, (long) counters[slot] + counts[id]);
         }
         for (int id = 0; id < idCount; id++) {
-            hashes[id] |= (maxCount - counters[hashes[id] & mask]) >> 31;
+            hashes[id] |= (maxCount - counters[getSlot(hashes[id], counters)]) >> 31;
         }
         buffers.bytes.releaseArray(counters);
+    }
+
+    private static int getSlot(int hash, byte[] counters) {
+        return (int) (((hash & ((1L << SLOT_BITS) - 1)) * counters.length) >>> SLOT_BITS);
     }
 
     private void admitTerms(int[] counts) {

@@ -23,6 +23,9 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
     /** The heap of one field apart from its pooled arrays: its builder, encoder and entry in the field directory. */
     private static final int FIELD_OVERHEAD_BYTES = 1536;
 
+    /** What a search keeps of a captured value that it scores, sorts or aggregates: its norm or ordinal, and its term's rank. */
+    private static final int DERIVED_BYTES_PER_VALUE = 12;
+
     /**
      * Only one builder in the process at a time exceeds its limit: by a document, which cannot be split, or by writing, whose memory
      * depends on the templates that it finds. The holder must not wait for a reservation.
@@ -76,6 +79,15 @@ public final class SegmentBuilder implements DocumentSink, AutoCloseable {
         });
         buffers.pinArrays();
         return captured;
+    }
+
+    /** Estimates the heap of a readable builder and of its latest capture. Writing reserves its own. */
+    public long estimateCapturedBytes() {
+        long byteCount = buffers.getUsedBytes();
+        for (FieldBuilder field : fields.values()) {
+            byteCount += FIELD_OVERHEAD_BYTES + (long) DERIVED_BYTES_PER_VALUE * field.valueCount;
+        }
+        return byteCount;
     }
 
     /** Lets other builders reuse the arrays of a readable one. Call it at most once, when no captured field is read any more. */

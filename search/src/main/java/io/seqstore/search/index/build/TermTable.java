@@ -21,7 +21,10 @@ final class TermTable {
     private static final int ID_BITS = 28;
     private static final int ID_MASK = (1 << ID_BITS) - 1;
     private static final long LONG_TERM_TAG = 15;
+
+    /** {@link ArrayPool} returns a length of exactly twice this. */
     private static final int MAX_SLOT_COUNT = 1 << 15;
+
     private static final int SET_WORDS = 4;
     private static final long FIRST_MULTIPLIER = 0x9E3779B97F4A7C15L;
     private static final long SECOND_MULTIPLIER = 0xC2B2AE3D27D4EB4FL;

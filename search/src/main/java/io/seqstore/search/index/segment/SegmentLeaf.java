@@ -121,8 +121,13 @@ public final class SegmentLeaf extends IndexLeaf {
         for (int document : documents) {
             remaining.clear(document);
         }
+        return withLiveDocuments(remaining);
+    }
+
+    /** Returns a new reader of the same mapping. A null {@code live} stands for all documents. */
+    public SegmentLeaf withLiveDocuments(@Nullable FixedBitSet live) {
         segment.incRef();
-        return new SegmentLeaf(segment, remaining);
+        return new SegmentLeaf(segment, live);
     }
 
     public FixedBitSet copyLiveDocuments() {

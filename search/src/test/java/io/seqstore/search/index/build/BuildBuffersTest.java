@@ -1,5 +1,6 @@
 package io.seqstore.search.index.build;
 
+import static io.seqstore.search.index.build.ArrayPool.HEADER_LENGTH;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -9,6 +10,7 @@ import io.seqstore.search.mapping.MappedFields;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.Arrays;
+import org.apache.lucene.util.RamUsageEstimator;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -32,11 +34,11 @@ class BuildBuffersTest {
     @Test
     void dropsOutgrownArraysBeforeAnAllocationExceedsTheMemoryLimit() {
         byte[] array = buffers.bytes.acquireArray(0);
-        while (array.length < MEMORY_LIMIT_BYTES / 2) {
+        while (array.length < MEMORY_LIMIT_BYTES / 2 - HEADER_LENGTH) {
             array = buffers.bytes.growArray(array, array.length + 1);
         }
 
-        buffers.longs.acquireArray(MEMORY_LIMIT_BYTES / 4 / Long.BYTES);
+        buffers.longs.acquireArray(MEMORY_LIMIT_BYTES / 4 / Long.BYTES - HEADER_LENGTH);
 
         assertThat(buffers.getUsedBytes()).isEqualTo(MEMORY_LIMIT_BYTES * 3L / 4);
         assertThat(buffers.getFreeBytes()).isLessThanOrEqualTo(MEMORY_LIMIT_BYTES / 4);
@@ -44,12 +46,21 @@ class BuildBuffersTest {
 
     @Test
     void keepsFreeArraysWithinTheMemoryLimit() {
-        byte[] array = buffers.bytes.acquireArray(MEMORY_LIMIT_BYTES / 2);
+        byte[] array = buffers.bytes.acquireArray(MEMORY_LIMIT_BYTES / 2 - HEADER_LENGTH);
         buffers.bytes.releaseArray(array);
 
-        buffers.longs.acquireArray(MEMORY_LIMIT_BYTES / 2 / Long.BYTES);
+        buffers.longs.acquireArray(MEMORY_LIMIT_BYTES / 2 / Long.BYTES - HEADER_LENGTH);
 
         assertThat(buffers.bytes.acquireArray(array.length)).isSameAs(array);
+    }
+
+    @Test
+    void aLargeArrayFitsAHeapRegionWithItsHeader() {
+        int regionBytes = 1 << 20;
+        int length = buffers.bytes.acquireArray(regionBytes / 2 + 1).length;
+
+        assertThat(length + RamUsageEstimator.NUM_BYTES_ARRAY_HEADER).isLessThanOrEqualTo(regionBytes);
+        assertThat(buffers.bytes.acquireArray(length + 1)).hasSizeGreaterThan(length);
     }
 
     /** A view can retain a written tail for long, and only its collected arrays are counted. */

@@ -243,6 +243,9 @@ final class CopyPipeline implements DerivedData {
         if (pull != null) {
             startPull(pull, Objects.requireNonNull(opened).index());
         }
+        if (plan.getRefusedNode() != null) {
+            pendingListings.refuseRequest(plan.getRefusedNode());
+        }
         pipeline.slots.setBlockedPriorities(this, plan.getBlockedPriorities());
         plan.getWakeNanos().ifPresent(this::scheduleTimer);
         publishStatus(observed);
@@ -351,8 +354,7 @@ final class CopyPipeline implements DerivedData {
     }
 
     private void startPull(IndexingPlan.Pull pull, ShardIndex index) {
-        Role role = copyRole.role();
-        Peer peer = new Peer(Objects.requireNonNull(role.sourceNode()), shardId, role.historyId());
+        Peer peer = new Peer(pull.nodeName(), shardId, copyRole.role().historyId());
         pipeline.exchange
                 .requestListing(
                         peer, pull.request(), index.getSharing().getFileNames(), Duration.ofNanos(pull.timeoutNanos()))
@@ -386,7 +388,8 @@ final class CopyPipeline implements DerivedData {
             case Task.Append append ->
                 withEvent(
                         () -> index.appendOperations(
-                                append.toSeqNo(), bytes -> pipeline.tails.mayPublishTail(this, bytes)),
+                                append.selectLastSeqNo(source.history().getStableCheckpoint()),
+                                bytes -> pipeline.tails.mayPublishTail(this, bytes)),
                         () -> {});
             case Task.Seal seal -> withEvent(() -> worker.sealOperations(index, seal, replicas), () -> {});
             case Task.SealTail _ ->

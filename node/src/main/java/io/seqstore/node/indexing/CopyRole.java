@@ -4,12 +4,14 @@ import io.seqstore.common.Release;
 import io.seqstore.common.ShardId;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.InSyncCopy;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.metadata.ShardMetadata;
 import io.seqstore.node.indexing.SegmentExchange.Peer;
 import io.seqstore.node.indexing.plan.Observation.Role;
 import java.util.List;
+import java.util.Set;
 
 /**
  * What the metadata says of one local copy.
@@ -30,18 +32,24 @@ record CopyRole(Role role, boolean fullyReplicated, List<Peer> replicas) {
         boolean fullyReplicated =
                 shard.inSyncCopies().size() >= index.settings().getCopyCount();
         boolean primary = nodeName.equals(shard.primaryNode());
-        List<Peer> replicas = shard.inSyncCopies().stream()
-                .filter(copy -> sharing
+        List<String> replicaNodes = shard.inSyncCopies().stream()
+                .map(InSyncCopy::nodeName)
+                .filter(name -> sharing
                         && primary
-                        && fullyReplicated
-                        && !copy.nodeName().equals(nodeName)
-                        && sharesSegments(metadata, copy.nodeName()))
-                .map(copy -> new Peer(copy.nodeName(), shardId, shard.historyId()))
+                        && !name.equals(nodeName)
+                        && metadata.isCopyStarted(shard, name)
+                        && sharesSegments(metadata, name))
+                .toList();
+        List<Peer> replicas = replicaNodes.stream()
+                .filter(_ -> fullyReplicated)
+                .map(name -> new Peer(name, shardId, shard.historyId()))
                 .toList();
         String primaryNode = shard.primaryNode();
         boolean following = sharing && !primary && primaryNode != null && sharesSegments(metadata, primaryNode);
         return new CopyRole(
-                new Role(true, following ? primaryNode : null, shard.historyId()), fullyReplicated, replicas);
+                new Role(true, following ? primaryNode : null, shard.historyId(), Set.copyOf(replicaNodes)),
+                fullyReplicated,
+                replicas);
     }
 
     /** Release 0.3.0 has another index format, and lacks the request. */

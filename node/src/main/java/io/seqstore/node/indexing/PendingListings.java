@@ -43,6 +43,14 @@ final class PendingListings {
         entriesByNode.values().removeIf(entry -> answerRequest(entry, role, opened));
     }
 
+    void refuseRequest(String nodeName) {
+        Entry entry = entriesByNode.remove(nodeName);
+        if (entry != null) {
+            entry.response.completeExceptionally(StoreException.ofUnavailableShard(
+                    "this copy is no longer the primary, and has no further segments"));
+        }
+    }
+
     void failAll(Throwable failure) {
         entriesByNode.values().forEach(entry -> entry.response.completeExceptionally(failure));
         entriesByNode.clear();

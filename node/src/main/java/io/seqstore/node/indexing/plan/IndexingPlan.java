@@ -9,14 +9,17 @@ import org.jspecify.annotations.Nullable;
 
 /** What one copy does now, and when it is planned again if no task completes and no caller or role changes earlier. */
 public final class IndexingPlan {
-    /** A request to the node of {@link Observation.Role#sourceNode}. It replaces any earlier one. */
-    public record Pull(long id, ListingRequest request, long timeoutNanos) {}
+    /** A request to the primary, or to its predecessor. It replaces any earlier one. */
+    public record Pull(long id, String nodeName, ListingRequest request, long timeoutNanos) {}
 
     final List<Task> tasks = new ArrayList<>();
     final Set<Priority> blockedPriorities = EnumSet.noneOf(Priority.class);
 
     @Nullable
     Pull pull;
+
+    @Nullable
+    String refusedNode;
 
     private long wakeSeqNo = Long.MAX_VALUE;
     private OptionalLong wakeNanos = OptionalLong.empty();
@@ -32,6 +35,11 @@ public final class IndexingPlan {
 
     public @Nullable Pull getPull() {
         return pull;
+    }
+
+    /** Returns the new primary if this copy has nothing more for it, so that its pending request for segments must fail. */
+    public @Nullable String getRefusedNode() {
+        return refusedNode;
     }
 
     /** Returns the stable checkpoint from which on the plan is outdated. */

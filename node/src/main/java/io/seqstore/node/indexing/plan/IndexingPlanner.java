@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing.plan;
 
+import static java.util.concurrent.TimeUnit.MICROSECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -10,6 +11,7 @@ import io.seqstore.node.indexing.plan.Observation.Role;
 import io.seqstore.node.indexing.plan.Task.Slot;
 import java.util.EnumMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 
 /**
@@ -17,6 +19,8 @@ import java.util.OptionalLong;
  * operations into segments when they fill a batch, when a caller needs that, or after the maximum delay. A replica keeps
  * a request for those segments pending while it has unsealed operations, also for those that it missed, and builds its own
  * only to reach a boundary of the primary's segments, and for a while after a pull has failed. Every change of the segments is committed.
+ *
+ * <p>After a handoff, the old primary seals its tail, and the new one follows it until it has that segment: the <em>takeover</em>.
  */
 public final class IndexingPlanner {
     /** How long a replica waits for segments that a search needs, and for any others that are due. */
@@ -26,6 +30,14 @@ public final class IndexingPlanner {
 
     /** For a refresh, a replica indexes fewer operations sooner than it can pull them. */
     public static final int MIN_PULLED_OPERATIONS = 1000;
+
+    /** The longest takeover. */
+    static final long TAKEOVER_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+    /** A search waits for a takeover for about as long as indexing would take, since the old primary may have been too slow. */
+    private static final long TAKEOVER_NANOS_PER_OPERATION = MICROSECONDS.toNanos(5);
+
+    private static final long MIN_TAKEOVER_WAIT_NANOS = MILLISECONDS.toNanos(50);
 
     /** This fraction of a batch is worth a segment. It is also the step in which a backlog is watched. */
     static final int SMALL_BATCH_DIVISOR = 8;
@@ -50,11 +62,23 @@ public final class IndexingPlanner {
 
     private final long maxDelayNanos;
     private final Map<Slot, Task> runningTasks = new EnumMap<>(Slot.class);
+
+    /** During a takeover, still that of a replica. */
     private Role role = Role.OUT_OF_SYNC;
+
+    /** When this copy, as the new primary, stops waiting for the old one. */
+    private OptionalLong takeoverDeadlineNanos = OptionalLong.empty();
+
+    /** Until this time, the new primary may be waiting for this copy. */
+    private OptionalLong successorDeadlineNanos = OptionalLong.empty();
+
+    /** The end of the tail that this copy seals for the new primary. */
+    private long successorSeqNo = -1;
+
     private PullState pull = new PullState();
     private long lastRequestId;
 
-    /** The stable checkpoint when the copy was last admitted or lost its index. */
+    /** The stable checkpoint when the copy was last admitted or lost its index, or the end of the primary's segments then. */
     private long admissionSeqNo = -1;
 
     /** Whether the backlog has been that of any other copy since {@link #admissionSeqNo} was indexed. */
@@ -83,8 +107,8 @@ public final class IndexingPlanner {
 
     /** The caller starts the tasks and the pull of the result, and reports the end of each. */
     public IndexingPlan createPlan(Observation observed) {
-        observeRole(observed);
         IndexingPlan plan = new IndexingPlan();
+        observeRole(observed, plan);
         Index index = observed.index();
         if (isPending(retryNanos, observed, plan)) {
             return plan;
@@ -159,6 +183,7 @@ public final class IndexingPlanner {
     /** Precedes the completion of an import; see {@code ImportPlan}. It is ignored if the source has changed since. */
     public void recordImport(long resumeSeqNo, long privateSeqNo) {
         if (pull.hasListing()) {
+            admissionSeqNo = Math.min(admissionSeqNo, pull.listedSeqNo);
             pull.listedSeqNo = PullState.NO_LISTING;
             pull.failureCount = 0;
             pull.resumeSeqNo = resumeSeqNo;
@@ -207,21 +232,63 @@ public final class IndexingPlanner {
         return isSelfSufficient() ? stableSeqNo : Math.max(indexedSeqNo, pull.listedSeqNo);
     }
 
-    private void observeRole(Observation observed) {
+    private void observeRole(Observation observed, IndexingPlan plan) {
         if (!role.inSync()) {
             admissionSeqNo = observed.stableSeqNo();
             caughtUp = false;
         }
-        if (!role.equals(observed.role())) {
-            role = observed.role();
-            pull = new PullState();
+        if (continueTakeover(observed, plan)) {
+            return;
+        }
+        takeoverDeadlineNanos = OptionalLong.empty();
+        if (role.equals(observed.role())) {
+            return;
+        }
+        Index index = observed.index();
+        boolean demoted =
+                role.inSync() && role.sourceNode() == null && observed.role().sourceNode() != null;
+        successorDeadlineNanos =
+                demoted ? OptionalLong.of(observed.nowNanos() + TAKEOVER_TIMEOUT_NANOS) : OptionalLong.empty();
+        successorSeqNo = demoted
+                        && index != null
+                        && voids.countOperations(index.sealedSeqNo(), index.indexedSeqNo()) > MIN_PULLED_OPERATIONS
+                ? index.indexedSeqNo()
+                : -1;
+        role = observed.role();
+        pull = new PullState();
+    }
+
+    /** Returns whether the copy has become the primary, and still expects segments from its predecessor that are worth waiting for. */
+    private boolean continueTakeover(Observation observed, IndexingPlan plan) {
+        Index index = observed.index();
+        String predecessor = role.sourceNode();
+        if (index == null
+                || predecessor == null
+                || !observed.role().replicaNodes().contains(predecessor)
+                || observed.role().historyId() != role.historyId()
+                || !isFollowing()
+                || index.sealedSeqNo() < pull.resumeSeqNo) {
+            return false;
+        }
+        observeVoids(observed, index);
+        long unindexedCount = countUnindexed(observed, index);
+        long deadlineNanos = takeoverDeadlineNanos.orElse(observed.nowNanos() + TAKEOVER_TIMEOUT_NANOS);
+        if (observed.demand().viewSeqNo() != Demand.NONE) {
+            long waitNanos = MIN_TAKEOVER_WAIT_NANOS + TAKEOVER_NANOS_PER_OPERATION * unindexedCount;
+            deadlineNanos = observed.nowNanos() + Math.min(deadlineNanos - observed.nowNanos(), waitNanos);
+        }
+        takeoverDeadlineNanos = OptionalLong.of(deadlineNanos);
+        return unindexedCount > MIN_PULLED_OPERATIONS && isPending(takeoverDeadlineNanos, observed, plan);
+    }
+
+    private void observeVoids(Observation observed, Index index) {
+        if (role.inSync() && !isRecovering(index.indexedSeqNo())) {
+            voids = voids.observeStep(Math.max(lastStableSeqNo, index.indexedSeqNo()), observed.stableSeqNo());
         }
     }
 
     private void observeIndex(Observation observed, Index index) {
-        if (role.inSync() && !isRecovering(index.indexedSeqNo())) {
-            voids = voids.observeStep(Math.max(lastStableSeqNo, index.indexedSeqNo()), observed.stableSeqNo());
-        }
+        observeVoids(observed, index);
         // One batch is being indexed while the next one fills, as on every other copy.
         caughtUp |= role.inSync()
                 && !isRecovering(index.indexedSeqNo())
@@ -275,9 +342,14 @@ public final class IndexingPlanner {
         boolean keepsTail = keepsTail(observed, index);
         // The next view would otherwise wait for all operations of a refresh interval.
         boolean appendDue = viewDue || (keepsTail && countUnindexed(observed, index) >= getAppendStep(index));
-        if (appendDue && (keepsTail || canAppend(observed, index))) {
-            addTask(new Task.Append(observed.stableSeqNo()), observed, plan);
+        boolean takingOver = takeoverDeadlineNanos.isPresent();
+        if (appendDue && !takingOver && (keepsTail || canAppend(observed, index))) {
+            long limitSeqNo = observed.stableSeqNo() + index.batchOperationCount() / SMALL_BATCH_DIVISOR;
+            addTask(new Task.Append(limitSeqNo), observed, plan);
             viewDue = false;
+        }
+        if (planSegmentForSuccessor(observed, index, plan)) {
+            return;
         }
         long buildLimitSeqNo = isFollowing() ? pull.resumeSeqNo : Long.MAX_VALUE;
         // An import would wait for the end of a local merge.
@@ -289,6 +361,27 @@ public final class IndexingPlanner {
         } else if (!pull.hasListing() && !isImporting()) {
             planPull(observed, index, viewDue, plan);
         }
+    }
+
+    /** Returns whether this copy, as the old primary, is still writing a segment that the new one expects. */
+    private boolean planSegmentForSuccessor(Observation observed, Index index, IndexingPlan plan) {
+        if (!isPending(successorDeadlineNanos, observed, plan)) {
+            successorDeadlineNanos = OptionalLong.empty();
+            return false;
+        }
+        if (isSealing()) {
+            return true;
+        }
+        if (index.sealedSeqNo() < Math.min(successorSeqNo, index.indexedSeqNo())) {
+            addTask(new Task.SealTail(Priority.REQUESTED), observed, plan);
+            return true;
+        }
+        plan.refusedNode = role.sourceNode();
+        return false;
+    }
+
+    private boolean isSealing() {
+        return runningTasks.containsKey(Slot.SEAL_TAIL) || runningTasks.get(Slot.EXTEND) instanceof Task.Seal;
     }
 
     /** Returns whether the copy is searched and builds its own segments, and its backlog is small enough to pass through the tail. */
@@ -314,9 +407,7 @@ public final class IndexingPlanner {
     }
 
     private void planSealing(Observation observed, Index index, boolean viewDue, long limitSeqNo, IndexingPlan plan) {
-        if (index.sealedSeqNo() >= observed.stableSeqNo()
-                || runningTasks.containsKey(Slot.SEAL_TAIL)
-                || runningTasks.get(Slot.EXTEND) instanceof Task.Seal) {
+        if (index.sealedSeqNo() >= observed.stableSeqNo() || isSealing()) {
             return;
         }
         boolean requested = viewDue || isSealRequested(observed, index);
@@ -369,11 +460,16 @@ public final class IndexingPlanner {
         }
         long requiredSeqNo = index.minimumVisibleSeqNo();
         long timeoutNanos = viewDue ? SEARCH_PULL_TIMEOUT_NANOS : PULL_TIMEOUT_NANOS;
-        if (viewDue || isSealRequested(observed, index) || index.tailTooLarge()) {
+        if (takeoverDeadlineNanos.isPresent()) {
+            // The pending request suffices, and the old primary builds nothing beyond its tail.
+            timeoutNanos = PULL_TIMEOUT_NANOS + maxDelayNanos;
+        } else if (viewDue || isSealRequested(observed, index) || index.tailTooLarge()) {
             requiredSeqNo = observed.stableSeqNo();
-        } else if (isRecovering(index.sealedSeqNo())
-                || countUnsealed(observed, index) >= 2L * index.batchOperationCount()) {
-            requiredSeqNo = Math.max(requiredSeqNo, Math.max(admissionSeqNo, index.sealedSeqNo() + 1));
+        } else if (isRecovering(index.sealedSeqNo())) {
+            // The primary's present segments suffice, as they do for every other replica.
+            requiredSeqNo = Math.max(requiredSeqNo, index.sealedSeqNo());
+        } else if (countUnsealed(observed, index) >= 2L * index.batchOperationCount()) {
+            requiredSeqNo = Math.max(requiredSeqNo, index.sealedSeqNo() + 1);
         } else if (observed.stableSeqNo() > index.sealedSeqNo()
                 || pull.sourceMerging
                 || (pull.knownVersion.isEmpty() && index.needsMerge().test(Long.MAX_VALUE))) {
@@ -388,6 +484,7 @@ public final class IndexingPlanner {
             pull.forSearch = viewDue;
             plan.pull = new IndexingPlan.Pull(
                     pull.requestId,
+                    Objects.requireNonNull(role.sourceNode()),
                     new ListingRequest(index.sealedSeqNo(), requiredSeqNo, pull.knownVersion),
                     timeoutNanos);
         }

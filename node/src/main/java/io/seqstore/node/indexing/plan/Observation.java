@@ -1,5 +1,6 @@
 package io.seqstore.node.indexing.plan;
 
+import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -21,9 +22,10 @@ public record Observation(
      * The copy's part in its shard. It only saves CPU: any copy of one history builds an equivalent index.
      *
      * @param sourceNode the primary from which the copy pulls segments, or null if it builds its own
+     * @param replicaNodes the reachable copies that pull from this one
      */
-    public record Role(boolean inSync, @Nullable String sourceNode, long historyId) {
-        public static final Role OUT_OF_SYNC = new Role(false, null, 0);
+    public record Role(boolean inSync, @Nullable String sourceNode, long historyId, Set<String> replicaNodes) {
+        public static final Role OUT_OF_SYNC = new Role(false, null, 0, Set.of());
     }
 
     /**

@@ -14,8 +14,15 @@ public sealed interface Task {
     /** Opens the last commit, or an empty index. */
     record Open() implements Task {}
 
-    /** Makes the operations up to {@code toSeqNo} visible in the open tail. */
-    record Append(long toSeqNo) implements Task {}
+    /**
+     * Makes the stable operations visible in the open tail. It includes those that arrive while it waits for a thread, so a busy node takes
+     * fewer and larger steps.
+     */
+    record Append(long limitSeqNo) implements Task {
+        public long selectLastSeqNo(long stableSeqNo) {
+            return Math.min(stableSeqNo, limitSeqNo);
+        }
+    }
 
     /**
      * Builds segments for the next operations, at most up to {@code limitSeqNo}.

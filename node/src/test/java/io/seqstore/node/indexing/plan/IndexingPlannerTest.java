@@ -2,19 +2,22 @@ package io.seqstore.node.indexing.plan;
 
 import static io.seqstore.node.indexing.plan.SimulatedShard.BATCH_OPERATION_COUNT;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.seqstore.node.indexing.plan.Observation.Demand;
 import io.seqstore.node.indexing.plan.Observation.FieldTypes;
 import io.seqstore.node.indexing.plan.Observation.Role;
 import io.seqstore.replication.port.ReplicationLimits;
+import io.seqstore.search.index.segment.SegmentInfo;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class IndexingPlannerTest {
     private static final Demand NO_DEMAND = new Demand(Demand.NONE, Demand.NONE, false, false);
-    private static final Role BUILDER = new Role(true, null, 1);
+    private static final Role BUILDER = new Role(true, null, 1, Set.of());
 
     private final SimulatedShard shard = new SimulatedShard(1);
     private final SimulatedCopy primary = shard.copies.get(0);
@@ -141,6 +144,78 @@ class IndexingPlannerTest {
         assertThat(shard.copies).allMatch(copy -> copy.segments.isEmpty());
         assertConvergence(shard);
         assertThat(primary.getFileNames()).hasSize(1).isEqualTo(replica.getFileNames());
+    }
+
+    @Test
+    void aHandoffParsesEachOperationOnce() {
+        shard.runLoad(10, 300, () -> primary.requestView(true));
+        shard.advanceMillis(100);
+        handOffToReplica();
+        replica.requestView(true);
+        shard.advanceMillis(200);
+
+        assertThat(replica.viewWaiters).isEmpty();
+        assertThat(replica.parsedCount).isZero();
+        shard.runLoad(10, 300, () -> replica.requestView(true));
+        assertConvergence(shard);
+        assertThat(shard.copies.stream().mapToLong(copy -> copy.parsedCount).sum())
+                .isEqualTo(shard.stableSeqNo + 1);
+    }
+
+    @Test
+    void aSearchWaitsOnlyBrieflyForASlowPredecessor() {
+        shard.runLoad(10, 300, () -> primary.requestView(true));
+        primary.segmentWriteNanos = SECONDS.toNanos(5);
+        handOffToReplica();
+        replica.requestView(true);
+        shard.advanceMillis(120);
+
+        assertThat(replica.viewWaiters).isEmpty();
+        assertConvergence(shard);
+    }
+
+    @Test
+    void aPredecessorWithoutATailBuildsNothingAndDelaysNoSearch() {
+        shard.runLoad(10, 300, () -> {});
+        handOffToReplica();
+        replica.requestView(true);
+        shard.advanceMillis(45);
+
+        assertThat(replica.viewWaiters).isEmpty();
+        assertConvergence(shard);
+        assertThat(primary.parsedCount).isZero();
+    }
+
+    @Test
+    void aSearchDoesNotWaitForAPredecessorThatHasFailed() {
+        shard.runLoad(10, 300, () -> primary.requestView(true));
+        shard.advanceMillis(100);
+        shard.messageLossPercent = 100;
+        primary.inSync = false;
+        handOffToReplica();
+        replica.requestView(true);
+        shard.advanceMillis(45);
+
+        assertThat(replica.viewWaiters).isEmpty();
+    }
+
+    @Test
+    void aReturningCopyIsSearchReadyWithoutANewSegment() {
+        shard.runLoad(5, 50, () -> primary.requestView(true));
+        replica.restartNode(false);
+        shard.runLoad(70, 50, () -> primary.requestView(true));
+        List<SegmentInfo> segments = List.copyOf(primary.segments);
+        replica.setInSync(true);
+        shard.advanceMillis(200);
+
+        assertThat(replica.searchReady).isTrue();
+        assertThat(replica.segments).isNotEmpty().isEqualTo(segments).isEqualTo(primary.segments);
+    }
+
+    private void handOffToReplica() {
+        shard.advanceMillis(20);
+        shard.primary = replica;
+        shard.copies.forEach(SimulatedCopy::observeMetadata);
     }
 
     @Test

@@ -31,7 +31,8 @@ import java.util.stream.Collectors;
 final class SimulatedCopy {
     static final int MERGE_INPUT_COUNT = 4;
 
-    private record PendingListing(ListingRequest request, Set<String> knownNames, Consumer<SegmentListing> response) {}
+    private record PendingListing(
+            ListingRequest request, Set<String> knownNames, Consumer<SegmentListing> response, Runnable refusal) {}
 
     final String name;
     List<SegmentInfo> segments = new ArrayList<>();
@@ -101,7 +102,12 @@ final class SimulatedCopy {
     }
 
     void observeMetadata() {
-        role = inSync ? new Role(true, equals(shard.primary) ? null : shard.primary.name, 1) : Role.OUT_OF_SYNC;
+        boolean isPrimary = equals(shard.primary);
+        Set<String> replicaNodes = shard.copies.stream()
+                .filter(copy -> isPrimary && copy.inSync && !equals(copy))
+                .map(copy -> copy.name)
+                .collect(Collectors.toSet());
+        role = inSync ? new Role(true, isPrimary ? null : shard.primary.name, 1, replicaNodes) : Role.OUT_OF_SYNC;
         runPlan();
     }
 
@@ -179,6 +185,10 @@ final class SimulatedCopy {
         if (plan.getPull() != null) {
             startPull(plan.getPull());
         }
+        PendingListing refused = pendingListings.remove(plan.getRefusedNode());
+        if (refused != null) {
+            refused.refusal.run();
+        }
         slots.setBlockedPriorities(this, plan.getBlockedPriorities());
         wakeSeqNo = plan.getWakeSeqNo();
         assertThat(wakeSeqNo).isGreaterThan(stableSeqNo);
@@ -250,7 +260,7 @@ final class SimulatedCopy {
     private void startPull(IndexingPlan.Pull pull) {
         pullCount++;
         SimulatedCopy source = shard.copies.stream()
-                .filter(copy -> copy.name.equals(role.sourceNode()))
+                .filter(copy -> copy.name.equals(pull.nodeName()))
                 .findAny()
                 .orElseThrow();
         IndexingPlanner requester = planner;
@@ -262,9 +272,8 @@ final class SimulatedCopy {
                 runPlan();
             }
         };
-        shard.scheduleEvent(
-                pull.timeoutNanos(),
-                () -> finish.accept(() -> planner.recordListingFailure(pull.id(), shard.getNowNanos())));
+        Runnable fail = () -> finish.accept(() -> planner.recordListingFailure(pull.id(), shard.getNowNanos()));
+        shard.scheduleEvent(pull.timeoutNanos(), fail);
         PendingListing pending = new PendingListing(
                 pull.request(),
                 getFileNames(),
@@ -274,7 +283,8 @@ final class SimulatedCopy {
                         listing = response;
                         listingSource = source;
                     }
-                })));
+                })),
+                () -> shard.sendMessage(fail));
         shard.sendMessage(() -> {
             source.pendingListings.put(name, pending);
             source.runPlan();
@@ -288,7 +298,7 @@ final class SimulatedCopy {
         assertThat(open).isNotEqualTo(task instanceof Task.Open);
         slots.acquireThread(task.getPriority());
         long toSeqNo = switch (task) {
-            case Task.Append append -> append.toSeqNo();
+            case Task.Append append -> append.selectLastSeqNo(stableSeqNo);
             case Task.Seal seal ->
                 Math.min(
                         Math.min(stableSeqNo, seal.limitSeqNo()),

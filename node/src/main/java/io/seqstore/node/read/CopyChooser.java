@@ -46,7 +46,12 @@ public final class CopyChooser {
     public record NodeQueue(String nodeName, String shareKey) {}
 
     /** @param primaryCounts the number of primaries of the searched shards, for each node that has any */
-    public record SearchScope(String shareKey, Map<String, Integer> primaryCounts) {}
+    public record SearchScope(String shareKey, Map<String, Integer> primaryCounts, int dataNodeCount) {
+        /** Returns whether the primaries are on so many nodes that replicas would add indexing, but few processors. */
+        boolean isWide() {
+            return primaryCounts.size() > 1 && 3 * primaryCounts.size() > 2 * dataNodeCount;
+        }
+    }
 
     private record Copy(ShardId shardId, String nodeName) {}
 
@@ -71,6 +76,7 @@ public final class CopyChooser {
     }
 
     private final Predicate<String> isSilent;
+    private final SearchOffloader offloader = new SearchOffloader();
     private final Map<String, Wait> networkWaits = new HashMap<>();
     private final Map<NodeQueue, Wait> queueWaits = new HashMap<>();
     private final Map<NodeQueue, Integer> unansweredCounts = new HashMap<>();
@@ -135,6 +141,20 @@ public final class CopyChooser {
 
     private synchronized int chooseIndex(
             ShardId shardId, List<Candidate> candidates, SearchScope scope, long nowNanos) {
+        if (offloader.isShardOffloaded(candidates.getFirst().nodeName, shardId, nowNanos)) {
+            for (int index = 1; index < candidates.size(); index++) {
+                Candidate candidate = candidates.get(index);
+                if (candidate.rank == candidates.getFirst().rank
+                        && !offloader.isOffloaded(candidate.nodeName, nowNanos)) {
+                    return index;
+                }
+            }
+        }
+        // Under overload, the waits of the nodes differ severalfold by chance.
+        return scope.isWide() ? 0 : chooseIndexByWaits(shardId, candidates, scope, nowNanos);
+    }
+
+    private int chooseIndexByWaits(ShardId shardId, List<Candidate> candidates, SearchScope scope, long nowNanos) {
         NodeQueue defaultQueue = new NodeQueue(candidates.getFirst().nodeName, scope.shareKey);
         int bestIndex = 0;
         double bestNanos = estimateWaitNanos(defaultQueue, 0, nowNanos);
@@ -207,10 +227,21 @@ public final class CopyChooser {
         queueWaits.put(queue, queueWaits.getOrDefault(queue, Wait.NONE).addSample(queueNanos, nowNanos));
     }
 
+    /** See {@link SearchOffloader#recordSearch}. */
+    public synchronized void recordSearch(SearchScope scope, Map<String, Long> waitNanosByNode, long nowNanos) {
+        offloader.recordSearch(waitNanosByNode, scope.dataNodeCount, nowNanos);
+    }
+
+    /** Returns whether the node has been slow while the others had capacity. */
+    public synchronized boolean isOffloaded(String nodeName, long nowNanos) {
+        return offloader.isOffloaded(nodeName, nowNanos);
+    }
+
     /** Forgets what no longer affects a choice. */
     public synchronized void removeExpiredEntries(long nowNanos) {
         Predicate<Wait> isExpired =
                 wait -> nowNanos - wait.updateNanos > DECAY_NANOS && wait.getNanos(nowNanos) < MIN_WAIT_NANOS;
+        offloader.removeExpiredEntries(nowNanos);
         networkWaits.values().removeIf(isExpired);
         queueWaits.values().removeIf(isExpired);
         choiceNanos.values().removeIf(chosenNanos -> nowNanos - chosenNanos >= WARM_NANOS);

@@ -21,6 +21,9 @@ final class SearchContext {
     /** See {@link ShardTarget#getShareKey}. */
     final String shareKey;
 
+    /** The node that sent the first request: the coordinator, or its relay. */
+    final String senderName;
+
     /** Whether the context outlives its request. */
     volatile boolean isRetained;
 
@@ -39,7 +42,8 @@ final class SearchContext {
     private QueryHandler.@Nullable Fetch pendingFetch;
     private int referenceCount = 2;
 
-    SearchContext(SearchTask task, String shareKey, @Nullable SearchContext lender) {
+    SearchContext(SearchTask task, String shareKey, String senderName, @Nullable SearchContext lender) {
+        this.senderName = senderName;
         this.shareKey = shareKey;
         this.lender = lender;
         this.viewsByShardIndex = lender == null ? new ConcurrentHashMap<>() : lender.viewsByShardIndex;
@@ -115,6 +119,11 @@ final class SearchContext {
 
     synchronized void cancelTask() {
         task.cancel();
+    }
+
+    /** Ends the current request and releases its heap, but keeps the views for the next. */
+    synchronized void closeTask() {
+        task.close();
     }
 
     synchronized void releaseReference() {

@@ -75,14 +75,14 @@ final class SearchContexts {
     }
 
     /** The caller must release its reference. */
-    SearchContext createContext(NodeRequest request, String shareKey, SearchTask task) {
+    SearchContext createContext(NodeRequest request, String shareKey, String senderName, SearchTask task) {
         if (contexts.size() >= maxContextCount) {
             throw StoreException.ofOverload(
                     "this node has [" + maxContextCount + "] open searches and scrolls, which is its limit");
         }
         NodeRequest.Lender lender = request.lender();
-        SearchContext context =
-                new SearchContext(task, shareKey, lender == null ? null : borrowViews(lender, request.targets()));
+        SearchContext context = new SearchContext(
+                task, shareKey, senderName, lender == null ? null : borrowViews(lender, request.targets()));
         contexts.put(request.contextId(), context);
         return context;
     }
@@ -180,6 +180,23 @@ final class SearchContexts {
 
     void removeExpiredContexts() {
         removeContexts(SearchContext::isExpired);
+    }
+
+    /**
+     * Ends the requests of a node that no longer waits for them. Its scrolls and points in time stay open, because they outlast a
+     * connection.
+     */
+    void abandonRequests(String senderName) {
+        contexts.forEach((contextId, context) -> {
+            if (!context.senderName.equals(senderName)) {
+                return;
+            }
+            if (context.isRetained) {
+                context.closeTask();
+            } else {
+                removeContext(contextId);
+            }
+        });
     }
 
     /** Keeps the views of deleted indices from retaining their documents. */

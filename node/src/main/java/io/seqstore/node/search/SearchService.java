@@ -14,6 +14,7 @@ import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
 import io.seqstore.common.metadata.IndexMetadata;
 import io.seqstore.common.metadata.MetadataDelta;
+import io.seqstore.common.metadata.NodeMetadata;
 import io.seqstore.common.settings.NodeSettings;
 import io.seqstore.common.settings.Quantities;
 import io.seqstore.common.settings.Settings;
@@ -26,6 +27,7 @@ import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.search.idle.IdleIndexFilter;
 import io.seqstore.node.search.idle.IdleShardReporter;
 import io.seqstore.node.search.scheduling.FairQueue;
+import io.seqstore.node.search.scheduling.SearchAdmission;
 import io.seqstore.node.search.scheduling.SearchScheduler;
 import io.seqstore.node.search.view.CoalescingTimer;
 import io.seqstore.node.search.view.PendingBarriers;
@@ -37,6 +39,7 @@ import io.seqstore.search.json.JsonFields;
 import io.seqstore.search.mapping.MappedFields;
 import io.seqstore.search.query.field.TimeFilter;
 import io.seqstore.search.task.SearchTask;
+import io.seqstore.transport.Lane;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
@@ -129,8 +132,15 @@ public final class SearchService implements AutoCloseable {
                 renewer.invalidateBarrier(copy.shardId());
             }
         });
-        ShardRunner runner =
-                new ShardRunner(peers.getLocalNodeName(), views, renewer, barriers, contexts, scheduler, isPausedAlone);
+        ShardRunner runner = new ShardRunner(
+                peers.getLocalNodeName(),
+                views,
+                renewer,
+                barriers,
+                contexts,
+                scheduler,
+                new SearchAdmission(System.nanoTime()),
+                isPausedAlone);
         pointsInTime = new PointsInTime(peers, chooser, runner);
         QueryHandler queryHandler = new QueryHandler(runner, peers::getMetadata, statistics);
         SearchMessage.QUERY.registerHandler(peers, queryHandler::handleQuery);
@@ -139,6 +149,11 @@ public final class SearchService implements AutoCloseable {
                 peers, message -> runner.handleRequest(message, (_, _) -> new FieldCollection(peers)));
         SearchMessage.RELEASE_CONTEXT.registerHandler(
                 peers, message -> contexts.removeContext(message.getPayload().readLong()));
+        peers.getTransport().addDisconnectListener(disconnection -> {
+            if (disconnection.inbound() && disconnection.lane() == Lane.SEARCH) {
+                contexts.abandonRequests(disconnection.peer().name());
+            }
+        });
         PeriodicTasks.scheduleTask(timer, Duration.ofSeconds(1), this::removeExpiredState);
         idleIndexFilter = new IdleIndexFilter(peers);
         idleShardReporter = new IdleShardReporter(peers, copies, indexing);
@@ -150,6 +165,12 @@ public final class SearchService implements AutoCloseable {
         idleIndexFilter.observeMetadata(metadata, delta);
         idleShardReporter.observeMetadata(delta);
         refresher.observeMetadata(metadata, delta);
+        // A coordinator that has lost power or is paused closes no connection.
+        for (NodeMetadata node : delta.changedNodes()) {
+            if (!node.isReachable() && !node.name().equals(peers.getLocalNodeName())) {
+                contexts.abandonRequests(node.name());
+            }
+        }
         if (!delta.deletedIndexIds().isEmpty()) {
             contexts.releaseHistories(Set.copyOf(delta.deletedIndexIds()));
             statistics.removeDeletedIndices(metadata);

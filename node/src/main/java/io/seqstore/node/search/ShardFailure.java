@@ -6,14 +6,26 @@ import io.seqstore.common.wire.WireWriter;
 import io.seqstore.search.task.SearchTask;
 import org.jspecify.annotations.Nullable;
 
-/** Why a shard contributed nothing. */
-record ShardFailure(ShardTarget target, @Nullable String nodeName, StoreException error) {
+/**
+ * Why a shard contributed nothing.
+ *
+ * @param awaitsBarrier whether the wait for a view ended before its read barrier had passed
+ */
+record ShardFailure(ShardTarget target, @Nullable String nodeName, StoreException error, boolean awaitsBarrier) {
+    ShardFailure(ShardTarget target, @Nullable String nodeName, StoreException error) {
+        this(target, nodeName, error, /* awaitsBarrier= */ false);
+    }
+
     static ShardFailure readFrom(WireReader reader) {
         return reader.readRecord(ShardFailure::readFields);
     }
 
     private static ShardFailure readFields(WireReader reader) {
-        return new ShardFailure(ShardTarget.readFrom(reader), reader.readOptionalString(), reader.readException());
+        return new ShardFailure(
+                ShardTarget.readFrom(reader),
+                reader.readOptionalString(),
+                reader.readException(),
+                reader.hasRemaining() && reader.readBoolean());
     }
 
     void writeTo(WireWriter writer) {
@@ -22,7 +34,7 @@ record ShardFailure(ShardTarget target, @Nullable String nodeName, StoreExceptio
 
     private void writeFields(WireWriter writer) {
         target.writeTo(writer);
-        writer.writeOptionalString(nodeName).writeException(error);
+        writer.writeOptionalString(nodeName).writeException(error).writeBoolean(awaitsBarrier);
     }
 
     boolean isTimeout() {

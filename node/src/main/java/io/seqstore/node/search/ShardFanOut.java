@@ -11,6 +11,7 @@ import io.seqstore.node.catalog.RestoreBlock;
 import io.seqstore.node.peer.Peers;
 import io.seqstore.node.read.CopyChooser;
 import io.seqstore.node.read.Preference;
+import io.seqstore.node.search.scheduling.SearchAdmission;
 import io.seqstore.node.search.view.ViewRenewer;
 import io.seqstore.search.index.ViewFields;
 import io.seqstore.search.task.SearchTask;
@@ -33,6 +34,9 @@ abstract class ShardFanOut {
     private static final Duration RETRY_PERIOD = Duration.ofSeconds(5);
     /** How long a copy may make no progress towards its view while another copy has not been tried. */
     static final Duration SHORT_VIEW_TIMEOUT = Duration.ofSeconds(3);
+
+    /** How long a search stays with a primary whose read barrier is pending. A replica's barrier would wait for the same primary. */
+    private static final Duration PRIMARY_BARRIER_TIMEOUT = Duration.ofSeconds(8);
 
     static final Duration LONG_VIEW_TIMEOUT = Duration.ofSeconds(30);
     /** Lets a node report which of its shards finished before the timeout. */
@@ -62,7 +66,8 @@ abstract class ShardFanOut {
     private final Map<ShardTarget, Attempts> attemptsByTarget = new HashMap<>();
     private final List<ShardTarget> unassignedTargets = new ArrayList<>();
     private final List<ShardFailure> failures = new ArrayList<>();
-    private CopyChooser.SearchScope scope = new CopyChooser.SearchScope("", Map.of());
+    private final Map<String, Long> waitNanosByNode = new HashMap<>();
+    private CopyChooser.SearchScope scope = new CopyChooser.SearchScope("", Map.of(), 0);
 
     /** @param allowsFailures if false, the first final failure other than a timeout is thrown */
     ShardFanOut(
@@ -102,7 +107,11 @@ abstract class ShardFanOut {
                 primaryCounts.merge(shard.primaryNode(), 1, Integer::sum);
             }
         }
-        scope = new CopyChooser.SearchScope(ShardTarget.getShareKey(metadata, unassignedTargets), primaryCounts);
+        long dataNodeCount = metadata.getNodes().stream()
+                .filter(node -> node.descriptor().hasDataRole() && node.isReachable())
+                .count();
+        scope = new CopyChooser.SearchScope(
+                ShardTarget.getShareKey(metadata, unassignedTargets), primaryCounts, (int) dataNodeCount);
     }
 
     /** Reads the views of an existing context. No other copy can replace those. */
@@ -128,6 +137,7 @@ abstract class ShardFanOut {
             }
             assignTargets(exchange == null);
         }
+        chooser.recordSearch(scope, waitNanosByNode, System.nanoTime());
         return failures;
     }
 
@@ -198,6 +208,7 @@ abstract class ShardFanOut {
             if (!isIndexing
                     && (allowsFailures
                             || errorType.equals(DiskBudget.NO_CACHE_SPACE_ERROR_TYPE)
+                            || errorType.equals(SearchAdmission.OVERLOAD_ERROR_TYPE)
                             || preference.onlyListedNodes()
                             || getElapsedTime().compareTo(RETRY_PERIOD) > 0)) {
                 recordFinalFailure(
@@ -266,20 +277,39 @@ abstract class ShardFanOut {
                     exchange.roundTripNanos().get() - timing.totalNanos(),
                     timing.getQueueNanos(),
                     System.nanoTime());
+            // A replica first indexes what its primary already has, which says nothing about its node.
+            boolean hasReplica = !request.targets().stream().allMatch(target -> isPrimary(exchange.nodeName(), target));
+            long waitNanos = exchange.roundTripNanos().get()
+                    - timing.barrierNanos()
+                    - timing.executionNanos()
+                    - (hasReplica ? timing.indexingNanos() : 0);
+            waitNanosByNode.merge(exchange.nodeName(), waitNanos, Math::max);
         }
+    }
+
+    private boolean isPrimary(String nodeName, ShardTarget target) {
+        ShardMetadata shard = peers.getMetadata().findShard(target.shardId());
+        return shard != null && nodeName.equals(shard.primaryNode());
     }
 
     private void handleFailure(PendingResponses.Exchange<NodeRequest> exchange, ShardFailure failure) {
         // A data node can learn of an index deletion first. The retries end when this node has learned of it too.
         boolean isRetryable = failure.error().getStatus() >= 500
                 || failure.error().getType().equals("index_not_found_exception")
-                || failure.error().getType().equals(DiskBudget.NO_CACHE_SPACE_ERROR_TYPE);
+                || failure.error().getType().equals(DiskBudget.NO_CACHE_SPACE_ERROR_TYPE)
+                // While all nodes are busy, another copy would only add its indexing.
+                || (failure.error().getType().equals(SearchAdmission.OVERLOAD_ERROR_TYPE)
+                        && chooser.isOffloaded(exchange.nodeName(), System.nanoTime()));
         if (!isRetryable || failure.isTimeout() || exchange.request().readsOpenViews()) {
             recordFinalFailure(failure);
             return;
         }
         Attempts attempts = attemptsByTarget.computeIfAbsent(failure.target(), _ -> new Attempts());
-        attempts.nodeNames.add(exchange.nodeName());
+        if (!failure.awaitsBarrier()
+                || !isPrimary(exchange.nodeName(), failure.target())
+                || getElapsedTime().compareTo(PRIMARY_BARRIER_TIMEOUT) > 0) {
+            attempts.nodeNames.add(exchange.nodeName());
+        }
         attempts.lastFailure = failure;
         if (failure.error().getType().equals(ViewFields.UNDECIDED_ERROR_TYPE)) {
             attempts.undecidedCount++;

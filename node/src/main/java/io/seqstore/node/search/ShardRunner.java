@@ -5,6 +5,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.wire.WireReader;
 import io.seqstore.common.wire.WireWriter;
 import io.seqstore.node.concurrent.Futures;
+import io.seqstore.node.search.scheduling.SearchAdmission;
 import io.seqstore.node.search.scheduling.SearchScheduler;
 import io.seqstore.node.search.view.PendingBarriers;
 import io.seqstore.node.search.view.ViewRenewer;
@@ -12,12 +13,12 @@ import io.seqstore.replication.health.HealthPolicy;
 import io.seqstore.search.execution.SliceExecutor;
 import io.seqstore.search.task.SearchTask;
 import io.seqstore.transport.InboundMessage;
+import io.seqstore.transport.MessageTypes;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
@@ -34,6 +35,7 @@ record ShardRunner(
         PendingBarriers barriers,
         SearchContexts contexts,
         SearchScheduler scheduler,
+        SearchAdmission admission,
         BooleanSupplier isPausedAlone) {
     private static final Logger LOGGER = LoggerFactory.getLogger(ShardRunner.class);
     private static final Duration PAUSE_POLL_INTERVAL = Duration.ofMillis(HealthPolicy.SAMPLE_INTERVAL_MILLIS);
@@ -67,20 +69,35 @@ record ShardRunner(
         try {
             context = request.reusesViews()
                     ? contexts.acquireContext(request.contextId(), task)
-                    : contexts.createContext(request, shareKey, task);
+                    : contexts.createContext(request, shareKey, message.getSender(), task);
         } catch (RuntimeException e) {
             queuePosition.close();
             throw e;
         }
         RequestProgress progress = startQuery(scheduler, context, task);
-        CompletableFuture<WireWriter> response = CompletableFuture.completedFuture(payload)
+        Supplier<CompletableFuture<WireWriter>> execution = () -> CompletableFuture.completedFuture(payload)
                 .thenApplyAsync(
-                        _ -> factory.createOperation(payload, task),
+                        _ -> {
+                            task.checkNotCancelled();
+                            return factory.createOperation(payload, task);
+                        },
                         progress.createExecutor(
                                 request.targets().getFirst().shardId().indexId()))
                 .thenCompose(operation -> runShards(request, context, operation, progress));
+        // A scroll that has been admitted continues.
+        CompletableFuture<WireWriter> response =
+                message.getMessageType() == MessageTypes.QUERY && !request.reusesViews()
+                        ? executeIfAdmitted(shareKey, progress, execution)
+                        : execution.get();
         respondAndRelease(
                 message, request.contextId(), context, response.whenComplete((_, _) -> queuePosition.close()));
+    }
+
+    private CompletableFuture<WireWriter> executeIfAdmitted(
+            String shareKey, RequestProgress progress, Supplier<CompletableFuture<WireWriter>> execution) {
+        return CompletableFuture.completedFuture(shareKey)
+                .thenApply(_ -> admission.admitRequest(shareKey, progress, System.nanoTime()))
+                .thenCompose(permit -> execution.get().whenComplete((_, _) -> admission.releasePermit(permit)));
     }
 
     static RequestProgress startQuery(SearchScheduler scheduler, SearchContext context, SearchTask task) {
@@ -90,7 +107,7 @@ record ShardRunner(
 
     /** Starts a phase of the latest query of {@code context}. */
     static RequestProgress startPhase(SearchScheduler scheduler, SearchContext context, SearchTask task) {
-        return new RequestProgress(scheduler.createRequest(context.shareKey, context.queryArrivalNanos, task));
+        return new RequestProgress(scheduler.createRequest(context.shareKey, context.queryArrivalNanos, task), task);
     }
 
     private CompletableFuture<WireWriter> runShards(
@@ -140,11 +157,11 @@ record ShardRunner(
         }
         Duration viewTimeout = Collections.min(List.of(request.viewTimeout(), request.timeout()));
         CompletableFuture<Long> view = seqNo;
+        CompletableFuture<?> barrier = barriers.awaitBarrier(target.shardId());
         if (!view.isDone()) {
-            CompletableFuture<?> barrier = barriers.awaitBarrier(target.shardId());
             Duration maxWait = Collections.min(List.of(ShardFanOut.LONG_VIEW_TIMEOUT, request.timeout()));
             view = awaitWhileProgressing(
-                    seqNo,
+                    progress.getTask().failIfCancelled(seqNo),
                     viewTimeout,
                     maxWait,
                     () -> barrier.isDone() && views.indexing().isIndexingProgressing(target.shardId(), viewTimeout));
@@ -153,23 +170,29 @@ record ShardRunner(
         if (!request.readsOpenViews() && request.viewTimeout().equals(ShardFanOut.SHORT_VIEW_TIMEOUT)) {
             view = failIfDetected(view, PAUSE_POLL_INTERVAL, this::findPauseError);
         }
+        CompletableFuture<Long> finalView = view;
         SliceExecutor executor = progress.createExecutor(target.shardId().indexId());
         // A failure also continues on a search thread, because the last shard completes the response.
         return view.handleAsync(
                         (coveredSeqNo, failure) -> {
                             if (failure != null) {
-                                throw (failure instanceof CompletionException ? failure.getCause() : failure)
-                                                instanceof TimeoutException
+                                throw hasTimedOut(finalView)
                                         ? createViewTimeoutError(request, viewTimeout)
                                         : StoreException.from(failure);
                             }
+                            progress.getTask().checkNotCancelled();
                             ShardView shard = context.viewsByShardIndex.computeIfAbsent(
                                     target.shardIndex(), _ -> views.openView(target.shardId(), coveredSeqNo));
                             return operation.processShard(target.shardIndex(), shard, executor);
                         },
                         executor)
                 .thenCompose(completion -> completion)
-                .handle((_, failure) -> Optional.ofNullable(failure).map(cause -> createFailure(target, cause)));
+                .handle((_, failure) -> Optional.ofNullable(failure)
+                        .map(cause -> createFailure(target, cause, hasTimedOut(finalView) && !barrier.isDone())));
+    }
+
+    private static boolean hasTimedOut(CompletableFuture<?> future) {
+        return future.isCompletedExceptionally() && future.exceptionNow() instanceof TimeoutException;
     }
 
     /**
@@ -230,6 +253,7 @@ record ShardRunner(
                             if (failure != null) {
                                 throw StoreException.from(failure);
                             }
+                            progress.getTask().checkNotCancelled();
                             // Opening waits for the store, so it must not hold a lock of the map.
                             ShardView shard = openView != null ? openView : views.openArchivedView(target.shardId());
                             context.viewsByShardIndex.put(target.shardIndex(), shard);
@@ -237,7 +261,8 @@ record ShardRunner(
                         },
                         executor)
                 .thenCompose(completion -> completion)
-                .handle((_, failure) -> Optional.ofNullable(failure).map(cause -> createFailure(target, cause)));
+                .handle((_, failure) -> Optional.ofNullable(failure)
+                        .map(cause -> createFailure(target, cause, /* awaitsBarrier= */ false)));
     }
 
     private StoreException createViewTimeoutError(NodeRequest request, Duration viewTimeout) {
@@ -249,12 +274,12 @@ record ShardRunner(
                         "node [" + nodeName + "] had no recent view within [" + viewTimeout.toMillis() + "ms]");
     }
 
-    private ShardFailure createFailure(ShardTarget target, Throwable failure) {
+    private ShardFailure createFailure(ShardTarget target, Throwable failure, boolean awaitsBarrier) {
         StoreException cause = StoreException.from(failure);
         StoreException error =
                 cause instanceof CorruptDataException corruption ? corruption.toUnavailableCopy() : cause;
         logIfUnexpected(error);
-        return new ShardFailure(target, nodeName, error);
+        return new ShardFailure(target, nodeName, error, awaitsBarrier);
     }
 
     private static void logIfUnexpected(StoreException error) {

@@ -34,6 +34,7 @@ class CopyChooserTest {
     private Set<String> silentNodes = Set.of();
     private Set<String> behindNodes = Set.of();
     private Map<String, Integer> primaryCounts = Map.of("b", 1);
+    private int dataNodeCount = 10;
     private NodeState primaryState = NodeState.LIVE;
     private Preference preference = Preference.DEFAULT;
     private final CopyChooser chooser = new CopyChooser(name -> silentNodes.contains(name));
@@ -63,7 +64,7 @@ class CopyChooserTest {
                         metadata,
                         shard,
                         preference,
-                        new SearchScope(SHARE_KEY, primaryCounts),
+                        new SearchScope(SHARE_KEY, primaryCounts, dataNodeCount),
                         nowMillis * MILLISECOND));
     }
 
@@ -136,6 +137,30 @@ class CopyChooserTest {
         primaryCounts = Map.of("a", 4, "b", 4, "c", 4);
         recordWaits("b", SHARE_KEY, 450, 0);
         assertThat(chooseCopies(chooser, 0)).isEqualTo("abc");
+    }
+
+    @Test
+    void wideSearchLeavesANodeOnlyWhileTheOthersHaveCapacity() {
+        dataNodeCount = 3;
+        primaryCounts = Map.of("a", 4, "b", 4, "c", 4);
+        SearchScope scope = new SearchScope(SHARE_KEY, primaryCounts, dataNodeCount);
+        recordWaits("a", SHARE_KEY, 500, 500);
+        recordWaits("b", SHARE_KEY, 5_000, 5_000);
+        for (long second = 0; second < 2; second++) {
+            chooser.recordSearch(
+                    scope,
+                    Map.of("a", 1_000 * MILLISECOND, "b", 10_000 * MILLISECOND, "c", 900 * MILLISECOND),
+                    second * 1000 * MILLISECOND);
+        }
+        assertThat(chooseCopies(chooser, 1000)).isEqualTo("bac");
+
+        for (long second = 2; second < 4; second++) {
+            chooser.recordSearch(
+                    scope, Map.of("a", 0L, "b", 2_000 * MILLISECOND, "c", 0L), second * 1000 * MILLISECOND);
+        }
+        assertThat(chooseCopies(chooser, 3000)).isEqualTo("abc");
+        behindNodes = Set.of("a", "c");
+        assertThat(chooseCopies(chooser, 3000)).isEqualTo("bac");
     }
 
     @Test

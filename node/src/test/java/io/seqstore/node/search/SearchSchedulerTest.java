@@ -114,7 +114,7 @@ class SearchSchedulerTest {
         CompletableFuture<Boolean> release = new CompletableFuture<>();
         List<String> phases = new CopyOnWriteArrayList<>();
         try (SearchScheduler scheduler = createScheduler(1)) {
-            SearchContext first = new SearchContext(createTask(), "logs", null);
+            SearchContext first = new SearchContext(createTask(), "logs", "node-1", null);
             // The oldest request holds the slot, and would be preempted only after consuming over a minute.
             scheduler
                     .createRequest(
@@ -123,7 +123,7 @@ class SearchSchedulerTest {
                     .execute(release::join);
             var _ = ShardRunner.startQuery(scheduler, first, createTask());
             Thread.sleep(1);
-            ShardRunner.startQuery(scheduler, new SearchContext(createTask(), "logs", null), createTask())
+            ShardRunner.startQuery(scheduler, new SearchContext(createTask(), "logs", "node-1", null), createTask())
                     .createExecutor(1)
                     .execute(() -> phases.add("second query"));
             ShardRunner.startPhase(scheduler, first, createTask())

@@ -4,6 +4,7 @@ import io.seqstore.common.RequestTrace;
 import io.seqstore.common.StoreException;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -42,7 +43,7 @@ public final class SearchTask implements AutoCloseable {
     private final Duration timeout;
     private final long deadlineNanos;
     private final RequestTrace trace;
-    private volatile boolean cancelled;
+    private final CompletableFuture<Boolean> cancellation = new CompletableFuture<>();
     private volatile boolean isCancellationFinal;
     private final Map<Object, Object> sharedValues = new ConcurrentHashMap<>();
     private final AtomicLong sharedBytes = new AtomicLong();
@@ -62,13 +63,37 @@ public final class SearchTask implements AutoCloseable {
     }
 
     public void cancel() {
-        cancelled = true;
+        cancellation.complete(true);
     }
 
     /** As {@link #cancel}, with an error that clients do not retry. */
     public void cancelPermanently() {
         isCancellationFinal = true;
         cancel();
+    }
+
+    /** Status 503 makes a coordinator try another copy when this node is stopping. */
+    private StoreException createCancellationError() {
+        return new StoreException(
+                isCancellationFinal ? 400 : 503, "task_cancelled_exception", "the search was cancelled");
+    }
+
+    /** Completes as {@code future} does, or fails as soon as the task is cancelled. */
+    public <T> CompletableFuture<T> failIfCancelled(CompletableFuture<T> future) {
+        CompletableFuture<T> result = future.copy();
+        var _ = cancellation.thenRun(() -> {
+            if (!result.isDone()) {
+                result.completeExceptionally(createCancellationError());
+            }
+        });
+        return result;
+    }
+
+    /** Throws if the search was cancelled. It never pauses. */
+    public void checkNotCancelled() {
+        if (cancellation.isDone()) {
+            throw createCancellationError();
+        }
     }
 
     public RequestTrace getTrace() {
@@ -81,7 +106,7 @@ public final class SearchTask implements AutoCloseable {
 
     /** Returns whether the search is neither cancelled nor past its deadline. */
     public boolean isActive(long nowNanos) {
-        return !cancelled && nowNanos - deadlineNanos <= 0;
+        return !cancellation.isDone() && nowNanos - deadlineNanos <= 0;
     }
 
     /**
@@ -93,11 +118,7 @@ public final class SearchTask implements AutoCloseable {
         if (Thread.currentThread() instanceof PreemptibleThread thread) {
             thread.pauseIfPreempted(nowNanos);
         }
-        if (cancelled) {
-            // Status 503 makes a coordinator try another copy when this node is stopping.
-            throw new StoreException(
-                    isCancellationFinal ? 400 : 503, "task_cancelled_exception", "the search was cancelled");
-        }
+        checkNotCancelled();
         if (nowNanos - deadlineNanos > 0) {
             throw createTimeoutError(timeout);
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
 class SearchTaskTest {
@@ -22,6 +23,19 @@ class SearchTaskTest {
 
         assertThat(budget.getReservedBytes()).isEqualTo(6 << 20);
         createTask().reserveBytes(200 << 10);
+    }
+
+    @Test
+    void cancellationEndsAWaitButNotTheSharedFuture() {
+        SearchTask task = createTask();
+        CompletableFuture<Long> view = new CompletableFuture<>();
+        CompletableFuture<Long> wait = task.failIfCancelled(view);
+        assertThat(wait).isNotDone();
+
+        task.cancel();
+
+        assertThat(wait.exceptionNow()).hasMessageContaining("cancelled");
+        assertThat(view).isNotDone();
     }
 
     private SearchTask createTask() {

@@ -10,8 +10,6 @@ import io.seqstore.tests.http.JsonResponse;
 import io.seqstore.tests.injection.ProxyNetwork;
 import io.seqstore.tests.rest.RestChecker;
 import io.seqstore.tests.snapshot.S3Server;
-import java.net.Socket;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -19,7 +17,6 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntSupplier;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -66,38 +63,6 @@ class KnownOutageBugsIT {
         return response.status() == 503
                 ? -1
                 : response.requireSuccess().requiredAt("/_all/usage/documents").asLong();
-    }
-
-    /** The paused node keeps the coordinator between the query and the fetch of the survivor's shard. */
-    @Test
-    void releasesTheSearchesOfADeadCoordinator() throws Exception {
-        try (TestCluster cluster =
-                TestCluster.builder(3).withDedicatedControllers().start()) {
-            RestChecker survivor = new RestChecker(cluster.getClient("node-1"));
-            survivor.sendRequest("PUT /logs {'settings':{'number_of_shards':3,'number_of_replicas':0}}");
-            cluster.waitForGreen();
-            indexDocuments(survivor, "logs", Collections.nCopies(3000, "{'message':'line'}"));
-            String path = "/logs/_search?size=1000";
-            cluster.getClient("node-3").get(path).requireSuccess();
-            IntSupplier countContexts = () -> survivor.sendRequest("GET /_nodes/_local/stats")
-                    .findPath("open_contexts")
-                    .asInt(-1);
-            Polling.waitUntil("node-1 has no context", () -> countContexts.getAsInt() == 0);
-            cluster.pauseNode("node-2");
-            try (Socket socket =
-                    new Socket("127.0.0.1", cluster.getNode("node-3").httpPort())) {
-                socket.getOutputStream()
-                        .write(("GET " + path + " HTTP/1.1\r\nHost: localhost\r\n\r\n")
-                                .getBytes(StandardCharsets.UTF_8));
-                Polling.waitUntil("node-1 has a context", () -> countContexts.getAsInt() > 0);
-                cluster.killNodes("node-3");
-            }
-            cluster.resumeNode("node-2");
-            expectFailure(
-                    "limits-2",
-                    () -> Polling.waitUntil(
-                            "node-1 has no context", OBSERVATION_TIMEOUT, () -> countContexts.getAsInt() == 0));
-        }
     }
 
     @Test

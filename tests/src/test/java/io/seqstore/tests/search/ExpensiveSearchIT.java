@@ -9,7 +9,10 @@ import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -92,6 +95,41 @@ class ExpensiveSearchIT {
             searches.forEach(CompletableFuture::join);
             return statuses.equals(Collections.nCopies(5, 429));
         });
+    }
+
+    /** Each search takes seconds, so they arrive faster than they end. The queue has room for 1,000 of them. */
+    @Test
+    void refusesAnOverloadBeforeTheQueueIsFull() throws Exception {
+        try (TestCluster overloaded = TestCluster.builder(1)
+                .withSetting("node.processors", "2")
+                .withSetting("search.memory_limit", "400mb")
+                .start()) {
+            SampleLogs.createIndex(overloaded, "logs", "{\"number_of_shards\":2,\"number_of_replicas\":0}", 0, 60_000);
+            SampleLogs.createIndex(overloaded, "small", "{\"number_of_replicas\":0}", 0, 10);
+            JsonClient node = overloaded.getClient();
+            // A body as long as EXPENSIVE_BODY would first fill http.max_in_flight_read_bytes.
+            Map<String, ?> ranges = Map.of(
+                    "field",
+                    "number",
+                    "ranges",
+                    IntStream.range(0, 70)
+                            .mapToObj(index -> Map.of("from", index))
+                            .toList());
+            Map<String, ?> inner =
+                    Map.of("range", ranges, "aggs", Map.of("c", Map.of("sum", Map.of("field", "number"))));
+            Map<String, ?> body =
+                    Map.of("size", 0, "aggs", Map.of("a", Map.of("range", ranges, "aggs", Map.of("b", inner))));
+            Queue<JsonResponse> responses = new ConcurrentLinkedQueue<>();
+            Polling.waitUntil("a search is refused for the time that others have queued", () -> {
+                var _ = CompletableFuture.runAsync(
+                        () -> responses.add(node.post("/logs/_search", body)), Thread::startVirtualThread);
+                return responses.stream()
+                        .anyMatch(response ->
+                                response.status() == 429 && response.text().contains("search_queue_timeout_exception"));
+            });
+
+            assertThat(SampleLogs.countDocuments(node, "/small/_count")).isEqualTo(10);
+        }
     }
 
     private static List<Integer> listStatuses(List<CompletableFuture<JsonResponse>> searches) {

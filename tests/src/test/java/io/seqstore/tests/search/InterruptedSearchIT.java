@@ -6,16 +6,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.injection.NodeFaults;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Searches whose indices, copies or nodes change before their last page. */
 class InterruptedSearchIT {
@@ -63,6 +70,57 @@ class InterruptedSearchIT {
             searchAlias.run();
 
             assertThat(hitCounts).containsExactly(1);
+        }
+    }
+
+    /** The blocked indexing of node-2 keeps a coordinator between the query and the fetch of node-1's shard. */
+    @Test
+    void releasesTheSearchesOfAKilledOrPausedCoordinator(@TempDir Path directory) throws Exception {
+        NodeFaults faults = new NodeFaults(directory);
+        try (TestCluster cluster = TestCluster.builder(4)
+                .withDedicatedControllers()
+                .withSetting("search.queue_size", "2")
+                .withJvmOption(faults.installAgent())
+                .start()) {
+            SampleLogs.createIndex(cluster, "logs", "{\"number_of_shards\":4,\"number_of_replicas\":0}", 0, 1000);
+            Map<String, Integer> shardsByNode = IntStream.range(0, 4)
+                    .boxed()
+                    .collect(Collectors.toMap(shard -> cluster.findPrimaryNode("logs", shard), shard -> shard));
+            JsonClient survivor = cluster.getClient("node-1");
+            String path = "/logs/_search?size=1000&preference=_shards:" + shardsByNode.get("node-1") + ","
+                    + shardsByNode.get("node-2");
+            IntPredicate hasContextCount = count -> Stream.of("node-1", "node-2")
+                    .allMatch(
+                            name -> SearchMemoryIT.readMetric(cluster.getClient(name), "seqstore_search_open_contexts")
+                                    == count);
+            try (var _ = faults.stallAtStage("index.before_extension", "node-2")) {
+                survivor.post(
+                                "/logs/_bulk",
+                                IntStream.range(0, 100)
+                                        .mapToObj(number -> "{\"index\":{\"_id\":\"new-" + number + "\"}}\n{}\n")
+                                        .collect(Collectors.joining()))
+                        .requireSuccess();
+                survivor.put("/logs/_settings", Map.of("refresh_interval", "1ms"))
+                        .requireSuccess();
+                for (String coordinator : List.of("node-3", "node-4")) {
+                    JsonClient client = cluster.getClient(coordinator);
+                    var _ = CompletableFuture.runAsync(() -> client.get(path), Thread::startVirtualThread);
+                    waitUntil("node-1 and node-2 have a context", () -> hasContextCount.test(1));
+                    if (coordinator.equals("node-3")) {
+                        cluster.killNodes(coordinator);
+                    } else {
+                        cluster.pauseNode(coordinator);
+                    }
+
+                    waitUntil("the contexts are released", () -> hasContextCount.test(0));
+                    // The share has one position in the queue, which the wait for a view would hold for 30 s.
+                    waitUntil(
+                            "node-2 admits another search",
+                            Duration.ofSeconds(15),
+                            () -> survivor.get(path + "&timeout=10ms").status() != 429);
+                    waitUntil("that search has ended", () -> hasContextCount.test(0));
+                }
+            }
         }
     }
 

@@ -65,10 +65,19 @@ public final class FairQueue {
             this.arrivalNanos = arrivalNanos;
         }
 
+        long getSlotNanos() {
+            return slotNanos;
+        }
+
         /** Returns for how long at least one job had a slot. */
         long getExecutionNanos(long nowNanos) {
             return executionNanos + (runningJobCount > 0 ? nowNanos - runningSinceNanos : 0);
         }
+    }
+
+    /** Returns the part of a request's age that is no queueing: its execution, and the time by which that has moved it back. */
+    static long getAccountedNanos(Request request, long nowNanos) {
+        return request.getExecutionNanos(nowNanos) + DEMOTION_FACTOR * getDemotingNanos(request);
     }
 
     /** Work that occupies one slot. */

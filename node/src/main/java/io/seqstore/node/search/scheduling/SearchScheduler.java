@@ -78,6 +78,19 @@ public final class SearchScheduler implements AutoCloseable {
             return other.createRequest(shareKey, arrivalNanos, task);
         }
 
+        public long getSlotNanos() {
+            synchronized (SearchScheduler.this) {
+                return request.getSlotNanos();
+            }
+        }
+
+        /** See {@link FairQueue#getAccountedNanos}. */
+        public long getAccountedNanos(long nowNanos) {
+            synchronized (SearchScheduler.this) {
+                return FairQueue.getAccountedNanos(request, nowNanos);
+            }
+        }
+
         /** Returns for how long at least one command was running. */
         public long getExecutionNanos() {
             synchronized (SearchScheduler.this) {

@@ -2,6 +2,8 @@ package io.seqstore.rest.otlp;
 
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.core.Base64Variant;
+import com.fasterxml.jackson.core.Base64Variants;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
@@ -10,10 +12,12 @@ import io.seqstore.common.column.JsonValidator;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.math.BigDecimal;
 import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the JSON encoding. Strings are copied as they were sent, without being decoded. */
@@ -29,6 +33,16 @@ final class JsonReader implements MessageReader, Closeable {
 
     /** The parser keeps an object for each level that it has reached. */
     private static final long MEMORY_BYTES_PER_LEVEL = 64;
+
+    private static final int MAX_INTEGER_DIGITS = 20;
+    private static final Base64Variant STANDARD_BASE64 = Base64Variants.MIME_NO_LINEFEEDS.withPaddingAllowed();
+    private static final Base64Variant URL_SAFE_BASE64 = new Base64Variant(
+                    "url",
+                    "ABCDEFGHIJKLMNOPQRSTUVWXYZabcdefghijklmnopqrstuvwxyz0123456789-_",
+                    true,
+                    '=',
+                    Integer.MAX_VALUE)
+            .withPaddingAllowed();
 
     private static final List<String> SEVERITIES = List.of("TRACE", "DEBUG", "INFO", "WARN", "ERROR", "FATAL");
     private static final Pattern SEVERITY_NAME =
@@ -119,13 +133,23 @@ final class JsonReader implements MessageReader, Closeable {
         String text = parser.getText();
         try {
             return switch (currentField) {
-                case TIME_UNIX_NANO, OBSERVED_TIME_UNIX_NANO -> Long.parseUnsignedLong(text);
-                case SEVERITY_NUMBER -> text.startsWith("S") ? parseSeverityName(text) : Long.parseLong(text);
-                default -> Long.parseLong(text);
+                case TIME_UNIX_NANO, OBSERVED_TIME_UNIX_NANO -> Long.parseUnsignedLong(expandInteger(text));
+                case SEVERITY_NUMBER ->
+                    text.startsWith("S") ? parseSeverityName(text) : Long.parseLong(expandInteger(text));
+                default -> Long.parseLong(expandInteger(text));
             };
-        } catch (NumberFormatException _) {
+        } catch (NumberFormatException | ArithmeticException _) {
             throw createValueError("a 64-bit integer");
         }
+    }
+
+    /** Returns the digits of an integer that has an exponent or a zero fraction, and any other text unchanged. */
+    private static String expandInteger(String text) {
+        if (text.indexOf('.') < 0 && text.indexOf('e') < 0 && text.indexOf('E') < 0) {
+            return text;
+        }
+        BigDecimal number = new BigDecimal(text).stripTrailingZeros();
+        return number.scale() <= 0 && number.scale() > -MAX_INTEGER_DIGITS ? number.toPlainString() : text;
     }
 
     private long parseSeverityName(String name) throws IOException {
@@ -160,20 +184,32 @@ final class JsonReader implements MessageReader, Closeable {
     @Override
     public void copyString(JsonBuffer output) throws IOException {
         requireToken(JsonToken.VALUE_STRING, "a string");
-        int start = offset + (int) parser.currentTokenLocation().getByteOffset();
+        int start = getTokenStart();
+        output.appendBytes(bytes, start, findStringEnd(start) - start);
+    }
+
+    private int getTokenStart() {
+        return offset + (int) parser.currentTokenLocation().getByteOffset();
+    }
+
+    /** Returns the position after the closing quote of the string at {@code start}, or the end of the input. */
+    private int findStringEnd(int start) {
         int position = JsonBuffer.findEscapedByte(bytes, start + 1, end, /* includesNonAscii= */ false);
         while (position < end && bytes[position] != '"') {
             position = JsonBuffer.findEscapedByte(bytes, position + 2, end, /* includesNonAscii= */ false);
         }
-        output.appendBytes(bytes, start, Math.min(position + 1, end) - start);
+        return Math.min(position + 1, end);
     }
 
     @Override
     public void copyBytes(JsonBuffer output) throws IOException {
         requireToken(JsonToken.VALUE_STRING, "a base64 string");
+        int start = getTokenStart();
+        boolean isUrlSafe = IntStream.range(start, findStringEnd(start))
+                .anyMatch(position -> bytes[position] == '-' || bytes[position] == '_');
         output.appendByte('"');
         try {
-            parser.readBinaryValue(new OutputStream() {
+            parser.readBinaryValue(isUrlSafe ? URL_SAFE_BASE64 : STANDARD_BASE64, new OutputStream() {
                 @Override
                 public void write(int value) {
                     output.appendHexByte(value);

@@ -79,6 +79,12 @@ class LogsRequestTest {
             {'body':{'arrayValue':{'values':[{'kvlistValue':{}}]}}} | /body | {'structured':[{}]}
             {'body':{'arrayValue':{'values':[{'intValue':1},{}]}}} | /body | {'structured':{'value':[1,null]}}
             {'body':{}} | /body |
+            {'timeUnixNano':1.7993664e+18} | /@timestamp | '2027-01-08T00:00:00.000000000Z'
+            {'body':{'intValue':'-1E3'}} | /body | {'text':-1000}
+            {'severityNumber':9.0} | /severity_number | 9
+            {'body':{'bytesValue':'YQ'}} | /body | {'text':'61'}
+            {'body':{'bytesValue':'+/8'}} | /body | {'text':'fbff'}
+            {'body':{'bytesValue':'-_8='}} | /body | {'text':'fbff'}
             {'traceId':'00000000000000000000000000000000'} | /trace_id |
             """)
     void convertsRecord(String record, String pointer, String expectedJson) throws IOException {
@@ -90,6 +96,10 @@ class LogsRequestTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             {'timeUnixNano':'yesterday'} | [timeUnixNano] at byte
+            {'body':{'intValue':'1.5'}} | 64-bit integer
+            {'body':{'intValue':'1e19'}} | 64-bit integer
+            {'body':{'intValue':'1e2000000000'}} | 64-bit integer
+            {'body':{'intValue':'1e-2000000000'}} | 64-bit integer
             {'body':'text'} | [body] at byte
             {'attributes':{'a':1}} | must be an array
             {'severityText':1} | must be a string

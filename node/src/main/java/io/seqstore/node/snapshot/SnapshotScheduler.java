@@ -272,13 +272,15 @@ public final class SnapshotScheduler implements AutoCloseable {
                     }
                     PolicyEntry.Attempt attempt = new PolicyEntry.Attempt(snapshotName, nowMillis, reason);
                     long startMillis = failure == null ? snapshot.startMillis() : nowMillis;
+                    // As after a crash, the policy stays due for the next node.
+                    boolean isInterrupted = failure != null && poller.isShutdown();
                     updateEntry(
                             name,
                             entry -> entry == null
                                     ? null
                                     : entry.withResults(
                                             entry.results().withAttempt(attempt),
-                                            !entry.isDue(startMillis)
+                                            isInterrupted || !entry.isDue(startMillis)
                                                     ? entry.dueMillis()
                                                     : entry.parsePolicy()
                                                             .schedule()

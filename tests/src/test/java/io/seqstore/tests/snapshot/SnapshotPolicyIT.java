@@ -6,8 +6,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.seqstore.tests.Polling;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
+import io.seqstore.tests.injection.Fault;
+import io.seqstore.tests.injection.NodeFaults;
 import io.seqstore.tests.monitoring.AlertRules;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -150,6 +153,39 @@ class SnapshotPolicyIT {
                         .asText()
                         .equals(name));
         return name;
+    }
+
+    /** The snapshot waits for a shard that has no primary, because the only node is drained. */
+    @Test
+    void staysDueAfterAnOrderlyStopDuringItsSnapshot(@TempDir Path directory, @TempDir Path faultDirectory)
+            throws Exception {
+        NodeFaults faults = new NodeFaults(faultDirectory);
+        Fault nextDay = new Fault.ClockJump(Duration.ofHours(25).toMillis());
+        try (TestCluster cluster = TestCluster.builder(1)
+                .withJvmOption(faults.installAgent())
+                .withSetting("path.repo", directory.toString())
+                .start()) {
+            JsonClient client = cluster.getClient();
+            client.put("/_snapshot/backups", Map.of("type", "fs", "settings", Map.of("location", "cluster")))
+                    .requireSuccess();
+            client.put("/_cluster/drain/node-1", null).requireSuccess();
+            client.put("/logs?wait_for_active_shards=0", null).requireSuccess();
+            client.put("/_slm/policy/daily", POLICY.formatted("1d", "logs")).requireSuccess();
+            faults.injectFault(nextDay, "node-1");
+            Polling.waitUntil(
+                    "the snapshot runs",
+                    () -> client.get("/_snapshot/backups/*").text().contains("IN_PROGRESS"));
+
+            cluster.stopNodes("node-1");
+            cluster.startNodes("node-1");
+            client.delete("/_cluster/drain/node-1").requireSuccess();
+            cluster.waitForGreen();
+            // The restart has reset the clock.
+            faults.injectFault(nextDay, "node-1");
+
+            Polling.waitUntil(
+                    "the snapshot is repeated", () -> getPolicy(client, "daily").has("last_success"));
+        }
     }
 
     private static void waitForDeletion(JsonClient client, String path) {

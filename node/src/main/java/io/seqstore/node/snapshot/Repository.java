@@ -213,24 +213,17 @@ public final class Repository {
             try (BlobStore.Lock lock = acquireLock();
                     var snapshotLock = store.tryLockKey(getLockKey(name), /* isShared= */ false)) {
                 ClusterMetadata metadata = confirmedMetadata.get();
-                Set<String> restoredUuids = RestorePlan.listRestoredUuids(metadata);
                 Set<String> otherNames = listSnapshotNamesTwice();
                 if (!otherNames.remove(validateName(name))) {
                     throw createMissingError(name);
                 }
-                if (snapshotLock == null
-                        || (!restoredUuids.isEmpty()
-                                && restoredUuids.contains(readSnapshot(name).uuid()))) {
-                    throw createRestoreConflict(name);
-                }
-                RestorePins pins = new RestorePins(this, name);
-                if (!ignoresOtherClusters) {
-                    pins.requireNoOtherCluster(metadata.getClusterUuid());
-                }
+                requireNoRestore(name, snapshotLock, metadata, ignoresOtherClusters);
                 verifyLock(lock, lockVerifier);
-                boolean isKeyFinal = recordDeletion(name, lock);
+                boolean wasSuccessful =
+                        lock.canExpire() && excludeRestores(name, lock, confirmedMetadata, ignoresOtherClusters);
+                boolean isKeyFinal = recordDeletion(name, wasSuccessful, lock);
                 deleteUnusedIncrements(otherNames, lock);
-                pins.deletePins();
+                new RestorePins(this, name).deletePins();
                 if (!isKeyFinal && usesTombstones(metadata)) {
                     replaceDescription(name, SnapshotFile.createTombstone(), lock);
                 } else {
@@ -239,6 +232,43 @@ public final class Repository {
                 }
             }
         });
+    }
+
+    /** @param snapshotLock null if a restore holds that lock */
+    private void requireNoRestore(
+            String name, @Nullable Closeable snapshotLock, ClusterMetadata metadata, boolean ignoresOtherClusters)
+            throws IOException {
+        Set<String> restoredUuids = RestorePlan.listRestoredUuids(metadata);
+        if (snapshotLock == null
+                || (!restoredUuids.isEmpty()
+                        && restoredUuids.contains(readSnapshot(name).uuid()))) {
+            throw createRestoreConflict(name);
+        }
+        if (!ignoresOtherClusters) {
+            new RestorePins(this, name).requireNoOtherCluster(metadata.getClusterUuid());
+        }
+    }
+
+    /**
+     * For a store in which the lock of a deletion keeps no restore from starting. A restore takes its lock and then reads the description,
+     * and this marks the description and then looks for restores, so one sees the other. The mark lists the increments, which
+     * therefore stay for as long as it can be undone. Returns whether the snapshot was successful.
+     */
+    private boolean excludeRestores(
+            String name, BlobStore.Lock lock, Supplier<ClusterMetadata> confirmedMetadata, boolean ignoresOtherClusters)
+            throws IOException {
+        Snapshot snapshot = readListedSnapshot(name);
+        if (snapshot.outcome().state() != Snapshot.State.SUCCESS) {
+            return false;
+        }
+        replaceDescription(name, SnapshotFile.encodeSnapshot(snapshot.withFailure(DELETION_REASON)), lock);
+        try (var snapshotLock = store.tryLockKey(getLockKey(name), /* isShared= */ false)) {
+            requireNoRestore(name, snapshotLock, confirmedMetadata.get(), ignoresOtherClusters);
+            return true;
+        } catch (IOException | RuntimeException failure) {
+            replaceDescription(name, SnapshotFile.encodeSnapshot(snapshot), lock);
+            throw failure;
+        }
     }
 
     /** One listing can omit a snapshot, whose increments would then pass for unused. */
@@ -275,12 +305,12 @@ public final class Repository {
      * Makes the snapshot unrestorable but keeps it listed, so that an interrupted deletion can be repeated. Returns whether its key
      * gets no later write, because it has succeeded and has the random name of a policy.
      */
-    private boolean recordDeletion(String name, BlobStore.Lock lock) throws IOException {
+    private boolean recordDeletion(String name, boolean wasSuccessful, BlobStore.Lock lock) throws IOException {
         try {
             Snapshot snapshot = readListedSnapshot(name);
             replaceDescription(
                     name, SnapshotFile.encodeSnapshot(snapshot.withoutContent().withFailure(DELETION_REASON)), lock);
-            return snapshot.policyRun() != null && snapshot.outcome().state() == Snapshot.State.SUCCESS;
+            return snapshot.policyRun() != null && wasSuccessful;
         } catch (IOException failure) {
             if (lock.canExpire()) {
                 throw failure;

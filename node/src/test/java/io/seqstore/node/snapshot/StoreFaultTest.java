@@ -9,6 +9,7 @@ import io.seqstore.node.snapshot.blob.BlobStore;
 import io.seqstore.node.snapshot.blob.FaultyStore;
 import io.seqstore.node.snapshot.blob.FaultyStore.Fault;
 import io.seqstore.node.snapshot.blob.FaultyStore.Kind;
+import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.UUID;
 import org.apache.lucene.util.IOConsumer;
 import org.apache.lucene.util.IOUtils;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.AnnotatedElementContext;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.io.TempDir;
@@ -121,6 +123,28 @@ class StoreFaultTest {
                     new RestorePins(scenario.repository, "a").deletePin("restore");
                     assertThat(scenario.deleteSnapshot("a")).isTrue();
                     assertThat(scenario.repository.listAllNames()).isEmpty();
+                });
+    }
+
+    @Test
+    void deletionLeavesTheFilesOfARestoreThatStartsDuringIt() throws IOException {
+        List<Closeable> restoreLocks = new ArrayList<>();
+        List<Snapshot> snapshots = new ArrayList<>();
+        injectEachFault(
+                Kind.BUCKET,
+                scenario -> {
+                    scenario.takeSnapshot("a");
+                    snapshots.add(scenario.repository.readSnapshot("a"));
+                },
+                scenario -> scenario.deleteSnapshot("a"),
+                scenario -> scenario.model.runTolerantly(() -> {
+                    restoreLocks.add(scenario.repository.acquireRestoreLock(snapshots.getLast()));
+                    scenario.requireAllSuccesses();
+                    return true;
+                }),
+                _ -> {
+                    IOUtils.close(restoreLocks);
+                    restoreLocks.clear();
                 });
     }
 

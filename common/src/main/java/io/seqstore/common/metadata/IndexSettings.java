@@ -92,8 +92,6 @@ public final class IndexSettings {
     private static final Map<String, Integer> FEATURE_LEVELS = Map.of(
             DATA_STREAM_ENABLED_KEY,
             Release.FEATURE_LEVEL_0_4_0,
-            WRITE_RATE_LIMIT.key(),
-            Release.FEATURE_LEVEL_0_4_0,
             IndexArchive.SETTING_KEY,
             Release.FEATURE_LEVEL_0_4_0,
             ArchiveRequest.SETTING_KEY,

@@ -83,7 +83,8 @@ class KnownUpgradeBugsIT {
 
             restartNode(cluster, "node-1", ReleaseBuild.CURRENT_CLASS_PATH);
             rest.checkStatus("POST /logs/_doc?refresh=true {'status':500}", 201);
-            expectFailure("upgrade-4", () -> rest.checkStatus("POST /limited-2/_doc {}", 201));
+            rest.checkStatus("POST /limited-2/_doc {}", 201);
+            rest.sendRequest("PUT /limited-1/_settings {'number_of_replicas':0}");
             rest.sendRequest("PUT /logs/_alias/unnamed {'filter':{'term':{'status':{'value':500}}}}");
             JsonResponse creation = rest.exchangeRequest(
                     "PUT /logs/_alias/named {'filter':{'term':{'status':{'value':500,'_name':'errors'}}}}");

@@ -39,7 +39,6 @@ class RestoreFeatureLevelIT {
                     "/_index_template/t {'index_patterns':['t'],'composed_of':['ecs@mappings']}",
                     "/_index_template/t"),
             new Feature("write-block", "/app {'settings':{'blocks.write':true}}", "/app"),
-            new Feature("rate-limit", "/app {'settings':{'write.rate_limit':'1mb'}}", "/app"),
             new Feature(
                     "readonly",
                     "/_ilm/policy/p {'policy':{'phases':{'warm':{'actions':{'readonly':{}}}}}}",
@@ -100,7 +99,7 @@ class RestoreFeatureLevelIT {
             JsonClient client = cluster.getClient();
             sendPutRequests(client, REGISTRATION);
             sendPutRequests(client, """
-                    /_component_template/logs@mappings {'template':{'settings':{'default_pipeline':'_none'}}}
+                    /_component_template/logs@mappings {'template':{'settings':{'default_pipeline':'_none','write.rate_limit':'1mb'}}}
                     /_index_template/optional {'index_patterns':['o'],'composed_of':['logs@mappings','logs@settings'],\
                     'ignore_missing_component_templates':['logs@settings']}""");
             client.put(REPOSITORY + "/compatible" + WAIT, null).requireSuccess();

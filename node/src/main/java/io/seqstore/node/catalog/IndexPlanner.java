@@ -40,6 +40,7 @@ public final class IndexPlanner {
     /** The name before date math was resolved, from which a rollover derives the next name. */
     public static final String PROVIDED_NAME_KEY = "index.lifecycle.provided_name";
 
+    private static final String INVALID_ALIAS_TYPE = "invalid_alias_name_exception";
     private static final long MIN_MEMBER_BYTES = "{\"indexName\":\"\"}".length();
 
     /** Dynamic mapping would make a timestamp in epoch milliseconds a long, which no date query matches. */
@@ -102,15 +103,44 @@ public final class IndexPlanner {
                 !name.equals(providedName) && isAllowed.test(IndexNames.toWildcardPattern(providedName));
         authorizeSuccessors(keepsDateMath ? providedName : name, definition.settings(), isAllowed);
         addIndex(name, keepsDateMath ? definition.withSetting(PROVIDED_NAME_KEY, providedName) : definition);
-        definition
-                .aliases()
-                .forEach((alias, options) -> addAlias(
-                        IndexResolver.resolveAllowedName(
-                                request.aliases().containsKey(alias) ? isAllowed : _ -> true,
-                                alias.replace("{index}", name)),
-                        name,
-                        options));
+        addDefinedAliases(name, definition, request.aliases().keySet(), isAllowed);
         return name;
+    }
+
+    /** @param requestedAliases those that {@code isAllowed} must accept. The others are from templates. */
+    private void addDefinedAliases(
+            String indexName, IndexDefinition definition, Set<String> requestedAliases, Predicate<String> isAllowed) {
+        definition.aliases().forEach((alias, options) -> {
+            boolean isRequested = requestedAliases.contains(alias);
+            try {
+                addAlias(
+                        IndexResolver.resolveAllowedName(
+                                isRequested ? isAllowed : _ -> true, alias.replace("{index}", indexName)),
+                        indexName,
+                        options);
+            } catch (StoreException failure) {
+                // A writer must not take this for a fault of the name that it chose.
+                throw isRequested || failure.getStatus() != 400
+                        ? failure
+                        : new StoreException(
+                                400,
+                                INVALID_ALIAS_TYPE,
+                                "alias [" + alias + "] of a template is invalid: " + failure.getReason());
+            }
+        });
+    }
+
+    /** Throws what the creation of an index, or of a backing index, from the composed template {@code definition} would. */
+    public static void checkTemplate(ClusterMetadata metadata, IndexDefinition definition, boolean isDataStream) {
+        IndexPlanner planner =
+                new IndexPlanner(metadata, IndexDefinition.EMPTY, () -> new ClockSample(0, 0, true, System.nanoTime()));
+        String name = "sample-index";
+        if (isDataStream) {
+            planner.addBackingIndex(name, DATA_STREAM_DEFAULTS.withOverrides(definition));
+        } else {
+            planner.addIndex(name, definition);
+            planner.addDefinedAliases(name, definition, Set.of(), _ -> true);
+        }
     }
 
     /**
@@ -155,11 +185,16 @@ public final class IndexPlanner {
     /** Plans a backing index that is not yet a member of its data stream, and returns its name. */
     public String createBackingIndex(String dataStreamName, IndexDefinition overrides) {
         overrides.validateNewMappings();
-        IndexDefinition definition =
-                getDataStreamDefinition(metadata, dataStreamName).withOverrides(overrides);
+        return addBackingIndex(
+                dataStreamName,
+                getDataStreamDefinition(metadata, dataStreamName).withOverrides(overrides));
+    }
+
+    private String addBackingIndex(String dataStreamName, IndexDefinition definition) {
         if (!definition.aliases().isEmpty()) {
             throw StoreException.ofIllegalArgument(
-                    "[aliases] are not supported on data stream [" + dataStreamName + "]");
+                    "[aliases] are not supported on data streams, but the template or request has "
+                            + definition.aliases().keySet());
         }
         // A restored index can have a higher generation than the write index.
         long lastGeneration = listBackingIndices(dataStreamName).stream()
@@ -384,8 +419,7 @@ public final class IndexPlanner {
     }
 
     private static StoreException createAliasNameConflict(String alias) {
-        return new StoreException(
-                400, "invalid_alias_name_exception", "an index or data stream is already named [" + alias + "]");
+        return new StoreException(400, INVALID_ALIAS_TYPE, "an index or data stream is already named [" + alias + "]");
     }
 
     private void addIndex(String name, IndexDefinition definition) {

@@ -56,8 +56,8 @@ public final class RestoredMembers {
                                 && GENERATION_ORDER.compare(indexName, current.indexName()) > 0))) {
             return alias.withMember(removeWriteRole(current)).withMember(restored.withWriteIndex(true));
         }
-        if (origin == Origin.RESTORED && state != WriteIndexState.ROLLS_OVER) {
-            // An alias for reads, which had a write index only while its other indices were absent.
+        if (current.origin() == Origin.RESTORED && state != WriteIndexState.ROLLS_OVER) {
+            // An alias for reads, which is restored one index at a time.
             return alias.withMember(restored);
         }
         return alias.withMember(current.withWriteIndex(true).withOrigin(origin)).withMember(removeWriteRole(restored));

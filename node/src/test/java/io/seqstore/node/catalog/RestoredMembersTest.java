@@ -65,6 +65,13 @@ class RestoredMembersTest {
     }
 
     @Test
+    void liveIndexKeepsTheWriteRoleAlthoughItsSnapshotHasNone() {
+        IndexGroup alias = RestoredMembers.addAliasMember(createAlias("v2"), OTHER, createAlias("v1", "v2"), "v1");
+
+        assertThat(alias.hasWriteIndex("v2")).isTrue();
+    }
+
+    @Test
     void groupWithoutOriginsHasNoNewJsonKey() {
         IndexGroup alias = RestoredMembers.addAliasMember(createAlias("live"), OTHER, createAlias("old"), "old");
 

@@ -9,6 +9,7 @@ import io.seqstore.tests.cli.CommandResult;
 import io.seqstore.tests.harness.TestCluster;
 import io.seqstore.tests.http.JsonClient;
 import io.seqstore.tests.http.JsonResponse;
+import io.seqstore.tests.rest.RestChecker;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -838,6 +839,28 @@ class RestoreIT {
 
         assertThat(restore.join().status()).as(restore.join().text()).isEqualTo(200);
         assertThat(client.get("/logs/_doc/1").status()).isEqualTo(404);
+    }
+
+    @Test
+    void refusesAComponentThatBreaksANewerTemplate() {
+        RestChecker rest = new RestChecker(client);
+        rest.sendRequest("PUT /_component_template/base {'template':{'settings':{'number_of_shards':1}}}");
+        createSnapshot("global", "*");
+        rest.sendRequest("""
+                PUT /_component_template/base {'template':{'settings':{
+                 'analysis':{'normalizer':{'lower':{'type':'custom','filter':['lowercase']}}}}}}""");
+        rest.sendRequest("""
+                PUT /_index_template/labeled {'index_patterns':['labeled-*'],'data_stream':{},'composed_of':['base'],
+                 'template':{'mappings':{'properties':{'label':{'type':'keyword','normalizer':'lower'}}}}}""");
+
+        assertThat(restoreSnapshot("global", Map.of("include_global_state", true))
+                        .text())
+                .contains("index template [labeled] invalid");
+        rest.checkStatus("POST /labeled-us/_doc {}", 201);
+
+        rest.sendRequest(
+                "PUT /_index_template/labeled {'index_patterns':['labeled-*'],'data_stream':{},'composed_of':['base']}");
+        restoreSnapshot("global", Map.of("include_global_state", true)).requireSuccess();
     }
 
     private List<String> createSnapshot(String name, String indices) {

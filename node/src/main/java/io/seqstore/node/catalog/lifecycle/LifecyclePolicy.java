@@ -165,6 +165,14 @@ public record LifecyclePolicy(
         return hasReachedAge(index, deleteAge, nowMillis);
     }
 
+    /** Returns the settings that {@code readonly} gave {@code index}, if that is a write index again, which the action skips. */
+    public static List<String> listPrematureBlockKeys(ClusterMetadata metadata, IndexMetadata index) {
+        return index.settings().getValues().containsKey(READ_ONLY_APPLIED_KEY)
+                        && LifecyclePlanner.isWriteIndex(metadata, index)
+                ? List.of(IndexSettings.BLOCKS_WRITE.key(), READ_ONLY_APPLIED_KEY)
+                : List.of();
+    }
+
     boolean isReadOnlyDue(IndexMetadata index, long nowMillis) {
         return !index.settings().getValues().containsKey(READ_ONLY_APPLIED_KEY)
                 && hasReachedAge(index, readOnlyAge, nowMillis);

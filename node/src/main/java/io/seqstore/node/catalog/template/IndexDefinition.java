@@ -212,14 +212,14 @@ public record IndexDefinition(
 
     void validate(ClusterMetadata metadata) {
         rejectUnsupportedSettings();
-        validateComposition(metadata);
+        validateComposition(metadata, /* isDataStream= */ false);
     }
 
     /** Omits the checks of settings and filters that a stored part from an earlier release can fail. */
-    void validateComposition(ClusterMetadata metadata) {
+    void validateComposition(ClusterMetadata metadata, boolean isDataStream) {
         IndexSettings.parse(settings).requireFeatureLevel(metadata);
         validateNewMappings();
-        composeMapping();
+        IndexPlanner.checkTemplate(metadata, this, isDataStream);
     }
 
     public Mapping composeMapping() {

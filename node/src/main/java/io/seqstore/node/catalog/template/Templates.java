@@ -15,6 +15,7 @@ import io.seqstore.common.StoreException;
 import io.seqstore.common.Wildcards;
 import io.seqstore.common.metadata.ClusterMetadata;
 import io.seqstore.common.metadata.FeatureLevels;
+import io.seqstore.common.metadata.MetadataEntry;
 import io.seqstore.node.catalog.IndexPlanner;
 import io.seqstore.node.catalog.lifecycle.DataStreamLifecycle;
 import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -180,6 +182,63 @@ public final class Templates {
         rejectDetachedDataStreams(metadata, headers);
     }
 
+    /**
+     * Throws a 400 if restoring the templates and components in these maps, by name, breaks a template that combines restored and stored
+     * parts. One that is already invalid in its cluster or snapshot does not prevent the restore.
+     */
+    public static void rejectBrokenCompositions(
+            ClusterMetadata metadata, Map<String, String> templateJsons, Map<String, String> componentJsons) {
+        Function<String, @Nullable JsonNode> stored = name -> findComponent(metadata, name);
+        Function<String, @Nullable JsonNode> restored = name -> componentJsons.containsKey(name)
+                ? COMPONENTS.parseValue(componentJsons.get(name))
+                : BuiltInComponents.getTemplates(metadata).get(name);
+        Function<String, @Nullable JsonNode> merged =
+                name -> (componentJsons.containsKey(name) ? restored : stored).apply(name);
+        Predicate<String> isReplaced = name -> {
+            MetadataEntry entry = metadata.findEntry(COMPONENTS.getKind(), name);
+            return componentJsons.containsKey(name)
+                    && (entry == null || !entry.json().equals(componentJsons.get(name)));
+        };
+        COMPOSABLE_HEADERS.getValues(metadata).forEach((name, header) -> {
+            if (!templateJsons.containsKey(name)
+                    && header.componentNames.stream().anyMatch(isReplaced)) {
+                rejectBrokenComposition(
+                        metadata, name, requireNonNull(COMPOSABLE.findValue(metadata, name)), stored, merged);
+            }
+        });
+        if (readStrings(OtelTemplate.BODY, "composed_of").stream().anyMatch(isReplaced)) {
+            rejectBrokenComposition(metadata, OtelTemplate.NAME, OtelTemplate.BODY, stored, merged);
+        }
+        templateJsons.forEach((name, json) -> {
+            if (COMPOSABLE_HEADERS.parseValue(json).componentNames.stream()
+                    .anyMatch(component -> !componentJsons.containsKey(component)
+                            && metadata.findEntry(COMPONENTS.getKind(), component) != null)) {
+                rejectBrokenComposition(metadata, name, COMPOSABLE.parseValue(json), restored, merged);
+            }
+        });
+    }
+
+    private static void rejectBrokenComposition(
+            ClusterMetadata metadata,
+            String name,
+            JsonNode template,
+            Function<String, @Nullable JsonNode> previousComponents,
+            Function<String, @Nullable JsonNode> nextComponents) {
+        try {
+            validateComposition(metadata, template, previousComponents);
+        } catch (StoreException _) {
+            return;
+        }
+        try {
+            validateComposition(metadata, template, nextComponents);
+        } catch (StoreException failure) {
+            throw failure.getStatus() != 400
+                    ? failure
+                    : StoreException.ofIllegalArgument(
+                            "the restore would make index template [" + name + "] invalid: " + failure.getReason());
+        }
+    }
+
     private static void rejectOverlaps(Map<String, Header> others, String name, List<String> patterns, long priority) {
         others.forEach((otherName, other) -> {
             if (!otherName.equals(name)
@@ -272,7 +331,7 @@ public final class Templates {
     private static void validateComposition(
             ClusterMetadata metadata, JsonNode template, Function<String, @Nullable JsonNode> components) {
         IndexDefinition definition = composeTemplate(template, components);
-        definition.validateComposition(metadata);
+        definition.validateComposition(metadata, template.hasNonNull("data_stream"));
         if (!template.hasNonNull("data_stream") && DataStreamLifecycle.readFrom(definition.settings()) != null) {
             throw StoreException.ofIllegalArgument("[lifecycle] requires an index template with [data_stream]");
         }

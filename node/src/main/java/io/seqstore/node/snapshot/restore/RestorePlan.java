@@ -167,11 +167,16 @@ public record RestorePlan(
         return true;
     }
 
-    /** Throws status 400 if the restore would leave overlapping templates with the same priority, or a data stream without its template. */
+    /** Throws status 400 if the restore would leave overlapping templates with the same priority, an invalid one, or a data stream without its template. */
     void checkGlobalState(ClusterMetadata metadata) {
         if (includeGlobalState) {
-            Templates.rejectConflictsWithStored(
-                    metadata, snapshot.globalEntries().getOrDefault(Templates.COMPOSABLE.getKind(), Map.of()));
+            Map<String, String> templates =
+                    snapshot.globalEntries().getOrDefault(Templates.COMPOSABLE.getKind(), Map.of());
+            Templates.rejectConflictsWithStored(metadata, templates);
+            Templates.rejectBrokenCompositions(
+                    metadata,
+                    templates,
+                    snapshot.globalEntries().getOrDefault(Templates.COMPONENTS.getKind(), Map.of()));
         }
     }
 
@@ -222,10 +227,12 @@ public record RestorePlan(
             return List.of();
         }
         List<MetadataChange> changes = new ArrayList<>();
+        List<String> removedKeys = new ArrayList<>(List.of(IndexSettings.RESTORE_SOURCE_KEY));
+        if (settingChanges == null || !settingChanges.settings().containsKey(IndexSettings.BLOCKS_WRITE.key())) {
+            removedKeys.addAll(LifecyclePolicy.listPrematureBlockKeys(metadata, target));
+        }
         changes.add(new MetadataChange.UpdateSettings(
-                target.indexId(),
-                findRolloverSettings(metadata, source, target),
-                List.of(IndexSettings.RESTORE_SOURCE_KEY)));
+                target.indexId(), findRolloverSettings(metadata, source, target), removedKeys));
         changes.add(AliasFence.createEpochChange(target));
 
         boolean isLast =

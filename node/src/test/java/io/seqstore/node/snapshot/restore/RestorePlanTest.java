@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.seqstore.common.Endpoint;
 import io.seqstore.common.metadata.IndexMetadata;
+import io.seqstore.common.metadata.IndexSettings;
 import io.seqstore.common.metadata.MetadataChange;
 import io.seqstore.common.metadata.NodeDescriptor;
 import io.seqstore.controller.state.Command;
@@ -12,6 +13,7 @@ import io.seqstore.node.catalog.lifecycle.LifecyclePolicy;
 import io.seqstore.node.catalog.lifecycle.ModelCatalog;
 import io.seqstore.node.catalog.name.AliasOptions;
 import io.seqstore.node.catalog.name.IndexGroup;
+import io.seqstore.node.catalog.name.IndexNames;
 import io.seqstore.node.catalog.template.IndexDefinition;
 import io.seqstore.node.snapshot.Snapshot;
 import java.util.List;
@@ -84,6 +86,37 @@ class RestorePlanTest {
         assertThat(listMembers(STREAM)).containsExactly(restoredName, writeIndexName);
         assertThat(target.getMetadata().getIndex(restoredName).settings().get(LifecyclePolicy.ROLLOVER_DATE))
                 .isPositive();
+    }
+
+    @Test
+    void liftsTheBlockOfAPolicyOnlyFromTheWriteIndex() {
+        Map<String, String> settings =
+                Map.of(IndexSettings.BLOCKS_WRITE.key(), "true", LifecyclePolicy.READ_ONLY_APPLIED_KEY, "true");
+        List<String> names = IntStream.rangeClosed(1, 3)
+                .mapToObj(generation -> IndexNames.formatBackingIndexName(STREAM, generation))
+                .toList();
+        RestorePlan plan = createPlan(
+                createSnapshot(
+                        names.stream()
+                                .limit(2)
+                                .map(name -> new Snapshot.Index(
+                                        name, 1 + names.indexOf(name), settings, "{}", List.of(), List.of()))
+                                .toList(),
+                        Map.of(
+                                STREAM,
+                                new IndexGroup(
+                                        true,
+                                        names.stream()
+                                                .map(name -> new IndexGroup.Member(name, null, null))
+                                                .toList()))),
+                IndexRenaming.NONE);
+
+        commitStep(plan, Long.MAX_VALUE);
+        listMembers(STREAM).forEach(name -> completeIndex(plan, name));
+
+        assertThat(listMembers(STREAM))
+                .map(name -> target.getMetadata().getIndex(name).settings().isWriteBlocked())
+                .containsExactly(true, false);
     }
 
     @Test

@@ -68,8 +68,8 @@ public final class CustomAnalyzer extends Analyzer {
             tokenizerFactory = isNormalizer
                     ? KeywordTokenizer::new
                     : parseComponent(binding.path("tokenizer").get(0), Tokenizers::parseTokenizer);
-            addFilters(binding.path("char_filter"), AnalysisFilters::parseCharFilter, charFilters);
-            addFilters(binding.path("filter"), AnalysisFilters::parseTokenFilter, tokenFilters);
+            addFilters(binding.path("char_filter"), AnalysisFilters::parseCharFilter, "pattern_replace", charFilters);
+            addFilters(binding.path("filter"), AnalysisFilters::parseTokenFilter, "trim", tokenFilters);
             parameters.getChoice("position_increment_gap", "100");
         } else {
             tokenizerFactory = configureBuiltIn(type, parameters);
@@ -134,15 +134,20 @@ public final class CustomAnalyzer extends Analyzer {
         return factory;
     }
 
+    /** @param patternType the further type that, as in OpenSearch, applies to a prefix or wildcard pattern */
     private <T> void addFilters(
-            JsonNode definitions, Function<JsonFields, UnaryOperator<T>> parser, List<Filter<T>> filters) {
+            JsonNode definitions,
+            Function<JsonFields, UnaryOperator<T>> parser,
+            String patternType,
+            List<Filter<T>> filters) {
         for (JsonNode definition : definitions) {
             String type = definition.path("type").asText();
             UnaryOperator<T> wrapper = parseComponent(definition, parser);
             if (isNormalizer && !CHARACTER_TYPES.contains(type) && !WHOLE_VALUE_TYPES.contains(type)) {
                 throw new IllegalArgumentException("filter [" + type + "] is not supported in a normalizer");
             }
-            filters.add(new Filter<>(wrapper, isNormalizer || CHARACTER_TYPES.contains(type)));
+            filters.add(
+                    new Filter<>(wrapper, isNormalizer || CHARACTER_TYPES.contains(type) || type.equals(patternType)));
             replacementCount += REPLACEMENT_TYPES.contains(type) ? 1 : 0;
             if (filters.size() > MAX_FILTER_COUNT || replacementCount > MAX_REPLACEMENT_COUNT) {
                 throw new IllegalArgumentException("it has more than " + MAX_FILTER_COUNT + " filters, or more than "

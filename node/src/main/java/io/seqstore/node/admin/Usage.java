@@ -1,5 +1,9 @@
 package io.seqstore.node.admin;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.mapping;
+import static java.util.stream.Collectors.toSet;
+
 import io.seqstore.common.ShardId;
 import io.seqstore.common.batch.ReceivedCounts;
 import io.seqstore.common.metadata.ClusterMetadata;
@@ -10,6 +14,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * What some indices hold and have used. A count that lacks a shard is {@link DerivedIndices#UNMEASURED}, and never a partial sum.
@@ -21,8 +26,16 @@ import java.util.Map;
 public record Usage(long documentCount, ReceivedCounts received, long storeBytes, long searchCpuNanos) {
     public static final Usage ZERO = new Usage(0, ReceivedCounts.ZERO, 0, 0);
 
-    /** @param copies those of {@code index} that answered */
-    public static Usage ofIndex(ClusterMetadata metadata, IndexMetadata index, List<CopyStatistics> copies) {
+    /**
+     * A copy that is cut off still takes itself for in sync. It counts if the controllers confirm that, or if its whole in-sync set answers.
+     *
+     * @param isConfirmed whether the controllers confirmed {@code metadata} after the request arrived
+     * @param copies those of {@code index} that answered
+     */
+    public static Usage ofIndex(
+            ClusterMetadata metadata, boolean isConfirmed, IndexMetadata index, List<CopyStatistics> copies) {
+        Map<ShardId, Set<String>> answeringNodes = copies.stream()
+                .collect(groupingBy(copy -> copy.status().shardId(), mapping(CopyStatistics::nodeName, toSet())));
         Map<ShardId, CopyStatistics> latestCopies = new HashMap<>();
         Map<ShardId, ReceivedCounts> receivedByShard = new HashMap<>();
         Map<String, Long> cpuNanosByNode = new HashMap<>();
@@ -32,7 +45,14 @@ public record Usage(long documentCount, ReceivedCounts received, long storeBytes
                 .toList()) {
             storeBytes += copy.storeBytes();
             cpuNanosByNode.put(copy.nodeName(), copy.indexSearchCpuNanos());
-            if (copy.status().inSync() && copy.status().failure() == null) {
+            ShardMetadata shard = metadata.getShard(copy.status().shardId());
+            Set<String> nodeNames = answeringNodes.getOrDefault(shard.shardId(), Set.of());
+            boolean isCurrent = index.settings().getArchive() != null
+                    || (shard.findInSyncCopy(copy.nodeName()) != null
+                            && (isConfirmed
+                                    || shard.inSyncCopies().stream()
+                                            .allMatch(member -> nodeNames.contains(member.nodeName()))));
+            if (isCurrent && copy.status().inSync() && copy.status().failure() == null) {
                 latestCopies.put(copy.status().shardId(), copy);
                 if (copy.received().isKnown()) {
                     receivedByShard.put(copy.status().shardId(), copy.received());

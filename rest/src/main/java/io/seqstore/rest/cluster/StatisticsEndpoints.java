@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Node information, node statistics and index statistics. A node's name is also its id. */
@@ -205,9 +206,15 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
                 request, List.of("docs", "shard_stats", "store", "indexing", "merges", USAGE_SECTION));
         Catalog.ResolvedIndices resolved = IndexParameters.resolveIndices(catalog, request);
         IndexParameters.reserveCopyReports(request, resolved.indices());
+        // The name of an index is resolved without the controllers.
+        CompletableFuture<Boolean> quorum = catalog.getMetadataAccess().confirmQuorum();
         List<CopyStatistics> copies =
                 node.getAdminService().getCopyStatistics(resolved.indices()).join();
-        UsageReport report = UsageReport.ofCopies(resolved.metadata(), copies);
+        boolean isConfirmed = !omittedSections.contains(USAGE_SECTION) && quorum.join();
+        ClusterMetadata latest = catalog.getMetadataAccess().getMetadata();
+        UsageReport report = resolved.indices().stream().allMatch(index -> latest.findIndex(index.indexId()) != null)
+                ? UsageReport.ofCopies(latest, isConfirmed, copies)
+                : UsageReport.ofCopies(resolved.metadata(), /* isConfirmed= */ false, copies);
         ObjectNode response = createResponse(resolved.metadata(), resolved.indices(), copies);
         ObjectNode totals = response.putObject("_all");
         addTotals(totals, copies, omittedSections);
@@ -243,7 +250,7 @@ public record StatisticsEndpoints(Node node, Catalog catalog, NodeStatistics nod
         LargeResponses.reserveElements(request, 4L * indicesByStream.size());
         List<CopyStatistics> copies =
                 node.getAdminService().getCopyStatistics(indices).join();
-        UsageReport report = UsageReport.ofCopies(metadata, copies);
+        UsageReport report = UsageReport.ofCopies(metadata, /* isConfirmed= */ true, copies);
         ObjectNode response = createResponse(metadata, indices, copies)
                 .put("data_stream_count", indicesByStream.size())
                 .put("backing_indices", indices.size())

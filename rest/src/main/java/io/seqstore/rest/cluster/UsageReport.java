@@ -11,10 +11,11 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 
 /** Renders the object {@code usage} of any of the indices whose copies one request has collected. */
-record UsageReport(ClusterMetadata metadata, Map<Long, List<CopyStatistics>> copiesByIndexId) {
-    static UsageReport ofCopies(ClusterMetadata metadata, List<CopyStatistics> copies) {
+record UsageReport(ClusterMetadata metadata, boolean isConfirmed, Map<Long, List<CopyStatistics>> copiesByIndexId) {
+    static UsageReport ofCopies(ClusterMetadata metadata, boolean isConfirmed, List<CopyStatistics> copies) {
         return new UsageReport(
                 metadata,
+                isConfirmed,
                 copies.stream()
                         .collect(Collectors.groupingBy(
                                 copy -> copy.status().shardId().indexId())));
@@ -27,7 +28,7 @@ record UsageReport(ClusterMetadata metadata, Map<Long, List<CopyStatistics>> cop
     /** Returns the usage that it has added to {@code target}. */
     Usage addUsage(ObjectNode target, List<IndexMetadata> indices) {
         Usage usage = indices.stream()
-                .map(index -> Usage.ofIndex(metadata, index, getCopies(index)))
+                .map(index -> Usage.ofIndex(metadata, isConfirmed, index, getCopies(index)))
                 .reduce(Usage.ZERO, Usage::addUsage);
         long cpuNanos = usage.searchCpuNanos();
         target.putObject("usage")

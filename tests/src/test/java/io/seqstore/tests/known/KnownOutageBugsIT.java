@@ -55,7 +55,9 @@ class KnownOutageBugsIT {
             Polling.retryUntilSuccess(
                     "a write without " + replica, () -> connected.sendRequest("PUT /lines/_doc/new {}"));
             JsonResponse response = isolated.exchangeRequest("GET /lines/_stats");
-            expectFailure("failover-3", () -> assertThat(readUsage(response)).isIn(11L, -1L));
+            assertThat(readUsage(response)).isIn(11L, -1L);
+            assertThat(readUsage(connected.exchangeRequest("GET /lines/_stats")))
+                    .isEqualTo(11);
         }
     }
 
